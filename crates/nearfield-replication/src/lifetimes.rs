@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use nearfield_membership::{ClusterMap, Deletion, FormerRetention};
 use nearfield_wire::binding::strip_binding;
-use nearfield_wire::{FunctionName, Time};
+use nearfield_wire::{FunctionName, IdentityRef, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::OutcomeKind;
@@ -81,7 +81,16 @@ impl Lifetimes {
 
     /// Returns the Unix second at which `record` expires under its version's current retention.
     pub fn get_expiry(&self, record: &OutcomeRecord) -> Option<u64> {
-        let (stamp, identity) = (record.header.stamp, record.identity.as_ref());
+        let header = record.header;
+        self.get_stamp_expiry(record.identity.as_ref(), header.kind, header.stamp)
+    }
+
+    pub fn get_stamp_expiry(
+        &self,
+        identity: IdentityRef,
+        kind: OutcomeKind,
+        stamp: Stamp,
+    ) -> Option<u64> {
         let versions = self.retentions.get(identity.function);
         let Some((saved_at, retention)) = stamp
             .saved_at
@@ -89,7 +98,7 @@ impl Lifetimes {
         else {
             return stamp.expires_at;
         };
-        let retention = match record.header.kind {
+        let retention = match kind {
             OutcomeKind::Result => retention.results,
             _ => retention.failures,
         };

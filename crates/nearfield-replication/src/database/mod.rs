@@ -42,6 +42,8 @@ pub(crate) enum MetadataTag {
     PolledShards = 6,
     /// How far a sweep has applied the retentions and deletions of the map.
     Sweep = 7,
+    /// Followed by an outcome kind and a version's digest: the latest outcomes that have expired.
+    Expirations = 12,
 }
 
 #[derive(Clone, Debug)]

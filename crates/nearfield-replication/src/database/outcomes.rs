@@ -94,6 +94,7 @@ impl<S: Storage> Database<S> {
             self.mark_body(key, body)?;
         }
         self.delete(Table::Outcomes, &key.0)?;
+        self.recent_writes.mark_deleted(key);
         if record.header.is_failure() {
             self.remove_failure(key)?;
         }

@@ -16,6 +16,7 @@ struct Write {
     key: Key,
     ballot: Ballot,
     sync: SyncId,
+    is_deleted: bool,
 }
 
 /// The writes between two rotations.
@@ -24,6 +25,15 @@ struct Interval {
     writes: Vec<Write>,
     /// The index in `writes` of each key's latest write.
     indexes: HashTable<u32>,
+}
+
+impl Interval {
+    fn find_index(&self, hash: u64, key: Key) -> Option<usize> {
+        let has_key = |index: &u32| self.writes[*index as usize].key == key;
+        self.indexes
+            .find(hash, has_key)
+            .map(|index| *index as usize)
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -59,17 +69,32 @@ impl RecentWrites {
                 |index| self.hasher.hash_one(get_key(index)),
             )
             .insert(writes.len() as u32);
-        writes.push(Write { key, ballot, sync });
+        writes.push(Write {
+            key,
+            ballot,
+            sync,
+            is_deleted: false,
+        });
+    }
+
+    /// Notes that the outcome of `key` is no longer stored.
+    pub fn mark_deleted(&mut self, key: Key) {
+        let hash = self.hasher.hash_one(key);
+        for interval in [&mut self.current, &mut self.previous] {
+            if let Some(index) = interval.find_index(hash, key) {
+                interval.writes[index].is_deleted = true;
+            }
+        }
     }
 
     pub fn is_empty(&self) -> bool {
         self.current.writes.is_empty() && self.previous.writes.is_empty()
     }
 
-    /// Returns whether `key` was recently written under `ballot` or a higher one.
+    /// Returns whether `key` was recently written under `ballot` or a higher one, and is still stored.
     pub fn contains(&self, key: Key, ballot: Ballot) -> bool {
         self.find_write(key)
-            .is_some_and(|write| write.ballot >= ballot)
+            .is_some_and(|write| write.ballot >= ballot && !write.is_deleted)
     }
 
     /// Returns a sync after which the outcome of `key` is durable.
@@ -112,10 +137,7 @@ impl RecentWrites {
         let hash = self.hasher.hash_one(key);
         [&self.current, &self.previous]
             .into_iter()
-            .find_map(|Interval { writes, indexes }| {
-                let index = indexes.find(hash, |index| writes[*index as usize].key == key)?;
-                Some(&writes[*index as usize])
-            })
+            .find_map(|interval| Some(&interval.writes[interval.find_index(hash, key)?]))
     }
 }
 

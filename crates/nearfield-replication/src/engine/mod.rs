@@ -296,8 +296,9 @@ impl<S: Storage> Engine<S> {
                     operation.repeat_held_claim(context)
                 });
             self.acceptor.run_maintenance(shared);
+            self.run_repair(|repair, context| repair.refetch_live_outcomes(context))?;
         }
-        if shared.wakeup.check_deadline(now, self.next_deletion) {
+        if self.shared.wakeup.check_deadline(now, self.next_deletion) {
             let has_more = self
                 .run_repair(|repair, context| repair.remove_unused_shards(context))?
                 | self.acceptor.replica.expire_outcomes()?

@@ -1,5 +1,6 @@
 //! The acceptor: the claim records and outcomes of the shards that a node replicates.
 
+mod expirations;
 mod removal;
 mod sweep;
 mod voting;
@@ -11,6 +12,7 @@ use std::sync::Arc;
 use nearfield_membership::{ClusterMap, ConfigurationNumber};
 use nearfield_wire::{Key, Shard};
 
+use self::expirations::Expirations;
 use crate::claim_record::ClaimRecord;
 use crate::database::{Database, StorageResult};
 use crate::lifetimes::Lifetimes;
@@ -71,12 +73,14 @@ pub(crate) struct Replica<S> {
     expired_counter: u64,
     /// The Unix second below which the expiry index is empty. Scans skip its deleted entries.
     expiry_start: u64,
+    expirations: Expirations,
 }
 
 impl<S: Storage> Replica<S> {
     pub fn load(database: Database<S>) -> StorageResult<Self> {
         let records = database.read_range(Table::Claims, &[0], &[u8::MAX], usize::MAX)?;
         let mut replica = Self {
+            expirations: Expirations::load(&database)?,
             database,
             lifetimes: Lifetimes::default(),
             entries: KeyMap::default(),

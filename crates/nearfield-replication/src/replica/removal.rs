@@ -87,6 +87,7 @@ impl<S: Storage> Replica<S> {
         key: Key,
         record: &OutcomeRecord,
     ) -> StorageResult<bool> {
+        self.record_expiration(record)?;
         self.expired_counter = self.expired_counter.max(record.header.ballot.counter);
         if let Some(entry) = self.entries.get_mut(&key) {
             entry.outcome = None;

@@ -52,6 +52,12 @@ impl<S: Storage> Replica<S> {
         if let Err(vote) = check_configuration(topology, key, ballot) {
             return Ok(Some((create_reply(VoterSet::ALL, vote), SyncId::default())));
         }
+        // The vote may acknowledge such a record without storing it.
+        if let Request::Store { record, .. } = request
+            && self.lifetimes.has_ended(record)
+        {
+            self.record_expiration(record)?;
+        }
         let is_full = self.database.is_full();
         let cast_vote = |entry: &mut Entry, expiries: Expiries| {
             let conditions = Conditions {

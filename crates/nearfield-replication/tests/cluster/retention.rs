@@ -1,12 +1,15 @@
-//! Changes of retention that some replicas miss.
+//! Changes of retention that some replicas miss, and retention under wrong wall clocks.
 
 use std::time::Duration;
 
-use nearfield_replication::{Event, FailureReason};
+use nearfield_replication::{Event, FailureReason, Storage, Table};
 
 use crate::harness::{Call, Cluster};
+use crate::node::compute_key;
+use crate::scenario::Scenario;
 
 const SHORT_RETENTION: Option<Duration> = Some(Duration::from_secs(2));
+const LONG_RETENTION: Option<Duration> = Some(Duration::from_secs(40));
 
 /// Node 2 never applies the short retention, under which the others run the request again.
 #[test]
@@ -49,4 +52,106 @@ fn replicas_that_have_missed_a_longer_retention_keep_a_newer_result() {
     cluster.run_for_millis(4000);
     let event = cluster.run_call(Call::Lookup, 0, 0);
     assert!(matches!(event, Event::Saved { .. }), "{event:?}");
+}
+
+fn has_copy(cluster: &mut Cluster, node: usize) -> bool {
+    let storage = cluster.get_engine(node).get_storage();
+    let value = storage.get(Table::Outcomes, &compute_key(0).0);
+    value.unwrap().is_some()
+}
+
+/// Leaves the survivor cut off, after it has expired request 0, which the others keep for ever.
+fn expire_under_outdated_retention() -> Scenario {
+    let mut scenario = Scenario::start();
+    let (cluster, survivor) = (&mut scenario.cluster, scenario.survivor);
+    cluster.function.retention = SHORT_RETENTION;
+    cluster.set_retention(SHORT_RETENTION);
+    cluster.expect_outcome(Call::Claim, survivor, 0);
+    cluster.run_for_millis(1500);
+    cluster.set_isolated(survivor, true);
+    cluster.set_retention(None);
+    cluster.wait_until(5, |cluster| !has_copy(cluster, survivor));
+    scenario
+}
+
+#[test]
+fn replica_refetches_what_it_expired_under_an_outdated_retention() {
+    let mut scenario = expire_under_outdated_retention();
+    scenario.cluster.set_isolated(scenario.survivor, false);
+    scenario.cluster.run_for_millis(5000);
+    scenario.kill_lost_nodes();
+    scenario.wait_for_recovery(40);
+    (scenario.cluster).expect_outcome(Call::Lookup, scenario.survivor, 0);
+}
+
+#[test]
+fn replica_refetches_after_a_restart_with_the_longer_retention() {
+    let mut scenario = expire_under_outdated_retention();
+    let (cluster, survivor) = (&mut scenario.cluster, scenario.survivor);
+    cluster.run_for_millis(200);
+    cluster.kill_node(survivor);
+    cluster.set_isolated(survivor, false);
+    cluster.start_node(survivor);
+    cluster.wait_until_replicated();
+    assert!(has_copy(cluster, survivor));
+}
+
+#[test]
+fn replica_that_has_yet_to_refetch_is_no_survivor() {
+    let mut scenario = expire_under_outdated_retention();
+    scenario.kill_lost_nodes();
+    scenario.cluster.set_isolated(scenario.survivor, false);
+    scenario.expect_wait_for_lost_nodes(40);
+}
+
+#[test]
+fn replica_refetches_what_its_catch_up_skipped_as_expired() {
+    let mut cluster = Cluster::start(6);
+    let replicas = cluster.get_replicas(0);
+    cluster.function.retention = SHORT_RETENTION;
+    cluster.set_retention(SHORT_RETENTION);
+    cluster.run_for_millis(100);
+    cluster.set_isolated(replicas[0], true);
+    cluster.expect_outcome(Call::Claim, replicas[1], 0);
+    cluster.set_retention(None);
+    cluster.run_for_millis(3500);
+    cluster.network.close_connections(replicas[0]);
+    // The node stays cut off from the controller.
+    cluster.network.blocked_links.clear();
+    cluster.run_for_millis(2500);
+    assert!(!has_copy(&mut cluster, replicas[0]));
+    cluster.set_isolated(replicas[0], false);
+    cluster.wait_until(5, |cluster| has_copy(cluster, replicas[0]));
+}
+
+#[test]
+fn disk_of_an_earlier_release_refetches_its_missing_outcomes() {
+    const EXPIRY_TRACKING_KEY: [u8; 1] = [12];
+    let mut cluster = Cluster::start(3);
+    cluster.expect_outcome(Call::Claim, 0, 0);
+    cluster.run_for_millis(3000);
+    cluster.kill_node(0);
+    let disk = &mut cluster.nodes[0].disk;
+    disk.delete(Table::Outcomes, &compute_key(0).0).unwrap();
+    disk.delete(Table::Metadata, &EXPIRY_TRACKING_KEY).unwrap();
+    disk.write_log().unwrap();
+    cluster.start_node(0);
+    cluster.wait_until_replicated();
+    assert!(has_copy(&mut cluster, 0));
+}
+
+/// Node 2 keeps its copy, because it hears of no other clock meanwhile.
+#[test]
+fn replicas_refetch_what_they_expired_while_their_clocks_were_ahead() {
+    let mut cluster = Cluster::start(3);
+    cluster.function.retention = LONG_RETENTION;
+    cluster.set_retention(LONG_RETENTION);
+    cluster.expect_outcome(Call::Claim, 0, 0);
+    cluster.run_for_millis(3000);
+    cluster.nodes[2].is_paused = true;
+    (0..2).for_each(|node| cluster.nodes[node].clock_offset_seconds = 86_400);
+    cluster.wait_until(4, |cluster| (0..2).all(|node| !has_copy(cluster, node)));
+    (0..2).for_each(|node| cluster.nodes[node].clock_offset_seconds = 0);
+    cluster.nodes[2].is_paused = false;
+    cluster.wait_until(4, |cluster| (0..2).all(|node| has_copy(cluster, node)));
 }

@@ -156,6 +156,15 @@ impl Polls {
         }
     }
 
+    /// Forgets every poll of this incarnation and its predecessors, so that the disk excludes no
+    /// gap until it has polled again.
+    pub fn discard_polls(&mut self, database: &mut Database<impl Storage>) -> StorageResult {
+        self.poll_times.clear();
+        std::mem::take(&mut self.stored)
+            .into_keys()
+            .try_for_each(|generation| database.delete(Table::Metadata, &encode_key(generation)))
+    }
+
     /// Notes that report `number` no longer allows a bypass. Returns whether that calls for a poll.
     pub fn end_gap(&mut self, now: Time, gap: Gap, number: u64) -> bool {
         let is_new = !self.is_closed(gap, number)

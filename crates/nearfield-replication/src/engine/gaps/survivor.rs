@@ -89,6 +89,11 @@ impl SurvivorCheck {
         (check, live_observers)
     }
 
+    /// Makes the check fail, because the disk lacks outcomes that its polls had covered.
+    pub fn record_local_gap(&mut self) {
+        self.has_found_gap = true;
+    }
+
     /// Takes an observer's answer. Its delay only makes the times later, which is the safe side.
     pub fn record_history(
         &mut self,

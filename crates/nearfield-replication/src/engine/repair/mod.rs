@@ -51,6 +51,7 @@ impl Repair {
         context: &mut Context<impl Storage>,
         previous: Option<&ClusterMap>,
     ) -> StorageResult {
+        self.refetch_live_outcomes(context)?;
         let map = &context.shared.topology.map;
         if let Some(previous) = previous {
             if self
@@ -67,6 +68,18 @@ impl Repair {
         self.update_unused_shards(context);
         self.advance_pulls(context);
         self.advance_steps(context)
+    }
+
+    /// Starts over as if this node had just joined its shards, if it may have expired an outcome that
+    /// is live. It must precede the steps of a new map.
+    pub fn refetch_live_outcomes(&mut self, context: &mut Context<impl Storage>) -> StorageResult {
+        if !context.replica.has_expired_live_outcomes() {
+            return Ok(());
+        }
+        self.polls.discard_polls(&mut context.replica.database)?;
+        self.steps.fail_survivor_checks();
+        self.restart_catch_up(context)?;
+        context.replica.clear_expirations()
     }
 
     pub fn handle_reconnection(&mut self, context: &mut Context<impl Storage>, node: NodeId) {

@@ -118,7 +118,7 @@ impl Cluster {
                 }
                 AgentAction::Registered { incarnation, .. } => {
                     let disk = std::mem::take(&mut node.disk);
-                    let mut engine = Engine::new(
+                    let engine = Engine::new(
                         self.now,
                         disk,
                         incarnation,
@@ -127,7 +127,6 @@ impl Cluster {
                         self.random.random(),
                     )
                     .unwrap();
-                    engine.set_unix_time(Time::ZERO, Duration::from_secs(1_800_000_000));
                     process.engine = Some(engine);
                 }
                 AgentAction::MapChanged => process
@@ -149,6 +148,8 @@ impl Cluster {
             .engine
             .as_mut()
             .zip(process.agent.get_incarnation())?;
+        let start_seconds = 1_800_000_000_u64.saturating_add_signed(node.clock_offset_seconds);
+        engine.set_unix_time(now, Duration::from_secs(start_seconds) + (now - Time::ZERO));
         engine.set_claim_deadline(if process.agent.may_claim(now) {
             now + Duration::from_millis(2)
         } else {

@@ -191,6 +191,7 @@ impl Repair {
         record: Arc<OutcomeRecord>,
     ) -> StorageResult<bool> {
         if context.replica.lifetimes.has_ended(&record) {
+            context.replica.record_expiration(&record)?;
             return Ok(false);
         }
         context.shared.counters.outcomes_copied += 1;

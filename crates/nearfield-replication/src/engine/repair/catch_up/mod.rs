@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use hashbrown::HashSet;
-use nearfield_membership::{Incarnation, NodeId};
+use nearfield_membership::{Incarnation, NodeId, SHARD_COUNT};
 use nearfield_wire::{Key, Shard, Time};
 pub(super) use pacer::Pacer;
 use source::{Cursors, Source};
@@ -190,6 +190,18 @@ impl Repair {
             }
         }
         Ok(())
+    }
+
+    /// Makes the next pulls compare all keys with every peer.
+    pub(super) fn restart_catch_up(
+        &mut self,
+        context: &mut Context<impl Storage>,
+    ) -> StorageResult {
+        for peer in self.catch_up.peers.values_mut() {
+            peer.pulls = [None, None];
+            peer.source.cancel_scan();
+        }
+        self.discard_cursors(context, &(0..SHARD_COUNT as Shard))
     }
 
     /// Starts the pulls that are due, and sends or repeats their requests.

@@ -156,6 +156,10 @@ impl Source {
         self.copied_shards.remove(shards);
     }
 
+    pub fn cancel_scan(&mut self) {
+        self.scan = None;
+    }
+
     fn iter_cursors<'a>(
         &'a self,
         shards: impl Iterator<Item = &'a Range<Shard>>,

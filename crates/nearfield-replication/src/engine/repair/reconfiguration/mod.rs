@@ -67,6 +67,14 @@ impl Steps {
     pub fn is_empty(&self) -> bool {
         self.tasks.is_empty()
     }
+
+    pub fn fail_survivor_checks(&mut self) {
+        for task in self.tasks.values_mut() {
+            if let Work::Copy(Some(check)) = &mut task.work {
+                check.record_local_gap();
+            }
+        }
+    }
 }
 
 /// Returns the reconfiguration of `map` that is in the phase to which `step` belongs.
