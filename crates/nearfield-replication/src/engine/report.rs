@@ -76,6 +76,10 @@ impl<S: Storage> Engine<S> {
             && !self.has_local_outcome(key)
     }
 
+    pub fn get_map(&self) -> &nearfield_membership::ClusterMap {
+        &self.shared.topology.map
+    }
+
     /// Returns the version of the map whose deletions and retentions this node applies.
     pub fn get_map_version(&self) -> u64 {
         self.shared.topology.map.get_version()
