@@ -10,6 +10,7 @@ pub mod harness;
 mod inventory;
 mod isolation;
 mod overrides;
+mod peer;
 mod polling;
 mod ports;
 mod process;

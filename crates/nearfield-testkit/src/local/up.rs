@@ -19,6 +19,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{sleep, timeout};
 
 use crate::local::control::{Response, get_socket_path};
+use crate::local::peer::ensure_not_sandboxed;
 use crate::local::process::{format_log_tail, get_log_path};
 use crate::local::readiness::{READY_TIMEOUT, print_warning, wait_for_nodes};
 use crate::local::running_cluster::RunningCluster;
@@ -137,6 +138,7 @@ async fn wait_until_serving(config: &ClusterConfig, client: &ControllerClient) -
 }
 
 async fn serve_request(cluster: &mut RunningCluster, mut stream: UnixStream) -> Result<()> {
+    let authorization = ensure_not_sandboxed(&stream);
     let mut request = Vec::new();
     timeout(
         REQUEST_READ_TIMEOUT,
@@ -147,8 +149,8 @@ async fn serve_request(cluster: &mut RunningCluster, mut stream: UnixStream) -> 
     .await??;
     let request =
         serde_json::from_slice(&request).context("invalid request on the control socket")?;
-    let response: Response = cluster
-        .handle_request(request)
+    let response: Response = authorization
+        .and_then(|()| cluster.handle_request(request))
         .map_err(|error| format!("{error:#}"));
     Ok(stream.write_all(&serde_json::to_vec(&response)?).await?)
 }
