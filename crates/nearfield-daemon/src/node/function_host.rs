@@ -51,7 +51,7 @@ fn create_sandbox(context: &NodeContext) -> anyhow::Result<Sandbox> {
     let mut read_only_paths = vec![
         context.directory.join("packages"),
         std::path::absolute(&context.config_path)?,
-        std::env::current_exe()?,
+        find_binary_path()?,
     ];
     read_only_paths.extend(find_authority_file(context));
     read_only_paths.extend(find_gateway_authority_file(context));
@@ -60,6 +60,15 @@ fn create_sandbox(context: &NodeContext) -> anyhow::Result<Sandbox> {
         read_only_paths,
         ..Sandbox::default()
     })
+}
+
+/// Returns where the binary is installed, even if it has been replaced since this process started.
+fn find_binary_path() -> std::io::Result<std::path::PathBuf> {
+    let path = std::env::current_exe()?;
+    let original_path = path
+        .to_str()
+        .and_then(|text| text.strip_suffix(" (deleted)"));
+    Ok(original_path.map_or(path.clone(), Into::into))
 }
 
 fn find_authority_file(context: &NodeContext) -> Option<std::path::PathBuf> {

@@ -44,12 +44,14 @@ impl ProcessGroups {
     }
 
     /// Adds the group that a suspended call of [`SYSTEM_CALLS`] is about to create.
-    pub fn handle_call(&mut self, call: &seccomp_notif) -> nix::Result<()> {
+    pub fn handle_call(&mut self, call: &seccomp_notif) -> io::Result<()> {
         self.remove_ended_groups();
         // Any other group is already known, or is not the function's to kill.
-        find_descendant(get_requested_group(call))
-            .map_or(Ok(()), |leader| self.add_group(leader))
-            .map_err(|_| Errno::EPERM)
+        match find_descendant(get_requested_group(call)).map(|leader| self.add_group(leader)) {
+            // With `ESRCH`, the leader has just been reaped, so no group can be created.
+            Some(Err(error)) if error.raw_os_error() != Some(libc::ESRCH) => Err(error),
+            _ => Ok(()),
+        }
     }
 
     pub fn send_signal(&self, signal: Signal) {

@@ -5,6 +5,7 @@ use std::env;
 use std::path::PathBuf;
 
 use sha2::{Digest, Sha256};
+use tokio::process::Command;
 
 use crate::context::FunctionContext;
 
@@ -13,7 +14,7 @@ const PYTHON_USER_BASE_VARIABLE: &str = "PYTHONUSERBASE";
 const MAX_LABEL_BYTES: usize = 32;
 
 /// The directory's name is the end of the function's name, for operators, and its digest.
-fn get_directory(function: &FunctionContext) -> PathBuf {
+pub(super) fn get_directory(function: &FunctionContext) -> PathBuf {
     let name = function.config.name.to_string();
     let label = name.rsplit('/').next().unwrap_or_default();
     let label = &label[..label.floor_char_boundary(MAX_LABEL_BYTES)];
@@ -30,12 +31,25 @@ pub(super) async fn create_directory(function: &FunctionContext) -> Result<PathB
     creation.await.expect("the creation does not panic")
 }
 
-pub(super) fn list_variables(function: &FunctionContext) -> Vec<(&'static str, PathBuf)> {
-    let mut variables = vec![("HOME", get_directory(function))];
-    if env::var_os(PYTHON_USER_BASE_VARIABLE).is_none()
-        && let Some(node_home) = env::home_dir()
-    {
-        variables.push((PYTHON_USER_BASE_VARIABLE, node_home.join(".local")));
+/// Gives `command` the Python user base of the node's user, and returns it. All functions import
+/// code from there, so it is shared only if it exists, which lets the sandbox make it read-only.
+pub(super) async fn share_python_user_base(
+    function: &FunctionContext,
+    command: &mut Command,
+) -> Option<PathBuf> {
+    let creation = tokio::task::spawn_blocking(|| {
+        let directory = (env::var_os(PYTHON_USER_BASE_VARIABLE).map(PathBuf::from))
+            .or_else(|| Some(env::home_dir()?.join(".local")))?;
+        let directory = std::path::absolute(directory).ok()?;
+        std::fs::create_dir_all(&directory).ok()?;
+        Some(directory)
+    });
+    let directory = creation.await.expect("the creation does not panic");
+    if !(function.config.environment).contains_key(PYTHON_USER_BASE_VARIABLE) {
+        match &directory {
+            Some(directory) => command.env(PYTHON_USER_BASE_VARIABLE, directory),
+            None => command.env_remove(PYTHON_USER_BASE_VARIABLE),
+        };
     }
-    variables
+    directory
 }

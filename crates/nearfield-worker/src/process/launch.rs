@@ -6,12 +6,13 @@ use std::sync::LazyLock;
 use std::time::Duration;
 use std::{env, io};
 
-use nearfield_membership::function::FunctionConfig;
+use nearfield_membership::function::{FunctionConfig, FunctionKind};
 use nix::sys::signal::kill;
 use nix::unistd::{Pid, getpgrp};
 use tokio::process::{Child, Command};
 use tokio::runtime::{Builder, Handle, Runtime};
 
+use super::environment::defer_variables;
 use super::{home, reaper};
 use crate::context::{FunctionContext, RunnerContext};
 use crate::sandbox::{SANDBOX_VARIABLE, Sandbox, SandboxMechanism};
@@ -42,7 +43,8 @@ static PARENT_THREADS: LazyLock<Runtime> = LazyLock::new(|| {
         .expect("a runtime without drivers needs no resources")
 });
 
-/// Returns a command that runs the function's command under a reaper.
+/// Returns a command that runs the function's command under a reaper. The variables that are set on
+/// it reach only the function.
 pub(super) fn build_command(function: &FunctionContext) -> Command {
     let (config, options) = (&function.config, &function.runner.options);
     let mut command = Command::new(&options.reaper_executable);
@@ -51,14 +53,15 @@ pub(super) fn build_command(function: &FunctionContext) -> Command {
         .arg(reaper::SUBCOMMAND)
         .arg(format!("--node-pid={}", std::process::id()))
         .arg(format!("--process-group={}", getpgrp()))
+        .arg("--directory")
+        .arg(std::path::absolute(&config.directory).unwrap_or_else(|_| config.directory.clone()))
+        .args((config.kind == FunctionKind::Program).then_some("--wait-for-stdout"))
         .arg("--")
         .args(&config.command)
-        .current_dir(&config.directory)
-        .env_remove(TOKEN_VARIABLE)
-        .env_remove(SANDBOX_VARIABLE)
-        .env_remove(NOTIFY_SOCKET_VARIABLE)
+        // A relative entry in the node's `LD_LIBRARY_PATH` must not find the function's files.
+        .current_dir("/")
         .envs(list_thread_counts(config, options.slot_count))
-        .envs(home::list_variables(function))
+        .env("HOME", home::get_directory(function))
         .envs(options.environment.iter().cloned())
         .env(FUNCTION_VARIABLE, config.name.to_string())
         .envs(&config.environment)
@@ -137,8 +140,22 @@ impl ProcessTree {
         blob_directory: Option<PathBuf>,
     ) -> Result<Self, String> {
         let home_directory = home::create_directory(function).await?;
+        let python_user_base = home::share_python_user_base(function, &mut command).await;
+        defer_variables(command.as_std_mut());
+        // The function's own value, if it has one, is among the deferred variables.
+        command
+            .env_remove(TOKEN_VARIABLE)
+            .env_remove(SANDBOX_VARIABLE)
+            .env_remove(NOTIFY_SOCKET_VARIABLE);
         if let Some(mut sandbox) = function.runner.options.sandbox.clone() {
-            sandbox.mechanism = Some(choose_mechanism(&function.runner, &sandbox).await?);
+            let mechanism = choose_mechanism(&function.runner, &sandbox).await?;
+            sandbox.mechanism = Some(mechanism);
+            // Landlock denies new files beside a protected path, which with `HOME=/tmp` would leave
+            // functions without temporary files.
+            let is_protectable = |path: &PathBuf| {
+                mechanism != SandboxMechanism::Landlock || path.parent() != Some(&env::temp_dir())
+            };
+            (sandbox.read_only_paths).extend(python_user_base.filter(is_protectable));
             sandbox.writable_directories.push(home_directory);
             sandbox.writable_directories.extend(blob_directory);
             command.env(SANDBOX_VARIABLE, sandbox.to_json()?);

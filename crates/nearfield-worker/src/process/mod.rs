@@ -2,12 +2,16 @@
 
 mod batch;
 mod calls;
+mod child;
 mod diagnostics;
+mod environment;
 mod gpus;
 mod groups;
 mod health;
+mod helper;
 mod home;
 pub(crate) mod launch;
+mod output_pipe;
 mod pool;
 mod program;
 mod protocol;

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use nearfield_membership::function::{FunctionConfig, ProgressMode};
 use nearfield_transport::{YieldingStream, grow_buffer, offload_if_large};
 use nearfield_wire::limits::MAX_BLOB_BYTES;
+use nix::sys::signal::Signal;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::{ChildStdout, Command};
 use tokio::sync::Notify;
@@ -31,10 +32,25 @@ const BLOB_DIRECTORY_VARIABLE: &str = "NEARFIELD_BLOB_DIRECTORY";
 const TRACEPARENT_VARIABLE: &str = "TRACEPARENT";
 const MIN_READ_BYTES: usize = 1024;
 const AVAILABILITY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// `EX_TEMPFAIL` of `sysexits.h`.
-const TRANSIENT_EXIT_CODE: i32 = 75;
-/// A shell exits with these after its command has died of SIGABRT, SIGKILL or SIGSEGV.
-const CRASH_EXIT_CODES: [i32; 3] = [134, 137, 139];
+/// `EX_TEMPFAIL` of `sysexits.h`, and the codes with which a shell, `env` or the dynamic loader
+/// reports that this host cannot execute a command, or lacks it or its libraries.
+const TRANSIENT_EXIT_CODES: [i32; 3] = [75, 126, 127];
+/// A shell exits with 128 plus the number of the signal that killed its command.
+const SIGNAL_EXIT_CODE_BASE: i32 = 128;
+/// The signals that an operator or the host may cause.
+const CRASH_SIGNALS: [Signal; 11] = [
+    Signal::SIGHUP,
+    Signal::SIGINT,
+    Signal::SIGQUIT,
+    Signal::SIGILL,
+    Signal::SIGABRT,
+    Signal::SIGBUS,
+    Signal::SIGKILL,
+    Signal::SIGSEGV,
+    Signal::SIGTERM,
+    Signal::SIGXCPU,
+    Signal::SIGXFSZ,
+];
 
 pub(crate) struct Program {
     function: Rc<FunctionContext>,
@@ -171,9 +187,13 @@ impl Program {
         diagnostics.set_requests([run]);
         let transfer = tokio::try_join!(
             async move {
-                // A program may exit without reading its input.
-                let _ = YieldingStream::new(stdin).write_all(input.as_bytes()).await;
-                Ok(())
+                match YieldingStream::new(stdin).write_all(input.as_bytes()).await {
+                    // A program may exit without reading its input.
+                    Err(error) if error.kind() != io::ErrorKind::BrokenPipe => {
+                        Err(convert_pipe_error("stdin", error))
+                    }
+                    _ => Ok(()),
+                }
             },
             read_result(stdout),
             async {
@@ -183,7 +203,7 @@ impl Program {
         );
         let result = match transfer {
             Ok(((), result, ())) => result,
-            Err(message) => return Ok(ExecutionResult::Error(message)),
+            Err(execution_result) => return Ok(execution_result),
         };
         let status = process.wait_for_exit().await;
         let exit_code = status.as_ref().ok().and_then(|status| status.code());
@@ -192,8 +212,8 @@ impl Program {
             Some(code) if reaper::is_start_failure(code, &diagnostics.get_tail()) => {
                 return Err(diagnostics.get_tail().into());
             }
-            Some(TRANSIENT_EXIT_CODE) => ExecutionResult::Transient,
-            Some(code) if !CRASH_EXIT_CODES.contains(&code) => ExecutionResult::Error,
+            Some(code) if TRANSIENT_EXIT_CODES.contains(&code) => ExecutionResult::Transient,
+            Some(code) if !is_crash_exit_code(code) => ExecutionResult::Error,
             _ => ExecutionResult::Crashed,
         };
         Ok(create_ending(
@@ -202,7 +222,18 @@ impl Program {
     }
 }
 
-async fn read_result(stdout: ChildStdout) -> Result<Bytes, String> {
+fn is_crash_exit_code(code: i32) -> bool {
+    Signal::try_from(code - SIGNAL_EXIT_CODE_BASE)
+        .is_ok_and(|signal| CRASH_SIGNALS.contains(&signal))
+}
+
+fn convert_pipe_error(stream_name: &str, error: io::Error) -> ExecutionResult {
+    ExecutionResult::Crashed(format!(
+        "the pipe of the program's {stream_name} failed: {error}"
+    ))
+}
+
+async fn read_result(stdout: ChildStdout) -> Result<Bytes, ExecutionResult> {
     let (mut stdout, mut result) = (YieldingStream::new(stdout), Vec::new());
     while result.len() <= MAX_BLOB_BYTES {
         grow_buffer(&mut result, MIN_READ_BYTES, MAX_BLOB_BYTES + 1);
@@ -213,12 +244,12 @@ async fn read_result(stdout: ChildStdout) -> Result<Bytes, String> {
                 return Ok(shrunk.await.into());
             }
             Ok(_) => {}
-            Err(error) => return Err(format!("cannot read the program's stdout: {error}")),
+            Err(error) => return Err(convert_pipe_error("stdout", error)),
         }
     }
-    Err(format!(
+    Err(ExecutionResult::Error(format!(
         "the result exceeds the limit of {MAX_BLOB_BYTES} bytes"
-    ))
+    )))
 }
 
 /// Returns the absolute path of `directory`, since the program has another working directory.

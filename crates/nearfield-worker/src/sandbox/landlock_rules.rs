@@ -19,6 +19,10 @@ pub(super) fn restrict_process(sandbox: &Sandbox) -> Result<()> {
     let protected_paths = sandbox.list_protected_paths();
     let mut writable_paths = sandbox.writable_directories.clone();
     collect_unprotected_paths(Path::new("/"), &protected_paths, &mut writable_paths);
+    let mut readable_paths = Vec::new();
+    for path in (sandbox.read_only_paths.iter()).filter_map(|path| path.canonicalize().ok()) {
+        collect_unprotected_paths(&path, &sandbox.hidden_directories, &mut readable_paths);
+    }
     let all_rights = AccessFs::from_all(LANDLOCK_ABI);
     let read_rights = AccessFs::from_read(LANDLOCK_ABI);
     let status = Ruleset::default()
@@ -26,7 +30,7 @@ pub(super) fn restrict_process(sandbox: &Sandbox) -> Result<()> {
         .create()?
         // Python lists a directory to import from it.
         .add_rules(path_beneath_rules(["/"], AccessFs::ReadDir))?
-        .add_rules(path_beneath_rules(&sandbox.read_only_paths, read_rights))?
+        .add_rules(path_beneath_rules(readable_paths, read_rights))?
         .add_rules(path_beneath_rules(writable_paths, all_rights))?
         .restrict_self()?;
     ensure!(

@@ -4,14 +4,18 @@
 mod landlock_rules;
 mod mode_guard;
 mod namespace;
+mod replacement;
 
-use std::path::PathBuf;
+use std::fs::File;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use rustix::thread::{CapabilitySet, CapabilitySets, set_capabilities};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::mode_guard::ModeGuard;
+pub(crate) use self::replacement::ReplacementGuard;
 
 /// Passes a [`Sandbox`] to the reaper, as JSON.
 pub(crate) const SANDBOX_VARIABLE: &str = "NEARFIELD_SANDBOX";
@@ -25,7 +29,7 @@ pub enum SandboxMechanism {
     Landlock,
 }
 
-/// Paths are absolute. Those that do not exist when a process starts are ignored.
+/// Paths are absolute. `ReplacementGuard` handles those that appear after a process has started.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Sandbox {
     /// With `None`, the runner uses a namespace if the host allows one, and otherwise Landlock.
@@ -83,4 +87,12 @@ fn resolve_paths(paths: &[PathBuf]) -> Vec<PathBuf> {
     paths.sort();
     paths.dedup_by(|path, previous| path.starts_with(previous));
     paths
+}
+
+/// Returns a descriptor that only identifies the file or directory.
+fn open_path(path: &Path) -> std::io::Result<File> {
+    File::options()
+        .read(true)
+        .custom_flags(nix::libc::O_PATH)
+        .open(path)
 }

@@ -1,4 +1,5 @@
-//! Refuses `chmod` of protected paths, which Landlock cannot restrict.
+//! Refuses changes to the mode of protected paths, and to their extended attributes, which include
+//! ACLs. Landlock can restrict neither.
 //!
 //! The kernel resolves the path again after this check, so a function that changes it from another
 //! thread gets through. Landlock still denies reads and writes whatever a file's mode is.
@@ -14,8 +15,16 @@ use nix::libc::{self, c_int, c_long, seccomp_notif};
 
 use super::{Sandbox, resolve_paths};
 
-/// It has this number on every architecture, and the `libc` crate lacks it on some.
+/// These have one number on every architecture, and the `libc` crate lacks them on some.
 const SYS_FCHMODAT2: c_long = 452;
+const SYS_SETXATTRAT: c_long = 463;
+const SYS_REMOVEXATTRAT: c_long = 466;
+/// Links whose target depends on the process, and that target within `/proc/PID`.
+const PROCESS_LINKS: [(&str, &str); 3] = [
+    ("/proc/self", ""),
+    ("/proc/thread-self", ""),
+    ("/dev/fd", "fd"),
+];
 
 pub(crate) struct ModeGuard {
     protected_paths: Vec<PathBuf>,
@@ -29,6 +38,14 @@ impl ModeGuard {
         libc::SYS_fchmod,
         libc::SYS_fchmodat,
         SYS_FCHMODAT2,
+        libc::SYS_setxattr,
+        libc::SYS_lsetxattr,
+        libc::SYS_fsetxattr,
+        SYS_SETXATTRAT,
+        libc::SYS_removexattr,
+        libc::SYS_lremovexattr,
+        libc::SYS_fremovexattr,
+        SYS_REMOVEXATTRAT,
     ];
 
     pub fn new(sandbox: &Sandbox) -> Self {
@@ -58,8 +75,12 @@ fn resolve_target(call: &seccomp_notif) -> Option<PathBuf> {
     let read_path = |address| read_path_argument(&process_directory, address);
     let [first, second, ..] = call.data.args;
     let (descriptor, path) = match c_long::from(call.data.nr) {
-        libc::SYS_fchmod => (first as c_int, PathBuf::new()),
-        libc::SYS_fchmodat | SYS_FCHMODAT2 => (first as c_int, read_path(second)?),
+        libc::SYS_fchmod | libc::SYS_fsetxattr | libc::SYS_fremovexattr => {
+            (first as c_int, PathBuf::new())
+        }
+        libc::SYS_fchmodat | SYS_FCHMODAT2 | SYS_SETXATTRAT | SYS_REMOVEXATTRAT => {
+            (first as c_int, read_path(second)?)
+        }
         _ => (libc::AT_FDCWD, read_path(first)?),
     };
     let base = match descriptor {
@@ -67,10 +88,11 @@ fn resolve_target(call: &seccomp_notif) -> Option<PathBuf> {
         _ => process_directory.join(format!("fd/{descriptor}")),
     };
     // The C library implements `lchmod` with `/proc/self/fd`.
-    let path = match path.strip_prefix("/proc/self") {
-        Ok(suffix) => process_directory.join(suffix),
-        Err(_) => path,
-    };
+    let own_path = PROCESS_LINKS.iter().find_map(|(link, target)| {
+        let suffix = path.strip_prefix(link).ok()?;
+        Some(process_directory.join(target).join(suffix))
+    });
+    let path = own_path.unwrap_or(path);
     // `components` drops the slash that joining an empty path adds.
     base.join(path).components().as_path().canonicalize().ok()
 }

@@ -1,19 +1,20 @@
 //! The sandbox as a user namespace and a mount namespace.
 
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, File};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use nix::mount::{MsFlags, mount};
-use nix::sched::{CloneFlags, unshare};
+use nix::sched::{CloneFlags, setns, unshare};
 use nix::sys::statvfs::{FsFlags, statvfs};
-use nix::unistd::{getegid, geteuid};
+use nix::sys::wait::{WaitStatus, waitpid};
+use nix::unistd::{ForkResult, Pid, fork, getegid, geteuid};
 
-use super::Sandbox;
+use super::{Sandbox, open_path};
 
 const NO_PATH: Option<&str> = None;
+const BIND_FLAGS: MsFlags = MsFlags::MS_BIND.union(MsFlags::MS_REC);
 
 pub(super) fn enter_namespace(sandbox: &Sandbox) -> Result<()> {
     let (user, group, directory) = (geteuid(), getegid(), std::env::current_dir()?);
@@ -30,12 +31,7 @@ pub(super) fn enter_namespace(sandbox: &Sandbox) -> Result<()> {
     // These are opened before a mount can cover them.
     let mut exposed_paths = Vec::new();
     for path in (sandbox.read_only_paths.iter()).chain(&sandbox.writable_directories) {
-        let mut options = OpenOptions::new();
-        let source = options
-            .read(true)
-            .custom_flags(nix::libc::O_PATH)
-            .open(path);
-        exposed_paths.push((path, source?));
+        exposed_paths.push((path, open_path(path)?));
     }
     for path in &sandbox.hidden_directories {
         let tmpfs = Some("tmpfs");
@@ -54,6 +50,44 @@ pub(super) fn enter_namespace(sandbox: &Sandbox) -> Result<()> {
         .with_context(|| format!("the sandbox hides the directory {}", directory.display()))
 }
 
+/// The namespaces of a running function, for use from outside.
+pub(super) struct Namespace {
+    user: File,
+    mount: File,
+}
+
+impl Namespace {
+    pub fn open(pid: Pid) -> Result<Self> {
+        Ok(Self {
+            user: File::open(format!("/proc/{pid}/ns/user"))?,
+            mount: File::open(format!("/proc/{pid}/ns/mnt"))?,
+        })
+    }
+
+    /// The calling process must have one thread.
+    pub fn mount_read_only(&self, path: &Path) -> Result<()> {
+        let mount_path = || {
+            setns(&self.user, CloneFlags::CLONE_NEWUSER)?;
+            setns(&self.mount, CloneFlags::CLONE_NEWNS)?;
+            mount(Some(path), path, NO_PATH, BIND_FLAGS, NO_PATH)?;
+            anyhow::Ok(remount_read_only(path)?)
+        };
+        // A process cannot leave a user namespace, so a child enters it.
+        // SAFETY: the process has one thread.
+        let ForkResult::Parent { child } = (unsafe { fork()? }) else {
+            let outcome = mount_path().inspect_err(|error| eprintln!("{error:#}"));
+            // SAFETY: `_exit` has no precondition.
+            unsafe { nix::libc::_exit(outcome.is_err().into()) }
+        };
+        ensure!(
+            waitpid(child, None)? == WaitStatus::Exited(child, 0),
+            "cannot make {} read-only",
+            path.display()
+        );
+        Ok(())
+    }
+}
+
 fn bind_path(source: &File, target: &Path) -> Result<()> {
     if source.metadata()?.is_dir() {
         fs::create_dir_all(target)?;
@@ -62,8 +96,7 @@ fn bind_path(source: &File, target: &Path) -> Result<()> {
         File::create(target)?;
     }
     let source = format!("/proc/self/fd/{}", source.as_raw_fd());
-    let flags = MsFlags::MS_BIND | MsFlags::MS_REC;
-    Ok(mount(Some(&*source), target, NO_PATH, flags, NO_PATH)?)
+    Ok(mount(Some(&*source), target, NO_PATH, BIND_FLAGS, NO_PATH)?)
 }
 
 fn remount_read_only(path: &Path) -> nix::Result<()> {

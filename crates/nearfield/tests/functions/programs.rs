@@ -24,10 +24,10 @@ fn input_larger_than_a_pipe_may_be_streamed_or_ignored() {
 
 #[test]
 fn a_failure_quotes_stderr_and_discards_partial_output() {
-    let result = run_script("echo partial; echo 'no such bay' >&2; exit 127", "{}");
+    let result = run_script("echo partial; echo 'no such bay' >&2; exit 3", "{}");
     assert_eq!(
         result.unwrap_err(),
-        "error: the program exited with code 127: no such bay"
+        "error: the program exited with code 3: no such bay"
     );
     assert_error_contains(
         run_script("echo partial; kill -TERM $$", "{}"),
@@ -67,9 +67,35 @@ fn blobs_are_files_named_by_digest() {
 
 #[test]
 fn no_descendant_outlives_a_program() {
-    let mut runner = TestRunner::new(Program, START_DAEMON, |_| {});
+    let script = format!("exec > /dev/null; {START_DAEMON}");
+    let mut runner = TestRunner::new(Program, &script, |_| {});
     runner.run_execution("{}").unwrap();
     assert!(!is_process_alive(&runner.get_path("daemon.pid")));
+}
+
+#[test]
+fn a_result_includes_what_descendants_write_after_the_program_exits() {
+    // `setsid` needs an answer from the reaper.
+    let script = "echo first; (while kill -0 $$; do sleep 0.01; done; setsid -w echo last) &";
+    assert_eq!(run_script(script, "{}").unwrap(), "first\nlast\n");
+}
+
+#[test]
+fn killing_a_writer_of_stdout_is_a_crash() {
+    let mut runner = TestRunner::new(Program, START_DAEMON, |_| {});
+    assert_error_contains(
+        runner.run_execution("{}"),
+        "crashed: the program died: a descendant kept stdout open",
+    );
+    assert!(!is_process_alive(&runner.get_path("daemon.pid")));
+}
+
+#[test]
+fn a_status_that_the_program_did_not_choose_is_a_crash() {
+    // Signal 40 is a real-time signal, for which the reaper's `waitpid` fails.
+    for script in ["kill -TERM $PPID; sleep 120", "kill -40 $$"] {
+        assert_error_contains(run_script(script, "{}"), "crashed: the program died");
+    }
 }
 
 #[test]
@@ -121,7 +147,16 @@ fn exit_codes_mark_transient_errors_and_crashes() {
             "sh -c 'kill -KILL $$'; exit $?",
             "crashed: the program exited with code 137",
         ),
-        ("exit 143", "error: the program exited with code 143"),
+        (
+            "sh -c 'kill -TERM $$'; exit $?",
+            "crashed: the program exited with code 143",
+        ),
+        (
+            "exec env missing-interpreter",
+            "transient: the program exited with code 127",
+        ),
+        ("/dev/null", "transient: the program exited with code 126"),
+        ("exit 144", "error: the program exited with code 144"),
     ] {
         assert_error_contains(run_script(script, "{}"), expected_text);
     }

@@ -1,14 +1,29 @@
 //! The files that a function can and cannot open.
 
 use std::fs;
+use std::path::Path;
 
 use anyhow::Result;
+use nearfield_membership::function::FunctionConfig;
 use nearfield_membership::function::FunctionKind::Program;
 use nearfield_testkit::local::harness::LocalCluster;
 use nearfield_worker::{Sandbox, SandboxMechanism};
 use tempfile::TempDir;
 
-use crate::fixture::TestRunner;
+use crate::fixture::{TestRunner, assert_error_contains};
+
+const MECHANISMS: [SandboxMechanism; 2] = [SandboxMechanism::Namespace, SandboxMechanism::Landlock];
+/// Sets mode 700 through `setxattr`, `lsetxattr` or `fsetxattr`. A file system may lack ACLs.
+const SET_ACL_SCRIPT: &str = r#"
+import errno, os, sys
+_, kind, path = sys.argv
+target = os.open(path, os.O_RDONLY) if kind == "descriptor" else path
+acl = bytes.fromhex("02000000 01000700ffffffff 04000000ffffffff 20000000ffffffff")
+try:
+    os.setxattr(target, "system.posix_acl_access", acl, follow_symlinks=kind != "link")
+except OSError as error:
+    sys.exit(error.errno != errno.EOPNOTSUPP)
+"#;
 
 /// Returns a script that prints those of `commands` that succeed.
 fn build_script(commands: &[&str]) -> String {
@@ -27,6 +42,7 @@ fn both_mechanisms_hide_directories_and_expose_their_listed_parts() -> Result<()
         "cat settings",
         "head -c 1 /dev/urandom",
         "chmod 600 code/cache",
+        "python3 set_acl.py path code/cache",
         "mkdir -p ~/.cache/model && chmod -R 700 ~/.cache",
     ];
     let denied_commands = [
@@ -45,15 +61,20 @@ fn both_mechanisms_hide_directories_and_expose_their_listed_parts() -> Result<()
         "chmod 0 link/packages/model",
         "cd node/packages && chmod -R 700 .",
         "chmod 600 /proc/self/fd/3 3< settings",
+        "chmod 600 /dev/fd/9 9< settings",
+        "python3 set_acl.py path settings",
+        "python3 set_acl.py link node/key",
+        "python3 set_acl.py descriptor node/packages/model",
         "cp --attributes-only --preserve=mode code/cache settings",
     ];
-    for mechanism in [SandboxMechanism::Namespace, SandboxMechanism::Landlock] {
+    for mechanism in MECHANISMS {
         let directory = TempDir::new()?;
         let root = directory.path();
         for name in ["code/model", "node/key", "node/packages/model", "settings"] {
             fs::create_dir_all(root.join(name).parent().unwrap())?;
             fs::write(root.join(name), "content")?;
         }
+        fs::write(root.join("set_acl.py"), SET_ACL_SCRIPT)?;
         std::os::unix::fs::symlink("node", root.join("link"))?;
         let sandbox = Sandbox {
             mechanism: Some(mechanism),
@@ -62,9 +83,7 @@ fn both_mechanisms_hide_directories_and_expose_their_listed_parts() -> Result<()
             ..Sandbox::default()
         };
         let script = build_script(&[&allowed_commands[..], &denied_commands].concat());
-        let configure = |function: &mut nearfield_membership::function::FunctionConfig| {
-            function.directory = root.into()
-        };
+        let configure = |function: &mut FunctionConfig| function.directory = root.into();
         let mut runner = TestRunner::with_sandbox(Program, &script, configure, sandbox);
         let id = runner.start_execution("{}", vec![([0; 32], "blob".into())]);
         let output = runner.wait_for_result(id).unwrap();
@@ -83,6 +102,7 @@ fn a_function_of_a_secure_cluster_opens_no_key_and_no_store() -> Result<()> {
         "cat $NEARFIELD_CA_FILE",
         "cat $DATA/cluster.toml",
         "touch ~/file",
+        "$BINARY --version",
         "test ${HOME%/*} = $DATA/nodes/$NEARFIELD_NODE/homes",
     ];
     let denied_commands = [
@@ -94,10 +114,12 @@ fn a_function_of_a_secure_cluster_opens_no_key_and_no_store() -> Result<()> {
         "cat /proc/self/fd/*/store/format",
         "touch $DATA/nodes/controller-0/file",
         "echo >> $DATA/cluster.toml",
+        "$BINARY fault heal compute-0 --data-dir $DATA",
     ];
     let directory = TempDir::new()?;
     let script = build_script(&[&allowed_commands[..], &denied_commands].concat());
-    let script = format!("DATA=${{NEARFIELD_CA_FILE%/nodes/*}}\n{script}");
+    let binary = env!("CARGO_BIN_EXE_nearfield");
+    let script = format!("BINARY='{binary}' DATA=${{NEARFIELD_CA_FILE%/nodes/*}}\n{script}");
     fs::write(directory.path().join("program.sh"), script)?;
     let functions_path = directory.path().join("functions.toml");
     let declaration = r#"
@@ -119,4 +141,116 @@ fn a_function_of_a_secure_cluster_opens_no_key_and_no_store() -> Result<()> {
     let output = cluster.run_command(&["call", "/test/access", "--params", "{}"])?;
     assert_eq!(Vec::from_iter(output.trim().lines()), allowed_commands);
     Ok(())
+}
+
+#[test]
+fn a_functions_variables_reach_no_process_outside_the_sandbox() {
+    // The dynamic loader of each process that has these variables creates `loader.PID`.
+    for mechanism in MECHANISMS {
+        let directory = TempDir::new().unwrap();
+        let output_path = directory.path().join("loader").display().to_string();
+        let sandbox = Sandbox {
+            mechanism: Some(mechanism),
+            hidden_directories: vec![directory.path().into()],
+            ..Sandbox::default()
+        };
+        let environment = [
+            ("LD_DEBUG".into(), "statistics".into()),
+            ("LD_DEBUG_OUTPUT".into(), output_path),
+        ];
+        let configure = |function: &mut FunctionConfig| function.environment = environment.into();
+        let mut runner = TestRunner::with_sandbox(Program, "echo =$LD_DEBUG", configure, sandbox);
+        assert!(runner.run_execution("{}").unwrap().contains("=statistics"));
+        assert_eq!(fs::read_dir(&directory).unwrap().count(), 0);
+    }
+}
+
+#[test]
+fn a_directory_inside_a_read_only_one_stays_hidden() -> Result<()> {
+    for mechanism in MECHANISMS {
+        let directory = TempDir::new()?;
+        let root = directory.path();
+        let mut sandbox = create_protected_files(root, mechanism)?;
+        sandbox.read_only_paths.push(root.into());
+        let script = build_script(&["cat settings", "cat credentials/key", "touch file"]);
+        let output = create_runner(root, &script, sandbox).run_execution("{}");
+        assert_eq!(output.unwrap(), "cat settings\n", "{mechanism:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_replaced_file_becomes_read_only_for_a_running_function() -> Result<()> {
+    let script = r#"
+        for content in first second; do
+            echo $$ > "$SIGNALS/$content.pid"
+            until [ -e "$SIGNALS/$content" ]; do sleep 0.01; done
+            while (: >> settings); do sleep 0.01; done
+        done
+    "#;
+    for mechanism in MECHANISMS {
+        let (directory, signals) = (TempDir::new()?, TempDir::new()?);
+        let root = directory.path();
+        let script = format!("SIGNALS={:?}{script}", signals.path());
+        let mut runner = create_runner(root, &script, create_protected_files(root, mechanism)?);
+        let id = runner.start_execution("{}", Vec::new());
+        for content in ["first", "second"] {
+            runner.wait_until(|_| signals.path().join(format!("{content}.pid")).exists());
+            fs::write(root.join("settings.new"), content)?;
+            fs::rename(root.join("settings.new"), root.join("settings"))?;
+            fs::write(signals.path().join(content), "")?;
+        }
+        assert_eq!(runner.wait_for_result(id).unwrap(), "", "{mechanism:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn replacing_a_hidden_directory_kills_a_running_function() -> Result<()> {
+    for mechanism in MECHANISMS {
+        let directory = TempDir::new()?;
+        let root = directory.path();
+        let script = "echo nearfield-progress 1 >&2; sleep 120";
+        let mut runner = create_runner(root, script, create_protected_files(root, mechanism)?);
+        let id = runner.start_execution("{}", Vec::new());
+        runner.wait_until(|runner| runner.fractions.contains(&Some(1.0)));
+        fs::remove_dir_all(root.join("credentials"))?;
+        fs::create_dir(root.join("credentials"))?;
+        assert_error_contains(runner.wait_for_result(id), "credentials was replaced");
+    }
+    Ok(())
+}
+
+fn create_protected_files(root: &Path, mechanism: SandboxMechanism) -> Result<Sandbox> {
+    fs::create_dir(root.join("credentials"))?;
+    fs::write(root.join("credentials/key"), "content")?;
+    fs::write(root.join("settings"), "content")?;
+    Ok(Sandbox {
+        mechanism: Some(mechanism),
+        hidden_directories: vec![root.join("credentials")],
+        read_only_paths: vec![root.join("settings")],
+        ..Sandbox::default()
+    })
+}
+
+fn create_runner(directory: &Path, script: &str, sandbox: Sandbox) -> TestRunner {
+    let configure = |function: &mut FunctionConfig| function.directory = directory.into();
+    TestRunner::with_sandbox(Program, script, configure, sandbox)
+}
+
+#[test]
+fn the_shared_python_user_base_is_read_only() {
+    // The variable is unset if the node cannot create the directory.
+    let script = r#"
+        [ "$PYTHONUSERBASE" ] && mkdir -p "$PYTHONUSERBASE" || exit 0
+        if path=$(mktemp -p "$PYTHONUSERBASE"); then rm "$path"; echo writable; fi
+    "#;
+    for mechanism in MECHANISMS {
+        let sandbox = Sandbox {
+            mechanism: Some(mechanism),
+            ..Sandbox::default()
+        };
+        let mut runner = TestRunner::with_sandbox(Program, script, |_| {}, sandbox);
+        assert_eq!(runner.run_execution("{}").unwrap(), "", "{mechanism:?}");
+    }
 }

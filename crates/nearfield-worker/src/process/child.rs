@@ -1,0 +1,231 @@
+//! A reaper's child: the function's process, and the helper processes that go with it.
+
+use std::convert::Infallible;
+use std::ffi::OsString;
+use std::fs;
+use std::os::fd::AsFd;
+use std::os::unix::process::CommandExt;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use nix::errno::Errno;
+use nix::libc;
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+use nix::sys::signal::{SigSet, Signal};
+use nix::sys::signalfd::SignalFd;
+use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
+use nix::unistd::{ForkResult, Pid, fork, getppid};
+use procfs::process::{FDTarget, Process};
+
+use super::environment::restore_variables;
+use super::groups::{self, ProcessGroups};
+use super::helper::HelperProcess;
+use super::output_pipe::{OutputPipe, PipeState};
+use super::reaper::{KILL_REQUEST, exit_after_start_failure, print_error};
+use super::seccomp::CallListener;
+use super::sentinel::Sentinel;
+use crate::sandbox::{ModeGuard, ReplacementGuard, SANDBOX_VARIABLE, Sandbox};
+
+const FUNCTION_OOM_SCORE_ADJUSTMENT: &str = "1000";
+/// How long descendants may keep stdout open after their program has succeeded.
+const STDOUT_CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
+/// That timeout counts ticks, so that a pause of the host costs only one.
+const TICK: Duration = Duration::from_millis(100);
+
+/// The function's process. Dropping it kills its process groups.
+pub(super) struct Child {
+    pid: Pid,
+    groups: ProcessGroups,
+    listener: Option<CallListener>,
+    mode_guard: Option<ModeGuard>,
+    /// It moves to `guard_process` once the function's process is in the sandbox.
+    replacement_guard: Option<ReplacementGuard>,
+    /// It is a separate process so that a hung disk cannot delay the reaper.
+    guard_process: Option<HelperProcess>,
+    sentinel: Sentinel,
+    is_stopped: bool,
+    exit_code: Option<u8>,
+}
+
+impl Child {
+    pub fn spawn(command: &[OsString], node_group: Pid) -> Result<Self> {
+        let sentinel = Sentinel::spawn(node_group)?;
+        let sandbox = Sandbox::from_environment()?;
+        let mode_guard = sandbox.as_ref().and_then(Sandbox::create_mode_guard);
+        let replacement_guard = sandbox.as_ref().map(ReplacementGuard::new);
+        let mut system_calls = groups::SYSTEM_CALLS.to_vec();
+        if mode_guard.is_some() {
+            system_calls.extend(ModeGuard::SYSTEM_CALLS);
+        }
+        let listener = (sandbox
+            .is_some()
+            .then(|| CallListener::install(&system_calls))
+            .transpose())
+        .context("cannot install the sandbox's seccomp filter")?;
+        // `Command::spawn` would wait for the child's `setpgid`, which waits for this process.
+        // SAFETY: the process has one thread.
+        let ForkResult::Parent { child } = (unsafe { fork()? }) else {
+            drop(listener);
+            let Err(error) = execute_command(command, sandbox);
+            exit_after_start_failure(command, error)
+        };
+        Ok(Self {
+            pid: child,
+            groups: ProcessGroups::default(),
+            listener,
+            mode_guard,
+            replacement_guard,
+            guard_process: None,
+            sentinel,
+            is_stopped: false,
+            exit_code: None,
+        })
+    }
+
+    /// Returns the code that the process exited with, or `None` if the node died or requested a
+    /// kill. With `is_stdout_result`, code 0 also means that every writer has closed stdout.
+    pub fn wait(
+        mut self,
+        node_pid: Pid,
+        signals: &SignalFd,
+        is_stdout_result: bool,
+    ) -> Result<Option<u8>> {
+        (self.groups.add_group(self.pid)).context("cannot watch the process group")?;
+        let stdout = (is_stdout_result.then(OutputPipe::take_stdout).transpose())
+            .context("cannot watch stdout")?;
+        let mut remaining_time = STDOUT_CLOSE_TIMEOUT;
+        loop {
+            let awaited_pipe = stdout.as_ref().filter(|_| self.exit_code.is_some());
+            let start_time = Instant::now();
+            let has_call = self.wait_for_event(signals, awaited_pipe)?;
+            while let Some(signal) = signals.read_signal()? {
+                // The node is the sender of its death signal. The parent changes only once the node's
+                // last thread has exited, which a hung disk can delay beyond the lease.
+                let sender_pid = Pid::from_raw(signal.ssi_pid.cast_signed());
+                if sender_pid == node_pid || getppid() != node_pid {
+                    return Ok(None);
+                }
+                ensure!(
+                    signal.ssi_signo != KILL_REQUEST as u32,
+                    "process {sender_pid} sent {KILL_REQUEST} to its reaper"
+                );
+                self.reap_children()?;
+            }
+            match (self.exit_code, &stdout) {
+                (None, _) => {}
+                (Some(0), Some(stdout)) => match stdout.get_state()? {
+                    PipeState::Closed => return Ok(Some(0)),
+                    PipeState::Empty if !self.is_stopped => {
+                        remaining_time =
+                            remaining_time.saturating_sub(start_time.elapsed().min(TICK));
+                        ensure!(
+                            !remaining_time.is_zero(),
+                            "a descendant kept stdout open for {STDOUT_CLOSE_TIMEOUT:?} after the \
+                             program had exited; wait for it, or redirect its stdout"
+                        );
+                    }
+                    PipeState::Empty | PipeState::Unread => {}
+                },
+                (exit_code, _) => return Ok(exit_code),
+            }
+            if has_call {
+                self.answer_call()?;
+            }
+        }
+    }
+
+    /// Waits for a signal or a system call, and with `pipe` for its closing or a [`TICK`]. Returns
+    /// whether there is a system call.
+    fn wait_for_event(&self, signals: &SignalFd, pipe: Option<&OutputPipe>) -> nix::Result<bool> {
+        let listener = self.listener.as_ref().map(AsFd::as_fd);
+        let sources = (listener.into_iter().chain([signals.as_fd()]))
+            .map(|descriptor| PollFd::new(descriptor, PollFlags::POLLIN))
+            .chain(pipe.map(|pipe| PollFd::new(pipe.as_fd(), PollFlags::empty())));
+        let mut sources = Vec::from_iter(sources);
+        let timeout_ms = pipe.map(|_| TICK.as_millis() as u16);
+        poll(&mut sources, PollTimeout::from(timeout_ms))?;
+        Ok(listener.is_some() && sources[0].any() == Some(true))
+    }
+
+    fn answer_call(&mut self) -> Result<()> {
+        // The first call is the `setpgid` between entering the sandbox and executing the command.
+        if let Some(mut guard) = self.replacement_guard.take() {
+            (guard.attach_process(self.pid)).context("cannot open the sandbox's namespace")?;
+            let process = HelperProcess::spawn(|| {
+                // These take effect when their last descriptor closes.
+                drop((std::mem::take(&mut self.groups), self.listener.take()));
+                let Err(error) = guard.watch_paths();
+                print_error(&error);
+            });
+            self.guard_process = Some(process.context("cannot watch the protected paths")?);
+        }
+        let mut outcome = Ok(());
+        let listener = self.listener.as_ref().expect("a call has a listener");
+        listener.answer_call(|call| match &self.mode_guard {
+            Some(guard) if ModeGuard::SYSTEM_CALLS.contains(&call.data.nr.into()) => {
+                guard.check_call(call)
+            }
+            _ => {
+                outcome = self.groups.handle_call(call);
+                outcome.as_ref().copied().map_err(|_| Errno::EPERM)
+            }
+        });
+        outcome.context("cannot watch a new process group")
+    }
+
+    /// Relays the sentinel's stops and records `exit_code`. Fails if a signal killed the process.
+    fn reap_children(&mut self) -> Result<()> {
+        let flags = WaitPidFlag::WNOHANG | WaitPidFlag::WUNTRACED | WaitPidFlag::WCONTINUED;
+        let guard_pid = self.guard_process.as_ref().map(|process| process.pid);
+        loop {
+            // Another descendant may get the ID of the process after its exit.
+            let function_pid = self.exit_code.is_none().then_some(self.pid);
+            match waitpid(None, Some(flags)) {
+                Ok(WaitStatus::StillAlive) | Err(Errno::ECHILD) => return Ok(()),
+                Ok(WaitStatus::Exited(pid, code)) if Some(pid) == function_pid => {
+                    self.exit_code = Some(code as u8);
+                }
+                Ok(WaitStatus::Signaled(pid, signal, _)) if Some(pid) == function_pid => {
+                    bail!("killed by {signal}")
+                }
+                Ok(WaitStatus::Exited(pid, _) | WaitStatus::Signaled(pid, ..))
+                    if Some(pid) == guard_pid =>
+                {
+                    bail!("killed because its sandbox cannot be maintained")
+                }
+                Ok(status) => {
+                    if let Some(signal) = self.sentinel.find_relayed_signal(status) {
+                        self.is_stopped = signal == Signal::SIGSTOP;
+                        self.groups.send_signal(signal);
+                    }
+                }
+                Err(error) => return Err(error).context("cannot read a process's status"),
+            }
+        }
+    }
+}
+
+/// Replaces this process with the function's.
+fn execute_command(command: &[OsString], sandbox: Option<Sandbox>) -> Result<Infallible> {
+    SigSet::empty().thread_set_mask()?;
+    // When memory runs out, the kernel then kills a function, and not the node with all its work.
+    let _ = fs::write("/proc/self/oom_score_adj", FUNCTION_OOM_SCORE_ADJUSTMENT);
+    if let Some(sandbox) = sandbox {
+        // The node's lock on its directory is an open descriptor, and so a way around the sandbox.
+        for entry in Vec::from_iter(Process::myself()?.fd()?.flatten()) {
+            if matches!(&entry.target, FDTarget::Path(path) if path.is_dir()) {
+                // SAFETY: the call changes only a flag, and fails if the descriptor has been closed.
+                unsafe { libc::fcntl(entry.fd, libc::F_SETFD, libc::FD_CLOEXEC) };
+            }
+        }
+        sandbox.enter().context("cannot enter the sandbox")?;
+    }
+    let mut function_command = std::process::Command::new(&command[0]);
+    restore_variables(&mut function_command);
+    let error = function_command
+        .args(&command[1..])
+        .env_remove(SANDBOX_VARIABLE)
+        .process_group(0)
+        .exec();
+    Err(error.into())
+}

@@ -1,0 +1,133 @@
+//! Notices when an operator replaces a protected path of a running function.
+//!
+//! Mounts and Landlock rules belong to files, not to names, and Linux detaches a mount when another
+//! namespace deletes its mount point. A new file is unprotected until this module has reacted.
+
+use std::convert::Infallible;
+use std::fs::{self, File};
+use std::os::fd::{AsFd, AsRawFd};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use nix::libc::{self, c_uint};
+use nix::poll::{PollFd, PollFlags, poll};
+use nix::sys::signal::{SigSet, Signal};
+use nix::sys::signalfd::{SfdFlags, SignalFd};
+use nix::unistd::Pid;
+
+use super::namespace::Namespace;
+use super::{Sandbox, SandboxMechanism, open_path, resolve_paths};
+
+/// Covers the changes that cause no notification, such as a replaced ancestor.
+const CHECK_INTERVAL_MS: u16 = 1000;
+/// The `libc` crate lacks these flags of `F_NOTIFY`. The first includes renaming into a directory.
+const DN_CREATE: c_uint = 0x4;
+const DN_MULTISHOT: c_uint = 0x8000_0000;
+
+pub(crate) struct ReplacementGuard {
+    hidden_directories: Vec<WatchedPath>,
+    read_only_paths: Vec<WatchedPath>,
+    mechanism: Option<SandboxMechanism>,
+    namespace: Option<Namespace>,
+}
+
+impl ReplacementGuard {
+    /// Must precede [`Sandbox::enter`], so that no replacement is missed.
+    pub fn new(sandbox: &Sandbox) -> Self {
+        let hidden_directories = resolve_paths(&sandbox.hidden_directories);
+        // A hidden directory covers whatever appears inside it.
+        let is_exposed = |path: &&PathBuf| {
+            let path = path.canonicalize().unwrap_or_else(|_| path.into());
+            !(hidden_directories.iter()).any(|hidden| path.starts_with(hidden) && path != *hidden)
+        };
+        let open_paths = |paths: &[PathBuf]| {
+            Vec::from_iter((paths.iter().filter(is_exposed)).map(|path| WatchedPath::open(path)))
+        };
+        Self {
+            hidden_directories: open_paths(&sandbox.hidden_directories),
+            read_only_paths: open_paths(&sandbox.read_only_paths),
+            mechanism: sandbox.mechanism,
+            namespace: None,
+        }
+    }
+
+    /// The process `pid` must have entered the sandbox, and not yet have run the function's code.
+    pub fn attach_process(&mut self, pid: Pid) -> Result<()> {
+        if self.mechanism != Some(SandboxMechanism::Landlock) {
+            self.namespace = Some(Namespace::open(pid)?);
+        }
+        Ok(())
+    }
+
+    /// Returns why the function must be killed. The calling process must have one thread.
+    pub fn watch_paths(mut self) -> Result<Infallible> {
+        let signals = SigSet::from(Signal::SIGIO);
+        signals.thread_block()?;
+        let signals = SignalFd::with_flags(&signals, SfdFlags::SFD_NONBLOCK)?;
+        let paths = (self.hidden_directories.iter().chain(&self.read_only_paths))
+            .flat_map(|watched| [Some(watched.path.clone()), watched.path.canonicalize().ok()]);
+        let _directories = Vec::from_iter(paths.filter_map(|path| watch_parent(&path?)));
+        loop {
+            self.protect_replacements()?;
+            let mut sources = [PollFd::new(signals.as_fd(), PollFlags::POLLIN)];
+            poll(&mut sources, CHECK_INTERVAL_MS)?;
+            signals.read_signal()?;
+        }
+    }
+
+    fn protect_replacements(&mut self) -> Result<()> {
+        // A new mount would also hide the readable files that the directory is yet to receive.
+        for directory in &self.hidden_directories {
+            let path = directory.path.display();
+            ensure!(!directory.is_replaced(), "{path} was replaced");
+        }
+        // No Landlock rule allows a new file.
+        let Some(namespace) = &self.namespace else {
+            return Ok(());
+        };
+        for watched in &mut self.read_only_paths {
+            if watched.is_replaced() {
+                *watched = WatchedPath::open(&watched.path);
+                let outcome = namespace.mount_read_only(&watched.path);
+                // Otherwise the path has changed again, and a later check handles that.
+                if watched.path.exists() && !watched.is_replaced() {
+                    outcome?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+struct WatchedPath {
+    path: PathBuf,
+    /// While this is open, no replacement can get the same inode number.
+    file: Option<File>,
+}
+
+impl WatchedPath {
+    fn open(path: &Path) -> Self {
+        Self {
+            path: path.into(),
+            file: open_path(path).ok(),
+        }
+    }
+
+    /// Returns whether `path` exists and is not `file`.
+    fn is_replaced(&self) -> bool {
+        let get_id = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
+        let original = self.file.as_ref().and_then(|file| file.metadata().ok());
+        fs::metadata(&self.path).is_ok_and(|current| Some(get_id(current)) != original.map(get_id))
+    }
+}
+
+/// While the result is open, this process gets SIGIO for each new entry beside `path`. With inotify,
+/// a user could have only 128 such processes.
+fn watch_parent(path: &Path) -> Option<File> {
+    let directory = File::open(path.parent()?).ok()?;
+    let events = DN_CREATE | DN_MULTISHOT;
+    // SAFETY: `F_NOTIFY` takes an integer, and the descriptor is open.
+    unsafe { libc::fcntl(directory.as_raw_fd(), libc::F_NOTIFY, events) };
+    Some(directory)
+}
