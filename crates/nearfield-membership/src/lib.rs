@@ -23,7 +23,7 @@ pub use agent::{Agent, AgentAction, AgentConfig, ExitReason};
 pub use controller::Planner;
 pub use controller::{
     Command, Controller, ControllerAction, ControllerEndpoint, FunctionChange, MapProblem,
-    Operation, OperationError, RecoveryError, ReplicatedLog,
+    Operation, OperationError, Precondition, RecoveryError, ReplicatedLog, Traffic,
 };
 pub use lease::{FENCING_DELAY, HEARTBEAT_INTERVAL, LEASE_DURATION};
 pub use map::placement::{DEFAULT_COPYSET_WIDTH, interleave_zones};

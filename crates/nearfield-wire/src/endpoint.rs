@@ -68,9 +68,13 @@ impl Capabilities {
     /// [`Method::Submit`](crate::Method::Submit), and the copies of submitted requests.
     pub const SUBMISSIONS: Self = Self(1 << 8);
 
+    /// A controller accepts changes to functions that have a precondition.
+    pub const CONDITIONAL_CHANGES: Self = Self(1 << 16);
+
     /// Every addition that this release has.
     pub const SUPPORTED: Self = Self(
         Self::CALLS.0
+            | Self::CONDITIONAL_CHANGES.0
             | Self::REFERENCES.0
             | Self::LOAD_REPORTS.0
             | Self::REPLICA_QUERIES.0

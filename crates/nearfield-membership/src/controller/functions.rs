@@ -3,6 +3,7 @@
 use nearfield_wire::Sha256Digest;
 use serde::{Deserialize, Serialize};
 
+use super::Precondition;
 use crate::map::*;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,9 +27,51 @@ pub enum FunctionChange {
         version: String,
         force: bool,
     },
+    /// Sends all requests to `version`. Like the next, it requires a leader with
+    /// [`CONDITIONAL_CHANGES`](nearfield_wire::Capabilities::CONDITIONAL_CHANGES).
+    Activate {
+        version: String,
+    },
+    /// Refused unless `precondition` holds, or `change` has been made already.
+    Conditional {
+        precondition: Precondition,
+        change: Box<Self>,
+    },
 }
 
 impl FunctionChange {
+    /// Returns a change that deploys `new` only while the entry of its version is `expected`.
+    pub fn replace_version(expected: Option<&FunctionVersion>, new: &FunctionVersion) -> Self {
+        Self::Deploy(new.clone().into()).with_precondition(Precondition::Version {
+            version: new.version.clone(),
+            expected: expected.cloned().map(Box::new),
+        })
+    }
+
+    pub fn with_precondition(self, precondition: Precondition) -> Self {
+        Self::Conditional {
+            precondition,
+            change: self.into(),
+        }
+    }
+
+    /// Returns whether the function `name` of `map` has the change, or why the change is refused.
+    pub fn is_applied(&self, map: &ClusterMap, name: &str) -> Result<bool, String> {
+        let changed = self.apply_to(map, name)?;
+        let current = map.get_functions().get(name).cloned().unwrap_or_default();
+        Ok(changed == *current
+            && (self.get_activated_version())
+                .is_none_or(|version| map.get_active_versions().get(name) == Some(version)))
+    }
+
+    fn get_activated_version(&self) -> Option<&String> {
+        match self {
+            Self::Activate { version } => Some(version),
+            Self::Conditional { change, .. } => change.get_activated_version(),
+            _ => None,
+        }
+    }
+
     /// Returns the function `name` of `map` after the change, or why the change is refused. A change
     /// that has been made already leaves the function as it is.
     pub fn apply_to(&self, map: &ClusterMap, name: &str) -> Result<Function, String> {
@@ -76,6 +119,22 @@ impl FunctionChange {
                     .take_if(|canary| is_active || canary.version == *version);
                 retire_version(edit_version(&mut function, name, version)?);
             }
+            Self::Activate { version } => {
+                map.require_published(name, version)?;
+                function.canary = None;
+            }
+            Self::Conditional {
+                precondition,
+                change,
+            } => {
+                if matches!(**change, Self::Conditional { .. }) {
+                    return Err("a change can have only one precondition".into());
+                }
+                if !change.is_applied(map, name)? {
+                    precondition.check_map(map, name)?;
+                }
+                return change.apply_to(map, name);
+            }
         }
         Ok(function)
     }
@@ -86,6 +145,9 @@ impl FunctionChange {
             && (!function.versions.is_empty() || draft.get_functions().contains_key(name))
         {
             draft.set_function(name, function);
+            if let Some(version) = self.get_activated_version() {
+                draft.set_active_version(name, version);
+            }
         }
     }
 }

@@ -17,6 +17,7 @@ mod observations;
 mod operation;
 #[cfg(feature = "simulation")]
 mod planner;
+mod precondition;
 mod proposals;
 mod reconfiguration;
 mod recovery;
@@ -38,6 +39,7 @@ pub use self::map_recovery::RecoveryError;
 pub use self::operation::{Operation, OperationError};
 #[cfg(feature = "simulation")]
 pub use self::planner::Planner;
+pub use self::precondition::{Precondition, Traffic};
 pub use self::verification::MapProblem;
 use self::verification::Verification;
 use crate::rules::Rule;

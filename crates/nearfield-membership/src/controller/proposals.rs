@@ -4,6 +4,7 @@
 //! most nodes propose the same, and otherwise after a delay, as the most frequent proposal. The
 //! settings of a pinned version change only when most nodes propose the same change. A shorter
 //! retention needs every member: it cannot be taken back, and a node that is cut off would miss it.
+//! `retention` and `error_retention` each have their own vote.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -72,6 +73,7 @@ impl Proposals {
             let has_majority = 2 * proposal_count.node_count > member_count;
             let mut function = (draft.get_functions().get(name))
                 .map_or_else(Function::default, |found| Function::clone(found));
+            let mut version = proposed.clone();
             let is_accepted = match function.find_version(&proposed.version) {
                 _ if proposed.is_package() || proposed.state != VersionState::Published => false,
                 None => {
@@ -84,19 +86,22 @@ impl Proposals {
                     has_majority || !is_minority && now >= proposal_count.since + COLLECTION_DELAY
                 }
                 Some(pinned) if pinned.is_package() || pinned.state != proposed.state => false,
-                Some(pinned) if proposed.shortens_retention(pinned) => {
-                    pinned.digest == proposed.digest && proposal_count.node_count >= member_count
+                Some(pinned) if pinned.digest == proposed.digest => {
+                    let retentions = self.choose_retentions(name, pinned, proposed, member_count);
+                    let settings = if has_majority { proposed } else { pinned };
+                    version = settings.with_retentions(retentions);
+                    has_majority || version != *pinned
                 }
-                Some(pinned) if pinned.digest == proposed.digest => has_majority,
                 // The version was pinned before its code was installed.
                 Some(pinned) => {
                     pinned.files_digest.is_none()
                         && proposed.files_digest.is_some()
                         && pinned.declaration == proposed.declaration
+                        && !proposed.shortens_retention(pinned)
                 }
             };
             if is_accepted {
-                function.set_version(proposed.clone());
+                function.set_version(version);
                 draft.set_function(name, function);
                 if *is_default && draft.find_active_version(name).is_none()
                     // A map of release 0.3.0 names an active version before any is pinned.
@@ -108,6 +113,35 @@ impl Proposals {
                 }
             }
         }
+    }
+
+    /// Returns each retention of `proposed` that has enough votes, and otherwise that of `pinned`.
+    fn choose_retentions(
+        &self,
+        function: &str,
+        pinned: &FunctionVersion,
+        proposed: &FunctionVersion,
+        member_count: usize,
+    ) -> [Duration; 2] {
+        std::array::from_fn(|index| {
+            let [old, new] = [pinned, proposed].map(|version| version.get_retentions()[index]);
+            let voters = self.0.values().filter(|entry| {
+                entry.proposals.iter().any(|other| {
+                    other.function == function
+                        && other.version.version == pinned.version
+                        && other.version.digest == pinned.digest
+                        && other.version.get_retentions()[index] == new
+                })
+            });
+            let required_count = match new < old {
+                true => member_count,
+                false => member_count / 2 + 1,
+            };
+            match voters.count() >= required_count {
+                true => new,
+                false => old,
+            }
+        })
     }
 
     fn count_proposals(&self) -> Vec<ProposalCount<'_>> {

@@ -31,7 +31,7 @@ pub struct FunctionVersion {
     pub version: String,
     /// Covers the files and the keys of the declaration that affect results.
     pub digest: Sha256Digest,
-    /// The functions file's table, in JSON. This crate does not read it.
+    /// The functions file's table, in JSON.
     pub declaration: String,
     /// The digest of the files' manifest, or `None` if the version pins no file.
     pub files_digest: Option<Sha256Digest>,
@@ -99,15 +99,6 @@ impl Function {
 }
 
 impl FunctionVersion {
-    /// Returns whether this version keeps results or errors for less time than `previous`.
-    pub fn shortens_retention(&self, previous: &Self) -> bool {
-        let is_shorter = |new: Option<Duration>, old: Option<Duration>| {
-            new.unwrap_or(Duration::MAX) < old.unwrap_or(Duration::MAX)
-        };
-        is_shorter(self.retention, previous.retention)
-            || is_shorter(self.error_retention, previous.error_retention)
-    }
-
     pub fn is_package(&self) -> bool {
         self.source == CodeSource::Package
     }
@@ -117,6 +108,11 @@ impl ClusterMap {
     /// Returns every function that has had a version, by name.
     pub fn get_functions(&self) -> &BTreeMap<String, Arc<Function>> {
         &self.functions
+    }
+
+    /// Returns `version` of the function `name`, in any state.
+    pub fn find_version(&self, name: &str, version: &str) -> Option<&FunctionVersion> {
+        self.functions.get(name)?.find_version(version)
     }
 
     /// Returns `None` if the function's active version is retired, or is not pinned yet.

@@ -1,12 +1,15 @@
-//! The retentions that have been lengthened. A replica that has yet to hear of that, or that has
-//! already applied the shorter one, lets requests run again whose results other replicas still hold.
+//! Changes of retentions, and the record of those that have been lengthened.
+//!
+//! A replica that has yet to hear of a longer retention, or that has already applied the shorter one,
+//! lets requests run again whose results other replicas still hold.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterMap, Function};
+use super::{ClusterMap, Function, FunctionVersion};
+use crate::function::FunctionConfig;
 
 /// A retention of results that has applied to those whose executors had a map version below `number`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -16,6 +19,46 @@ pub struct FormerRetention {
     pub function: String,
     pub version: String,
     pub retention: Duration,
+}
+
+impl FunctionVersion {
+    /// Returns `retention` and `error_retention`, with `Duration::MAX` for no limit.
+    pub(crate) fn get_retentions(&self) -> [Duration; 2] {
+        [self.retention, self.error_retention].map(|value| value.unwrap_or(Duration::MAX))
+    }
+
+    /// Returns this version with the values of [`get_retentions`](Self::get_retentions) replaced.
+    pub(crate) fn with_retentions(&self, retentions: [Duration; 2]) -> Self {
+        let mut version = self.clone();
+        if retentions == self.get_retentions() {
+            return version;
+        }
+        let [results, errors] = retentions.map(|value| (value < Duration::MAX).then_some(value));
+        // No declaration limits the retention of results but not that of errors.
+        (version.retention, version.error_retention) = (errors.and(results), errors);
+        // A retired version has no declaration.
+        if let Ok(mut config) = FunctionConfig::from_declaration(&self.declaration) {
+            config.retention = version.retention;
+            config.error_retention = errors.filter(|_| errors != results);
+            version.declaration = config.to_declaration();
+        }
+        version
+    }
+
+    pub fn with_retentions_of(&self, other: &Self) -> Self {
+        self.with_retentions(other.get_retentions())
+    }
+
+    /// Returns this version with each retention of `other` that is longer than its own.
+    pub fn with_longer_retentions(&self, other: &Self) -> Self {
+        let (own, other) = (self.get_retentions(), other.get_retentions());
+        self.with_retentions(std::array::from_fn(|index| own[index].max(other[index])))
+    }
+
+    /// Returns whether this version keeps results or errors for less time than `previous`.
+    pub fn shortens_retention(&self, previous: &Self) -> bool {
+        std::iter::zip(self.get_retentions(), previous.get_retentions()).any(|(new, old)| new < old)
+    }
 }
 
 impl ClusterMap {

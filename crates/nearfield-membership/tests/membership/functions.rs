@@ -68,6 +68,29 @@ fn a_majority_changes_the_settings_of_a_version_but_never_its_code() {
 }
 
 #[test]
+fn each_retention_key_has_its_own_vote() {
+    let mut cluster = Cluster::start(4, 3);
+    let create_settings = |[retention, error_retention]: [u64; 2]| FunctionVersion {
+        retention: Some(seconds(retention)),
+        error_retention: Some(seconds(error_retention)),
+        ..create_version("1", 1)
+    };
+    for (host_indexes, proposed, expected) in [
+        (&[0, 1, 2, 3][..], [4, 4], [4, 4]),
+        (&[0, 1], [30, 1], [4, 4]),
+        (&[2], [30, 1], [30, 4]),
+        (&[3], [30, 1], [30, 1]),
+        (&[0, 1, 2], [20, 9], [30, 9]),
+        (&[0, 1], [50, 7], [30, 9]),
+        (&[2], [50, 8], [50, 9]),
+    ] {
+        propose_version(&mut cluster, host_indexes, &create_settings(proposed));
+        cluster.run_for(seconds(5));
+        assert_eq!(find_active(&cluster), Some(&create_settings(expected)));
+    }
+}
+
+#[test]
 fn a_version_without_files_is_completed_once() {
     let mut cluster = Cluster::start(3, 3);
     let without_files = FunctionVersion {
@@ -147,4 +170,46 @@ fn a_name_that_may_have_results_is_never_given_to_other_code() {
         );
         cluster.run_for(seconds(1));
     }
+}
+
+fn submit_change(cluster: &mut Cluster, change: &FunctionChange) -> bool {
+    let operation = Operation::ChangeFunction {
+        function: NAME.into(),
+        change: change.clone(),
+    };
+    cluster.submit_operation(operation).is_ok()
+}
+
+/// Submits both changes before either commits.
+fn assert_only_first_commits(cluster: &mut Cluster, changes: [FunctionChange; 2]) {
+    for expected in [[true, true], [true, false]] {
+        let accepted = (changes.each_ref()).map(|change| submit_change(cluster, change));
+        assert_eq!(accepted, expected);
+        cluster.run_for(seconds(1));
+        assert_eq!(changes[0].is_applied(cluster.get_map(), NAME), Ok(true));
+    }
+}
+
+#[test]
+fn a_change_commits_only_while_its_precondition_holds() {
+    let mut cluster = Cluster::start(3, 3);
+    for name in ["1", "2"] {
+        let change = FunctionChange::replace_version(None, &create_version(name, 1));
+        assert!(submit_change(&mut cluster, &change));
+    }
+    cluster.run_for(seconds(1));
+    let pinned = create_version("1", 1);
+    let replacements = ["first", "second"].map(|declaration| {
+        let new = FunctionVersion {
+            declaration: declaration.into(),
+            ..pinned.clone()
+        };
+        FunctionChange::replace_version(Some(&pinned), &new)
+    });
+    assert_only_first_commits(&mut cluster, replacements);
+    let precondition = Precondition::Traffic(Traffic::from_map(cluster.get_map(), NAME));
+    let activations = (["1", "2"].map(String::from)).map(|version| {
+        FunctionChange::Activate { version }.with_precondition(precondition.clone())
+    });
+    assert_only_first_commits(&mut cluster, activations);
 }

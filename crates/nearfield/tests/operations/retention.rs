@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use nearfield_testkit::local::FaultAction::{Heal, Isolate, Kill};
-use nearfield_testkit::local::harness::{LocalCluster, wait_until};
+use nearfield_testkit::local::harness::{LocalCluster, send_get, wait_for_value, wait_until};
+use nearfield_wire::Role;
+use serde_json::Value;
 use tempfile::NamedTempFile;
 
 use crate::BINARY;
@@ -50,6 +52,73 @@ fn fail_deployment(cluster: &LocalCluster, keys: &str) {
     );
 }
 
+/// Runs `action` between the staging and the failure of a deployment of `keys`.
+fn run_during_failing_deployment(
+    cluster: &LocalCluster,
+    keys: &str,
+    action: impl FnOnce() -> Result<()>,
+) -> Result<()> {
+    std::thread::scope(|scope| {
+        let lock_file = NamedTempFile::new()?;
+        let wait = format!("while [ -e {:?} ]; do sleep 0.1; done", lock_file.path());
+        let keys = format!("{keys}\n{}", BROKEN_FUNCTION.replace("sleep 3", &wait));
+        let deployment = scope.spawn(move || deploy_function(cluster, &keys));
+        wait_until("the versions are staged", TIMEOUT, || {
+            Ok((cluster.run_command(&["function", "list"])?).contains("/test/broken"))
+        })?;
+        action()?;
+        drop(lock_file);
+        deployment.join().unwrap().unwrap_err();
+        Ok(())
+    })
+}
+
+fn read_version(cluster: &LocalCluster) -> Result<Value> {
+    wait_for_value("a controller leads", TIMEOUT, || {
+        for node in cluster.load_config()?.list_nodes(Role::Controller) {
+            if let Ok(mut map) = send_get(&node.http_address, "/v1/admin/map")?.into_result() {
+                return Ok(Some(map["functions"][FUNCTION]["versions"][0].take()));
+            }
+        }
+        Ok(None)
+    })
+}
+
+#[test]
+fn failed_deployment_reverts_only_its_own_settings() -> Result<()> {
+    let cluster = start_cluster()?;
+    deploy_function(&cluster, "retention = '1h'")?;
+    let mut expected = read_version(&cluster)?;
+    run_during_failing_deployment(&cluster, "max_runtime = '7s'", || Ok(()))?;
+    assert_eq!(read_version(&cluster)?, expected);
+    for keys in ["retention = '30d'", "retention = '30d'\nmax_runtime = '7s'"] {
+        run_during_failing_deployment(&cluster, keys, || {
+            deploy_function(&cluster, keys)?;
+            expected = read_version(&cluster)?;
+            Ok(())
+        })?;
+        assert_eq!(read_version(&cluster)?, expected, "{keys}");
+    }
+    Ok(())
+}
+
+#[test]
+fn failed_deployment_undoes_no_retirement() -> Result<()> {
+    let cluster = start_cluster()?;
+    deploy_function(&cluster, "")?;
+    let mut retirement = None;
+    run_during_failing_deployment(&cluster, "max_runtime = '7s'", || {
+        let arguments = ["function", "retire", FUNCTION, "1", "--force"];
+        retirement = Some(cluster.build_command(&arguments).spawn()?);
+        wait_until("the deployment is reverted", TIMEOUT, || {
+            Ok(!(cluster.run_command(&["function", "list"])?).contains("/test/broken"))
+        })
+    })?;
+    assert_eq!(read_version(&cluster)?["state"], "retired");
+    assert!(retirement.unwrap().wait()?.success());
+    Ok(())
+}
+
 #[test]
 fn failed_deployment_erases_no_outcome() -> Result<()> {
     let cluster = start_cluster()?;
@@ -87,6 +156,28 @@ fn retention_is_not_shortened_while_a_replica_is_cut_off() -> Result<()> {
     cluster.apply_fault(Heal, "compute-1")?;
     cluster.run_command(&["status", "--wait", "60s"])?;
     assert_eq!(request_outcomes(&cluster, "edge-2")?, 2.0);
+    Ok(())
+}
+
+#[test]
+fn restore_keeps_the_longer_value_of_each_retention() -> Result<()> {
+    let (cluster, directory) = (start_cluster()?, tempfile::tempdir()?);
+    let other_cluster = cluster.start_beside(&["--compute-nodes=3"])?;
+    let backup = directory.path().join("backup");
+    let restore_retentions = || -> Result<_> {
+        cluster.run_command(&["backup", &backup.to_string_lossy()])?;
+        other_cluster.run_command(&["restore", &backup.to_string_lossy()])?;
+        let version = read_version(&other_cluster)?;
+        Ok(["retention", "error_retention"].map(|key| version[key]["secs"].clone()))
+    };
+    deploy_function(&other_cluster, "retention = '40s'")?;
+    deploy_function(&cluster, "retention = '500s'\nerror_retention = '1s'")?;
+    assert_eq!(restore_retentions()?, [500, 40]);
+
+    // A retired version keeps its results too.
+    deploy_function(&cluster, "retention = '600s'\nerror_retention = '1s'")?;
+    cluster.run_command(&["function", "retire", FUNCTION, "1", "--force"])?;
+    assert_eq!(restore_retentions()?, [600, 40]);
     Ok(())
 }
 

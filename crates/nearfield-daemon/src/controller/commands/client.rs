@@ -6,10 +6,10 @@ use std::time::Duration;
 use anstream::eprintln;
 use anyhow::{bail, ensure};
 use futures_util::future::select_ok;
-use nearfield_membership::{ClusterMap, Operation};
+use nearfield_membership::{ClusterMap, FunctionChange, Operation};
 use nearfield_transport::{AdminClient, AdminError};
 use nearfield_wire::config::NodeConfig;
-use nearfield_wire::{ErrorCode, Role};
+use nearfield_wire::{Capabilities, ErrorCode, Role};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -17,6 +17,7 @@ use crate::config::ClusterConfig;
 use crate::controller::api::{
     BOOTSTRAP_PATH, BootstrapResponse, MAP_PATH, OPERATIONS_PATH, RECOVER_PATH, VOTERS_PATH,
 };
+use crate::monitor::status::{NodeStatus, STATUS_PATH};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// Covers a restart of the controllers, their catch-up and an election.
@@ -109,8 +110,10 @@ impl ControllerClient {
     /// Submits `operation` once, and leaves it time to commit.
     pub(super) async fn submit_operation(&self, operation: &Operation) -> anyhow::Result<()> {
         self.query_leader::<()>(async |controller| {
+            let status: NodeStatus = self.admin.get_json(controller, STATUS_PATH).await?;
+            let operation = downgrade_operation(operation.clone(), status.capabilities);
             self.admin
-                .post_json(controller, OPERATIONS_PATH, operation)
+                .post_json(controller, OPERATIONS_PATH, &operation)
                 .await
         })
         .await?;
@@ -182,5 +185,20 @@ impl ControllerClient {
             );
             sleep(POLL_INTERVAL).await;
         }
+    }
+}
+
+/// Returns the form of `operation` that a controller with `capabilities` can decode. Until the leader
+/// is upgraded, only the command checks a precondition, just before it submits the change.
+fn downgrade_operation(operation: Operation, capabilities: Capabilities) -> Operation {
+    match operation {
+        Operation::ChangeFunction {
+            function,
+            change: FunctionChange::Conditional { change, .. },
+        } if !capabilities.contains(Capabilities::CONDITIONAL_CHANGES) => match *change {
+            FunctionChange::Activate { version } => Operation::Activate { function, version },
+            change => Operation::ChangeFunction { function, change },
+        },
+        operation => operation,
     }
 }

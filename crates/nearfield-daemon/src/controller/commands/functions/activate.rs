@@ -2,11 +2,10 @@
 
 use anyhow::{Context, ensure};
 use nearfield_membership::function::FunctionConfig;
-use nearfield_membership::{Canary, ClusterMap, FunctionChange, VersionState};
+use nearfield_membership::{Canary, ClusterMap, FunctionChange, Traffic, VersionState};
 use nearfield_wire::FunctionName;
 use nearfield_wire::config::NodeConfig;
 
-use super::traffic::Traffic;
 use super::{ControllerClient, FULL_SHARE_PPM};
 use crate::monitor::functions::{FunctionsStatus, START_WORKERS_PATH, VersionPhase};
 
@@ -23,6 +22,21 @@ impl ControllerClient {
         share_ppm: u32,
         force: bool,
     ) -> anyhow::Result<()> {
+        self.set_share(name, version, share_ppm, force, None)
+            .await?;
+        Ok(())
+    }
+
+    /// Like [`activate_function`](Self::activate_function), for a caller whose decision may depend on
+    /// the traffic being `expected`. Returns the resulting traffic.
+    pub(super) async fn set_share(
+        &self,
+        name: &FunctionName,
+        version: &str,
+        share_ppm: u32,
+        force: bool,
+        expected: Option<Traffic>,
+    ) -> anyhow::Result<Traffic> {
         let function = name.to_string();
         let map = self.read_map().await?;
         let pinned = map
@@ -37,9 +51,15 @@ impl ControllerClient {
         }
         let canary = map.get_functions()[&function].canary.as_ref();
         let traffic = match share_ppm {
-            FULL_SHARE_PPM => self.commit_activation(&function, version).await?,
+            FULL_SHARE_PPM => {
+                let change = FunctionChange::Activate {
+                    version: version.into(),
+                };
+                self.commit_traffic(&function, change, expected).await?
+            }
             0 if canary.is_some_and(|canary| canary.version == version) => {
-                self.commit_canary(&function, None).await?
+                let expected = expected.or(Some(Traffic::from_map(&map, &function)));
+                (self.commit_traffic(&function, FunctionChange::SetCanary(None), expected)).await?
             }
             0 => {
                 ensure!(
@@ -53,11 +73,14 @@ impl ControllerClient {
                     version: version.into(),
                     share_ppm,
                 };
-                self.commit_canary(&function, Some(canary)).await?
+                let change = FunctionChange::SetCanary(Some(canary));
+                self.commit_traffic(&function, change, expected).await?
             }
         };
         self.wait_for_propagation(name).await?;
-        traffic.check_unchanged(&self.read_map().await?, &function)
+        (traffic.check_unchanged(&self.read_map().await?, &function))
+            .map_err(anyhow::Error::msg)?;
+        Ok(traffic)
     }
 
     /// Starts the workers of `version` on the nodes that have stopped them. Returns those nodes.
@@ -140,7 +163,13 @@ impl ControllerClient {
         self.change_function(&function, change).await?;
         self.wait_for_propagation(name).await?;
         loop {
-            let statuses = self.poll_functions(&self.read_map().await?).await?;
+            let map = self.read_map().await?;
+            ensure!(
+                (map.find_version(&function, version))
+                    .is_none_or(|current| current.state == VersionState::Retired),
+                "a later command has deployed version {version:?} of {name} again"
+            );
+            let statuses = self.poll_functions(&map).await?;
             let statuses = statuses
                 .iter()
                 .filter_map(|(_, status)| status.find_version(&function, version));

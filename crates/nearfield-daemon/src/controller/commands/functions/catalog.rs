@@ -6,7 +6,7 @@ use anstream::println;
 use anyhow::{Context, ensure};
 use futures_util::future::join_all;
 use nearfield_membership::{
-    ClusterMap, Function, FunctionChange, FunctionVersion, MapPosition, VersionState,
+    ClusterMap, Function, FunctionChange, FunctionVersion, MapPosition, Traffic, VersionState,
 };
 use nearfield_wire::{FunctionName, Sha256Digest};
 use nearfield_worker::package::{ChunkLocation, Manifest};
@@ -123,8 +123,9 @@ impl FunctionRestoration<'_> {
             // An activation ends the canary, and must precede the retirement of its predecessor.
             restored_versions
                 .sort_by_key(|saved| Some(&saved.version) != self.saved_active_version);
+            let mut traffic = Traffic::from_map(self.map, self.name);
             for saved in restored_versions {
-                let result = self.restore_traffic(saved).await;
+                let result = self.restore_traffic(saved, &mut traffic).await;
                 results.push(result.with_context(|| describe_version(self.name, saved)));
             }
         }
@@ -134,24 +135,32 @@ impl FunctionRestoration<'_> {
     /// Restores the declaration and the package of `saved`. It retires nothing and moves no traffic.
     async fn restore_version(&self, saved: &FunctionVersion) -> anyhow::Result<()> {
         let description = describe_version(self.name, saved);
-        let current = (self.map.get_functions().get(self.name))
-            .and_then(|function| function.find_version(&saved.version))
-            .filter(|current| current.state != VersionState::Staged);
+        let previous = self.lengthen_retentions(saved).await?;
+        let previous = previous.as_ref();
+        let current = previous.filter(|current| current.state != VersionState::Staged);
         ensure!(
             current.is_none_or(|current| current.digest == saved.digest),
             "the cluster has given this version another declaration or other files"
         );
-        let target = match current {
-            Some(current) if self.is_map_newer || saved.state == VersionState::Retired => current,
-            Some(current) if saved.shortens_retention(current) => {
-                println!(
-                    "{description} is left as it is, because the backup's shorter retention would delete results; to apply that, deploy it again"
-                );
-                current
+        let target = &match current {
+            None => saved.clone(),
+            Some(current) if self.is_map_newer || saved.state == VersionState::Retired => {
+                current.clone()
             }
-            // The nodes' own functions files decide the settings of an installed version.
-            Some(current) if !current.is_package() && current.state == saved.state => current,
-            _ => saved,
+            Some(current) if has_installed_settings(current, saved) => current.clone(),
+            Some(current) => {
+                let target = saved.with_longer_retentions(current);
+                if target != *saved {
+                    let outcome = match target == *current {
+                        true => "is left as it is",
+                        false => "keeps the longer of each retention",
+                    };
+                    println!(
+                        "{description} {outcome}, because the backup's shorter retention would delete outcomes; to apply that, deploy it again"
+                    );
+                }
+                target
+            }
         };
         let is_unchanged = current == Some(target);
         if target.is_package() && target.state == VersionState::Published {
@@ -168,27 +177,70 @@ impl FunctionRestoration<'_> {
             let (name, chunks) = (&self.parsed_name, self.chunks.to_vec());
             (self
                 .client
-                .deploy_saved_version(name, target, manifest, chunks))
+                .deploy_saved_version(name, previous, target, manifest, chunks))
             .await?;
         } else if is_unchanged {
             return Ok(());
         } else {
-            let change = FunctionChange::Deploy(target.clone().into());
+            let change = FunctionChange::replace_version(previous, target);
             self.client.change_function(self.name, change).await?;
         }
         println!("{description} is restored");
         Ok(())
     }
 
-    /// Gives `saved` the share that it has in the backup, or retires it.
-    async fn restore_traffic(&self, saved: &FunctionVersion) -> anyhow::Result<()> {
+    /// Applies each longer retention of `saved` in a step of its own, which no failure reverts.
+    /// Returns the version's entry.
+    async fn lengthen_retentions(
+        &self,
+        saved: &FunctionVersion,
+    ) -> anyhow::Result<Option<FunctionVersion>> {
+        let current = self.map.find_version(self.name, &saved.version);
+        let Some(outdated) = current.filter(|current| {
+            !self.is_map_newer
+                && current.digest == saved.digest
+                && current.shortens_retention(saved)
+                && !has_installed_settings(current, saved)
+        }) else {
+            return Ok(current.cloned());
+        };
+        let lengthened = outdated.with_longer_retentions(saved);
+        let change = FunctionChange::replace_version(current, &lengthened);
+        self.client.change_function(self.name, change).await?;
+        println!(
+            "{} has the backup's longer retention",
+            describe_version(self.name, saved)
+        );
+        Ok(Some(lengthened))
+    }
+
+    /// Gives `saved` the share that it has in the backup, or retires it. It fails if another
+    /// command has changed `traffic`, which it updates.
+    async fn restore_traffic(
+        &self,
+        saved: &FunctionVersion,
+        traffic: &mut Traffic,
+    ) -> anyhow::Result<()> {
         let (client, name, version) = (self.client, &self.parsed_name, &saved.version);
         let description = describe_version(self.name, saved);
         let map = client.read_map().await?;
+        // Publishing a version that was retired while active reactivates it, and nodes activate a
+        // function's first installed version.
+        let current = Traffic::from_map(&map, self.name);
+        if traffic.active.is_none()
+            && map.find_active_version(self.name).is_some_and(|active| {
+                !active.is_package()
+                    || self.map.get_active_versions().get(self.name) == Some(&active.version)
+            })
+        {
+            *traffic = current;
+        }
         if saved.state == VersionState::Retired {
             if map.require_published(self.name, version).is_ok() {
+                (traffic.check_unchanged(&map, self.name)).map_err(anyhow::Error::msg)?;
                 let is_function_removed = self.saved_active_version.is_none();
                 (client.retire_function(name, version, is_function_removed)).await?;
+                *traffic = Traffic::from_map(&client.read_map().await?, self.name);
                 println!("{description} is retired");
             }
             return Ok(());
@@ -207,7 +259,8 @@ impl FunctionRestoration<'_> {
         {
             return Ok(());
         }
-        match (client.activate_function(name, version, share_ppm, false)).await {
+        let result = client.set_share(name, version, share_ppm, false, Some(traffic.clone()));
+        match result.await.map(|committed| *traffic = committed) {
             Ok(()) if share_ppm == FULL_SHARE_PPM => println!("{description} is active"),
             Ok(()) => println!(
                 "{description} gets {} of the requests",
@@ -221,6 +274,11 @@ impl FunctionRestoration<'_> {
         }
         Ok(())
     }
+}
+
+/// Returns whether the nodes' own functions files decide the settings of `current`, and still will.
+fn has_installed_settings(current: &FunctionVersion, saved: &FunctionVersion) -> bool {
+    !current.is_package() && [current.state, saved.state] == [VersionState::Published; 2]
 }
 
 fn describe_version(name: &str, version: &FunctionVersion) -> String {

@@ -2,15 +2,18 @@
 //!
 //! A staged version gets no request, and only `activate` moves traffic. So a crash of this command
 //! or of a node, at any step, leaves the active version serving, and the command can be repeated.
+//! Each write of a version expects the entry that the command has read or written last.
 
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anstream::eprintln;
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use nearfield_membership::function::FunctionConfig;
-use nearfield_membership::{ClusterMap, FunctionChange, FunctionVersion, QUORUM, VersionState};
+use nearfield_membership::{
+    ClusterMap, FunctionChange, FunctionVersion, QUORUM, Traffic, VersionState,
+};
 use nearfield_wire::FunctionName;
 use nearfield_wire::config::NodeConfig;
 use nearfield_worker::package::{ChunkLocation, FileScanner, Manifest};
@@ -23,56 +26,99 @@ use crate::monitor::functions::{FunctionsStatus, VersionPhase};
 
 /// Nodes retry a published version, so their errors may predate this command's upload.
 const STALE_ERROR_TIMEOUT: Duration = Duration::from_secs(10);
+/// Starts the declaration of a published version while a failing command may still revert it. A
+/// concurrent command that succeeds with the same settings removes it, and so prevents that. Nodes of
+/// earlier releases reject a new field or key, but not whitespace.
+const UNCONFIRMED_PREFIX: char = ' ';
 
 struct Deployment {
     name: String,
     manifest: Manifest,
     /// Includes every chunk of `manifest`.
     chunks: Vec<ChunkLocation>,
+    /// The entry that is staged.
     version: FunctionVersion,
-    /// The same version, if it was published before this command.
+    /// The map's entry before this command.
     previous: Option<FunctionVersion>,
+    /// The entry once the workers have started. No retention is shorter than before.
+    confirmed: FunctionVersion,
     /// If there is one, `version` still has the previous retentions.
     retention_change: Option<RetentionChange>,
 }
 
 impl Deployment {
+    fn new(
+        name: String,
+        previous: Option<&FunctionVersion>,
+        mut target: FunctionVersion,
+        manifest: Manifest,
+        chunks: Vec<ChunkLocation>,
+    ) -> Self {
+        target.state = VersionState::Published;
+        let retention_change =
+            previous.and_then(|previous| RetentionChange::find(&name, previous, &target));
+        // Even a change of only a retention is marked. The new map version reveals cut-off nodes.
+        let changes_settings =
+            previous.is_some_and(|old| old.state == VersionState::Published && *old != target);
+        let (mut version, confirmed) = match &retention_change {
+            Some(RetentionChange { previous, .. }) => (
+                target.with_retentions_of(previous),
+                target.with_longer_retentions(previous),
+            ),
+            None => (target.clone(), target),
+        };
+        if changes_settings {
+            version.declaration.insert(0, UNCONFIRMED_PREFIX);
+        }
+        version.state = VersionState::Staged;
+        Self {
+            name,
+            manifest,
+            chunks,
+            version,
+            previous: previous.cloned(),
+            confirmed,
+            retention_change,
+        }
+    }
+
     fn prepare(
         config: FunctionConfig,
         scanner: &FileScanner,
         map: &ClusterMap,
     ) -> anyhow::Result<Self> {
         let name = config.name.to_string();
-        let mut local = scan_declaration(config, scanner, map)?;
+        let local = scan_declaration(config, scanner, map)?;
         let manifest = local.manifest.clone().map_err(anyhow::Error::msg)?;
         let mut version = local.to_package_version().map_err(anyhow::Error::msg)?;
-        let retention_change = RetentionChange::find(map, &name, &version);
-        if let Some(RetentionChange { previous, .. }) = &retention_change {
-            local.config.retention = previous.retention;
-            local.config.error_retention = previous.error_retention;
-            version = local.to_package_version().map_err(anyhow::Error::msg)?;
-        }
         (FunctionChange::Deploy(version.clone().into()).apply_to(map, &name))
             .map_err(anyhow::Error::msg)?;
-        let previous = map.require_published(&name, &version.version).ok().cloned();
-        if let Some(previous) = &previous {
-            version.declaration = local.config.to_redeclaration(&previous.declaration);
+        if let Ok(published) = map.require_published(&name, &version.version) {
+            version.declaration = local.config.to_redeclaration(&published.declaration);
         }
-        Ok(Self {
-            name,
-            chunks: manifest.locate_chunks(&local.config.directory),
-            manifest,
-            version,
-            previous,
-            retention_change,
-        })
+        let previous = map.find_version(&name, &version.version);
+        let chunks = manifest.locate_chunks(&local.config.directory);
+        Ok(Self::new(name, previous, version, manifest, chunks))
+    }
+
+    /// Returns the same version, if it was published before this command.
+    fn find_published(&self) -> Option<&FunctionVersion> {
+        (self.previous.as_ref()).filter(|previous| previous.state == VersionState::Published)
     }
 
     /// Whether the nodes run the version from their own functions files, which this command leaves.
     fn is_installed(&self) -> bool {
-        self.previous
-            .as_ref()
+        self.find_published()
             .is_some_and(|previous| !previous.is_package())
+    }
+
+    /// Returns a change from the settings that this command has staged to those of `new`.
+    fn create_replacement(&self, new: &FunctionVersion) -> FunctionChange {
+        let expected = FunctionVersion {
+            state: VersionState::Published,
+            ..self.version.clone()
+        };
+        FunctionChange::replace_version(Some(&expected), new)
     }
 
     fn create_publication(&self) -> FunctionChange {
@@ -104,7 +150,7 @@ impl Deployment {
                 .error
                 .as_ref()
                 .filter(|_| version.ready_workers < version.expected_workers)
-                && (self.previous.is_none() || elapsed > STALE_ERROR_TIMEOUT)
+                && (self.find_published().is_none() || elapsed > STALE_ERROR_TIMEOUT)
             {
                 bail!("{} failed on {}: {error}", self.describe(), node.name);
             }
@@ -173,6 +219,9 @@ impl ControllerClient {
         for deployment in &deployments {
             lines.push(self.publish_version(deployment, activate).await?);
         }
+        for deployment in &packages {
+            (self.confirm_settings(deployment).await).with_context(|| lines.join("\n"))?;
+        }
         let changes = packages
             .iter()
             .flat_map(|deployment| &deployment.retention_change);
@@ -180,31 +229,58 @@ impl ControllerClient {
         Ok(lines.join("\n"))
     }
 
-    /// Deploys `version` of the function `name` from a backup, and moves no traffic.
+    /// Deploys `version` of the function `name` from a backup in place of the entry `previous`, and
+    /// moves no traffic.
     pub(super) async fn deploy_saved_version(
         &self,
         name: &FunctionName,
+        previous: Option<&FunctionVersion>,
         version: &FunctionVersion,
         manifest: Manifest,
         chunks: Vec<ChunkLocation>,
     ) -> anyhow::Result<()> {
         let map = self.read_map().await?;
-        let previous = map.require_published(&name.to_string(), &version.version);
-        let deployment = Deployment {
-            name: name.to_string(),
+        let deployment = Deployment::new(
+            name.to_string(),
+            previous,
+            version.clone(),
             manifest,
             chunks,
-            version: FunctionVersion {
-                state: VersionState::Staged,
-                ..version.clone()
-            },
-            previous: previous.ok().cloned(),
-            retention_change: None,
-        };
+        );
         self.stage_or_revert_versions(&map, &[&deployment]).await?;
         self.change_function(&deployment.name, deployment.create_publication())
             .await?;
+        self.confirm_settings(&deployment).await?;
         self.wait_for_propagation(name).await
+    }
+
+    async fn confirm_settings(&self, deployment: &Deployment) -> anyhow::Result<()> {
+        if deployment.confirmed.declaration != deployment.version.declaration {
+            let change = deployment.create_replacement(&deployment.confirmed);
+            (self.advance_deployment(deployment, change).await).with_context(|| {
+                format!("cannot confirm the settings of {}", deployment.describe())
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Commits `change`, unless a concurrent command has completed the same deployment.
+    async fn advance_deployment(
+        &self,
+        deployment: &Deployment,
+        change: FunctionChange,
+    ) -> anyhow::Result<ClusterMap> {
+        let error = match self.change_function(&deployment.name, change).await {
+            Ok(map) => return Ok(map),
+            Err(error) => error,
+        };
+        let map = self.read_map().await?;
+        let current = map.find_version(&deployment.name, &deployment.version.version);
+        let is_complete = current.is_some_and(|current| {
+            *current == deployment.confirmed
+                || (deployment.retention_change.iter()).any(|change| change.new == *current)
+        });
+        is_complete.then_some(map).ok_or(error)
     }
 
     /// Returns whether enough running nodes have synced the package of `version`.
@@ -231,8 +307,11 @@ impl ControllerClient {
             let FunctionVersion {
                 version, digest, ..
             } = deployment.version.clone();
-            let change = match &deployment.previous {
-                Some(previous) => FunctionChange::Deploy(previous.clone().into()),
+            let change = match deployment.find_published() {
+                Some(previous) if previous.declaration == deployment.version.declaration => {
+                    continue;
+                }
+                Some(previous) => deployment.create_replacement(previous),
                 None => FunctionChange::Discard { version, digest },
             };
             if let Err(error) = self.change_function(&deployment.name, change).await {
@@ -248,17 +327,11 @@ impl ControllerClient {
         deployments: &[&Deployment],
     ) -> anyhow::Result<()> {
         let mut map_version = 0;
-        for Deployment {
-            name,
-            manifest,
-            chunks,
-            version,
-            ..
-        } in deployments
-        {
-            self.upload_package(map, manifest, chunks).await?;
-            let change = FunctionChange::Deploy(version.clone().into());
-            map_version = self.change_function(name, change).await?.get_version();
+        for deployment in deployments {
+            (self.upload_package(map, &deployment.manifest, &deployment.chunks)).await?;
+            let change =
+                FunctionChange::replace_version(deployment.previous.as_ref(), &deployment.version);
+            map_version = (self.advance_deployment(deployment, change).await?).get_version();
         }
         let started_at = Instant::now();
         loop {
@@ -301,7 +374,8 @@ impl ControllerClient {
             .await?;
         let active = map.find_active_version(name).map(|active| &active.version);
         let state = if activate || active.is_none() {
-            self.activate_function(&name.parse()?, version, FULL_SHARE_PPM, false)
+            let expected = (!activate).then(|| Traffic::from_map(&map, name));
+            self.set_share(&name.parse()?, version, FULL_SHARE_PPM, false, expected)
                 .await?;
             "active".into()
         } else {

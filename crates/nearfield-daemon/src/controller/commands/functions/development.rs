@@ -61,7 +61,8 @@ impl ControllerClient {
                     !active.is_package() && !declared.contains(&active.version)
                 })
             {
-                self.commit_activation(name, first).await?;
+                let version = first.clone();
+                (self.commit_traffic(name, FunctionChange::Activate { version }, None)).await?;
             }
             for old in &function.versions {
                 if !old.is_package()

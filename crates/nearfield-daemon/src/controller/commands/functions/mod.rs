@@ -157,15 +157,13 @@ impl ControllerClient {
             function: name.into(),
             change: change.clone(),
         };
-        // A change that has become invalid is submitted once more, for the leader's error message.
-        self.commit_operation(&operation, |map| {
-            let current = map.get_functions().get(name).cloned().unwrap_or_default();
-            change
-                .apply_to(map, name)
-                .is_ok_and(|changed| changed == *current)
-        })
-        .await?;
-        self.read_map().await
+        loop {
+            let map = self.read_map().await?;
+            if change.is_applied(&map, name).map_err(anyhow::Error::msg)? {
+                return Ok(map);
+            }
+            self.submit_operation(&operation).await?;
+        }
     }
 
     /// Returns the status of each compute node that is active in `map` and answers.

@@ -1,12 +1,13 @@
 //! The last step of `function deploy`: changes the retentions of versions that have outcomes.
 //!
 //! A shorter retention deletes outcomes at once and cannot be taken back. So a version is staged and
-//! published with the retentions that it had, and gets its new ones after all else has succeeded.
+//! published with the retentions that it had, and then gets those that are longer. It gets shorter
+//! ones after all else has succeeded.
 
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use nearfield_membership::{ClusterMap, FunctionChange, FunctionVersion, VersionState};
+use nearfield_membership::{FunctionChange, FunctionVersion, VersionState};
 
 use super::ControllerClient;
 
@@ -14,13 +15,16 @@ use super::ControllerClient;
 pub(super) struct RetentionChange {
     function: String,
     pub previous: FunctionVersion,
-    new: FunctionVersion,
+    pub new: FunctionVersion,
 }
 
 impl RetentionChange {
     /// Returns `None` if `version` of `function` keeps its retentions, or can have no outcome.
-    pub fn find(map: &ClusterMap, function: &str, version: &FunctionVersion) -> Option<Self> {
-        let previous = (map.get_functions().get(function)?).find_version(&version.version)?;
+    pub fn find(
+        function: &str,
+        previous: &FunctionVersion,
+        version: &FunctionVersion,
+    ) -> Option<Self> {
         // A deployment leaves the settings of a serving version to the nodes' own functions files.
         let is_installed = previous.state == VersionState::Published && !previous.is_package();
         let differs = (previous.retention, previous.error_retention)
@@ -76,14 +80,15 @@ impl ControllerClient {
                 let names = self.wait_for_confirmations(&change.function, &[]).await?;
                 ensure!(
                     names.is_empty(),
-                    "the versions are deployed with their previous retentions, because these nodes do not answer and would serve expired results: {}\n\
+                    "the versions are deployed, but no retention is shortened, because these nodes do not answer and would serve expired results: {}\n\
                      Reconnect, stop or remove them, and repeat the command",
                     names.join(", ")
                 );
             }
         }
         for change in changes {
-            let deployment = FunctionChange::Deploy(change.new.clone().into());
+            let expected = change.new.with_longer_retentions(&change.previous);
+            let deployment = FunctionChange::replace_version(Some(&expected), &change.new);
             (self.change_function(&change.function, deployment).await)
                 .with_context(|| format!("cannot confirm that {}", change.describe()))?;
             lines.push(change.describe());
