@@ -11,6 +11,7 @@
 
 mod ballot;
 mod claim_record;
+mod cluster_time;
 mod database;
 mod engine;
 mod event;
@@ -32,6 +33,7 @@ mod storage;
 mod topology;
 
 pub use ballot::Ballot;
+pub use cluster_time::{ClockReadings, TimeBounds};
 pub use database::{OpenError, read_disk_label, read_stored_map, repair_salvaged_outcomes};
 pub use engine::{
     Engine, GrantReport, KeyReport, Match, OutcomeReport, ResultSample, SearchPage, Statistics,

@@ -1,4 +1,4 @@
-//! How long outcomes live: the wall clock, and the retentions and deletions in the map.
+//! How long outcomes live: the cluster time, and the retentions and deletions in the map.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -8,10 +8,10 @@ use nearfield_wire::binding::strip_binding;
 use nearfield_wire::{FunctionName, IdentityRef, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::OutcomeKind;
 use crate::limits::EXPIRY_MARGIN;
 use crate::outcome::{OutcomeRecord, Stamp};
 use crate::rule::Rule;
+use crate::{OutcomeKind, TimeBounds};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Retention {
@@ -24,8 +24,10 @@ pub(crate) type Retentions = BTreeMap<Vec<u8>, BTreeMap<Vec<u8>, Retention>>;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Lifetimes {
-    /// One instant on the monotonic clock and since the Unix epoch.
-    reference: Option<(Time, Duration)>,
+    /// One instant on the monotonic clock and in cluster time.
+    reference: Option<(Time, TimeBounds)>,
+    /// Whether `reference` comes from enough clocks to end an outcome.
+    is_time_confirmed: bool,
     pub now: Time,
     map_version: u64,
     pub retentions: Retentions,
@@ -35,8 +37,9 @@ pub(crate) struct Lifetimes {
 }
 
 impl Lifetimes {
-    pub fn set_unix_time(&mut self, now: Time, unix_time: Duration) {
-        (self.now, self.reference) = (now, Some((now, unix_time)));
+    pub fn set_cluster_time(&mut self, now: Time, bounds: TimeBounds, is_confirmed: bool) {
+        (self.now, self.reference) = (now, Some((now, bounds)));
+        self.is_time_confirmed = is_confirmed;
     }
 
     pub fn set_map(&mut self, map: &ClusterMap) {
@@ -63,13 +66,24 @@ impl Lifetimes {
         self.retentions = functions.collect();
     }
 
+    /// Returns a Unix second that has certainly begun. Outcomes expire by it.
     pub fn get_unix_seconds(&self) -> Option<u64> {
-        let (reference, unix_time) = self.reference?;
-        Some(unix_time.saturating_add(self.now - reference).as_secs())
+        let bounds = self.get_time_bounds().filter(|_| self.is_time_confirmed)?;
+        Some(bounds.earliest.as_secs())
+    }
+
+    /// Returns the last Unix second that may have begun. Outcomes are dated by it.
+    fn get_latest_seconds(&self) -> Option<u64> {
+        Some(self.get_time_bounds()?.latest.as_secs())
+    }
+
+    fn get_time_bounds(&self) -> Option<TimeBounds> {
+        let (reference, bounds) = self.reference?;
+        Some(bounds.advance_by(self.now - reference))
     }
 
     pub fn create_stamp(&self, retention: Option<Duration>) -> Stamp {
-        let saved_at = self.get_unix_seconds();
+        let saved_at = self.get_latest_seconds();
         Stamp {
             saved_at,
             expires_at: saved_at
@@ -108,10 +122,9 @@ impl Lifetimes {
     pub fn has_ended(&self, record: &OutcomeRecord) -> bool {
         let stamp = record.header.stamp;
         // An executor with a newer map may know of a longer retention.
-        let is_retention_known = stamp.map_version <= self.map_version
-            || self.is_due_within(stamp.expires_at, Duration::ZERO);
-        self.is_deleted(record)
-            || is_retention_known && self.is_due_within(self.get_expiry(record), Duration::ZERO)
+        let is_retention_known =
+            stamp.map_version <= self.map_version || self.is_due(stamp.expires_at);
+        self.is_deleted(record) || is_retention_known && self.is_due(self.get_expiry(record))
     }
 
     /// Returns whether one replica may answer with `record`. Near its expiry, replicas with faster
@@ -121,7 +134,7 @@ impl Lifetimes {
         record.header.kind == OutcomeKind::Result
             && is_committed
             && !self.is_deleted(record)
-            && !self.is_due_within(self.find_earliest_expiry(record), EXPIRY_MARGIN)
+            && !self.may_be_due_elsewhere(self.find_earliest_expiry(record))
     }
 
     /// Returns the expiry of the result `record` under the shortest retention that it has ever had.
@@ -143,7 +156,7 @@ impl Lifetimes {
     /// Returns the highest age in seconds that `record` can have by any replica's clock.
     pub fn compute_age(&self, record: &OutcomeRecord) -> Option<u32> {
         let stamp = record.header.stamp;
-        let Some((saved_at, now)) = stamp.saved_at.zip(self.get_unix_seconds()) else {
+        let Some((saved_at, now)) = stamp.saved_at.zip(self.get_latest_seconds()) else {
             // An outcome of release 0.3.0 expires regardless of the current retention.
             return stamp.expires_at.map(|_| u32::MAX);
         };
@@ -155,10 +168,14 @@ impl Lifetimes {
         record.is_deleted_by(&self.deletions)
     }
 
-    fn is_due_within(&self, expires_at: Option<u64>, margin: Duration) -> bool {
-        expires_at
-            .zip(self.get_unix_seconds())
-            .is_some_and(|(expires_at, now)| expires_at <= now + margin.as_secs())
+    fn is_due(&self, expires_at: Option<u64>) -> bool {
+        expires_at.is_some() && expires_at <= self.get_unix_seconds()
+    }
+
+    fn may_be_due_elsewhere(&self, expires_at: Option<u64>) -> bool {
+        expires_at.is_some_and(|expires_at| {
+            Some(expires_at.saturating_sub(EXPIRY_MARGIN.as_secs())) <= self.get_latest_seconds()
+        })
     }
 }
 

@@ -40,6 +40,16 @@ pub(crate) enum Message {
     Notice(Key, Notice),
     /// The read of a referenced result. Requires `Capabilities::REFERENCES`.
     Read(Key, ReadMessage),
+    /// Requires `Capabilities::CLUSTER_TIME`.
+    Clock(ClockMessage),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum ClockMessage {
+    /// Asks for the wall clock, at this time on the sender's monotonic clock.
+    Query(Duration),
+    /// The time of the query, and the wall clock's time since the Unix epoch.
+    Reading(Duration, Duration),
 }
 
 /// A [`TransferMessage`](nearfield_wire::link::TransferMessage) that owns its bytes.

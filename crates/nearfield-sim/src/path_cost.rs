@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use nearfield_client::CallResult;
-use nearfield_replication::classify_message;
+use nearfield_replication::{MessageKind, classify_message};
 use nearfield_wire::link::LinkMessage;
 use nearfield_wire::{Channel, Packet};
 
@@ -29,7 +29,7 @@ impl PathCost {
             Ok(Packet::Message(Channel::Control, _)) => return,
             Ok(Packet::Message(Channel::Replica, payload)) => match classify_message(payload) {
                 (kind, Some(_)) => format!("{kind:?}"),
-                (nearfield_replication::MessageKind::CatchUp, None) => return,
+                (MessageKind::CatchUp | MessageKind::Clock, None) => return,
                 _ => "other replica message".into(),
             },
             Ok(Packet::Message(Channel::Link, payload)) => match LinkMessage::decode(payload) {

@@ -71,10 +71,14 @@ impl Capabilities {
     /// A controller accepts changes to functions that have a precondition.
     pub const CONDITIONAL_CHANGES: Self = Self(1 << 16);
 
+    /// Compute nodes read each other's wall clocks.
+    pub const CLUSTER_TIME: Self = Self(1 << 12);
+
     /// Every addition that this release has.
     pub const SUPPORTED: Self = Self(
         Self::CALLS.0
             | Self::CONDITIONAL_CHANGES.0
+            | Self::CLUSTER_TIME.0
             | Self::REFERENCES.0
             | Self::LOAD_REPORTS.0
             | Self::REPLICA_QUERIES.0

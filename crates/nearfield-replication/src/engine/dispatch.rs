@@ -41,6 +41,7 @@ impl<S: Storage> Engine<S> {
                     .handle_upload_message(shared, sender.node, key, message)
             }
             Message::Read(key, message) => self.dispatch_read_message(sender.node, key, message)?,
+            Message::Clock(message) => self.handle_clock_message(sender.node, message),
             Message::Notice(key, notice) => {
                 self.coordinator.discard_latency_sample(sender.node);
                 self.dispatch_notice(key, notice);

@@ -5,6 +5,7 @@
 
 mod acceptor;
 mod calls;
+mod clocks;
 mod completions;
 mod coordinator;
 mod dispatch;
@@ -34,6 +35,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use self::acceptor::Acceptor;
+use self::clocks::Clocks;
 use self::coordinator::Coordinator;
 use self::downloads::Downloads;
 use self::gaps::Polls;
@@ -68,6 +70,7 @@ pub struct Engine<S> {
     uploads: Uploads,
     reads: Reads,
     parking: Parking,
+    clocks: Clocks,
     /// The other nodes whose lookups and claims the acceptor has answered in this batch.
     requesters: Vec<(Key, NodeId)>,
     /// The latest sync that the executor waits for.
@@ -107,6 +110,7 @@ impl<S: Storage> Engine<S> {
             uploads: Uploads::default(),
             reads: Reads::new(None),
             parking: Parking::default(),
+            clocks: Clocks::default(),
             requesters: Vec::new(),
             awaited_sync: SyncId::default(),
             next_maintenance: maintenance_time,
@@ -122,15 +126,6 @@ impl<S: Storage> Engine<S> {
         self.coordinator.claim_deadline = deadline;
     }
 
-    /// Sets the wall clock, which only retention and the times of outcomes use. Until it is set,
-    /// nothing expires.
-    pub fn set_unix_time(&mut self, now: Time, unix_time: Duration) {
-        self.acceptor
-            .replica
-            .lifetimes
-            .set_unix_time(now, unix_time);
-    }
-
     /// Returns whether the node holds a claim or is about to send one. The kill timer must then be
     /// armed before [`handle_batch_end`](Self::handle_batch_end).
     pub fn holds_claims(&self) -> bool {
@@ -139,10 +134,16 @@ impl<S: Storage> Engine<S> {
 
     /// Handles the payload of a message on the Replica channel.
     pub fn handle_message(&mut self, now: Time, face: FaceId, payload: &[u8]) {
-        let Some(node) = self.shared.links.record_arrival(face) else {
+        let decoded = decode_message(payload);
+        let node = match decoded {
+            // It is no sign that the peer receives or answers requests.
+            Ok((_, Message::Clock(_))) => self.shared.links.find_node(face),
+            _ => self.shared.links.record_arrival(face),
+        };
+        let Some(node) = node else {
             return;
         };
-        let Ok((generation, message)) = decode_message(payload) else {
+        let Ok((generation, message)) = decoded else {
             self.shared.counters.malformed_messages += 1;
             return;
         };
@@ -296,6 +297,7 @@ impl<S: Storage> Engine<S> {
                     operation.repeat_held_claim(context)
                 });
             self.acceptor.run_maintenance(shared);
+            self.query_next_clock();
             self.run_repair(|repair, context| repair.refetch_live_outcomes(context))?;
         }
         if self.shared.wakeup.check_deadline(now, self.next_deletion) {

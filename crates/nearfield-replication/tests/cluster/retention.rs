@@ -10,6 +10,7 @@ use crate::scenario::Scenario;
 
 const SHORT_RETENTION: Option<Duration> = Some(Duration::from_secs(2));
 const LONG_RETENTION: Option<Duration> = Some(Duration::from_secs(40));
+const CLOCK_OFFSETS_SECONDS: [i64; 2] = [-86_400, 86_400];
 
 /// Node 2 never applies the short retention, under which the others run the request again.
 #[test]
@@ -154,4 +155,46 @@ fn replicas_refetch_what_they_expired_while_their_clocks_were_ahead() {
     (0..2).for_each(|node| cluster.nodes[node].clock_offset_seconds = 0);
     cluster.nodes[2].is_paused = false;
     cluster.wait_until(4, |cluster| (0..2).all(|node| has_copy(cluster, node)));
+}
+
+/// Node 0 executes the request and is one of its replicas.
+#[test]
+fn clock_that_is_wrong_from_the_start_does_not_shift_retention() {
+    for offset_seconds in CLOCK_OFFSETS_SECONDS {
+        let mut cluster = Cluster::start(3);
+        cluster.function.retention = LONG_RETENTION;
+        cluster.set_retention(LONG_RETENTION);
+        cluster.expect_outcome(Call::Claim, 1, 0);
+        cluster.run_for_millis(100);
+        cluster.nodes[0].clock_offset_seconds = offset_seconds;
+        cluster.restart_node(0);
+        cluster.wait_until_replicated();
+        cluster.expect_outcome(Call::Claim, 0, 1);
+        cluster.run_for_millis(38_000);
+        assert!(has_copy(&mut cluster, 0));
+        (0..3).for_each(|node| cluster.expect_outcomes(Call::Lookup, node, 0..2));
+        cluster.run_for_millis(5000);
+        for node in 0..3 {
+            let storage = cluster.get_engine(node).get_storage();
+            assert_eq!(storage.get_entry_count(Table::Outcomes), 0);
+        }
+    }
+}
+
+#[test]
+fn neither_of_two_clocks_shortens_retention() {
+    for offset_seconds in CLOCK_OFFSETS_SECONDS {
+        let mut cluster = Cluster::start(2);
+        cluster.function.retention = LONG_RETENTION;
+        cluster.set_retention(LONG_RETENTION);
+        cluster.expect_outcome(Call::Claim, 0, 0);
+        cluster.nodes[0].clock_offset_seconds = offset_seconds;
+        cluster.run_for_millis(15_000);
+        cluster.expect_outcome(Call::Claim, 0, 1);
+        cluster.expect_outcome(Call::Claim, 1, 2);
+        cluster.nodes[0].clock_offset_seconds = 0;
+        cluster.run_for_millis(15_000);
+        assert!(has_copy(&mut cluster, 0) && has_copy(&mut cluster, 1));
+        (0..2).for_each(|node| cluster.expect_outcomes(Call::Lookup, node, 0..3));
+    }
 }
