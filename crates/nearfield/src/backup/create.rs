@@ -2,7 +2,6 @@
 
 use std::collections::HashSet;
 use std::path::Path;
-use std::time::UNIX_EPOCH;
 
 use anstream::println;
 use anyhow::Context;
@@ -24,7 +23,7 @@ pub async fn create_backup(path: &Path, cluster: &ClusterArguments) -> anyhow::R
     let mut writer = ArchiveWriter::create(path)?;
     let client = ControllerClient::new(config.clone())?;
     let map = client.read_map().await?;
-    let unix_seconds = UNIX_EPOCH.elapsed()?.as_secs();
+    let unix_seconds = client.read_cluster_clock().await.get_deletion_seconds();
     let mut log_entries = RestoreLog::read_entries(&config)?;
     log_entries.extend(list_unlogged_deletions(&map, &log_entries, unix_seconds));
     let mut credentials = Files::new();

@@ -1,6 +1,10 @@
 //! `delete`, and `reset` and `inspect` without parameters.
 
-use anyhow::Result;
+use std::process::Command;
+use std::time::UNIX_EPOCH;
+
+use anyhow::{Result, ensure};
+use nearfield_daemon::controller::RestoreLog;
 use nearfield_testkit::local::FaultAction::{Heal, Isolate, Kill, Restart};
 use nearfield_testkit::local::harness::{LocalCluster, compute_params_sha256};
 use serde_json::Value;
@@ -145,5 +149,63 @@ fn reset_selects_errors_by_digest_time_or_function() -> Result<()> {
     assert_eq!(reset("--all")?, "cleared 20 requests");
     assert_eq!(reset("--all")?, "cleared 0 requests");
     assert_eq!(read_execution_ids(&cluster)?, result_ids);
+    Ok(())
+}
+
+/// Runs a command whose wall clock is ahead by `offset_seconds`, and returns its standard output.
+fn run_with_clock_offset(
+    cluster: &LocalCluster,
+    offset_seconds: i64,
+    arguments: &[&str],
+) -> Result<String> {
+    let directory = tempfile::tempdir()?;
+    let library = directory.path().join("wall_clock_offset.so");
+    let status = Command::new("cc")
+        .args([
+            "-shared",
+            "-fPIC",
+            &format!("-DOFFSET_SECONDS={offset_seconds}"),
+            "-o",
+        ])
+        .arg(&library)
+        .arg(concat!(
+            env!("CARGO_MANIFEST_DIR"),
+            "/tests/operations/wall_clock_offset.c"
+        ))
+        .status()?;
+    ensure!(status.success(), "cc failed with {status}");
+    let output = cluster
+        .build_command(arguments)
+        .env("LD_PRELOAD", library)
+        .output()?;
+    ensure!(output.status.success(), "{arguments:?} failed: {output:?}");
+    Ok(String::from_utf8(output.stdout)?)
+}
+
+#[test]
+fn commands_use_the_cluster_time_instead_of_their_own_clock() -> Result<()> {
+    const DAY_SECONDS: i64 = 86_400;
+    let (_file, cluster) = start_cluster()?;
+    let result_ids = read_execution_ids(&cluster)?;
+    cluster.call(EDGES[0], FUNCTION, &format_params(0, "error"))?;
+    let delete = ["delete", FUNCTION, "--older-than=1h", "--yes"];
+    run_with_clock_offset(&cluster, DAY_SECONDS, &delete)?;
+    assert_eq!(read_execution_ids(&cluster)?, result_ids);
+    let output = run_with_clock_offset(&cluster, DAY_SECONDS, &["reset", FUNCTION, "--since=1h"])?;
+    assert_eq!(output.trim(), "cleared 1 request");
+
+    // `restore` deletes up to the logged time.
+    for offset_seconds in [-DAY_SECONDS, DAY_SECONDS] {
+        let start_seconds = UNIX_EPOCH.elapsed()?.as_secs();
+        let delete = ["delete", FUNCTION, "--function-version=1", "--yes"];
+        run_with_clock_offset(&cluster, offset_seconds, &delete)?;
+        let expected_seconds = start_seconds..UNIX_EPOCH.elapsed()?.as_secs();
+        let entries = RestoreLog::read_entries(&cluster.load_config()?)?;
+        let logged = entries.last().unwrap().as_deletion().unwrap();
+        assert!(
+            expected_seconds.contains(&logged.unix_seconds),
+            "{logged:?}"
+        );
+    }
     Ok(())
 }

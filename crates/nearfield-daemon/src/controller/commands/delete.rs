@@ -1,7 +1,7 @@
 //! `delete`, which commits a deletion to the map and waits until no node serves the old outcomes.
 
 use std::io::{self, ErrorKind};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use anstream::{eprint, eprintln};
 use anyhow::{Context, ensure};
@@ -54,12 +54,11 @@ struct Counts {
 impl Arguments {
     pub(super) async fn run(self, client: &ControllerClient) -> anyhow::Result<String> {
         let (_, mut selector) = self.target.parse_target(self.function_version)?;
-        let now = UNIX_EPOCH.elapsed().context("the clock is before 1970")?;
         // Times are whole seconds, so only an age of zero includes the current one.
-        selector.saved_before = self
-            .older_than
-            .filter(|age| !age.is_zero())
-            .map(|age| now.saturating_sub(age).as_secs());
+        if let Some(age) = self.older_than.filter(|age| !age.is_zero()) {
+            let now = client.read_cluster_clock().await.get_bounds().earliest;
+            selector.saved_before = Some(now.saturating_sub(age).as_secs());
+        }
         selector.includes_undated = self.include_undated;
 
         let deadline = self
@@ -102,16 +101,17 @@ impl ControllerClient {
         offline_nodes: &[String],
     ) -> anyhow::Result<()> {
         let log = RestoreLog::open(&self.config).context("nothing was deleted")?;
+        let clock = self.read_cluster_clock().await;
         let (cluster_id, deletion) = self.commit_deletion(selector).await?;
-        let unix_time = UNIX_EPOCH.elapsed()?;
+        let unix_seconds = clock.get_deletion_seconds();
         let entry = LogEntry::Deletion(DatedDeletion {
             cluster_id,
             deletion,
-            unix_seconds: unix_time.as_secs(),
+            unix_seconds,
             is_time_upper_bound: false,
         });
-        let second_end =
-            Instant::now() + Duration::from_secs(unix_time.as_secs() + 1).abs_diff(unix_time);
+        let second_end = Instant::now()
+            + Duration::from_secs(unix_seconds + 1).saturating_sub(clock.get_bounds().earliest);
         (log.append_entries(&[entry]))
             .context("the deletion is committed, but not logged; repeat the command")?;
         self.confirm_deletion(&selector.function.to_string(), offline_nodes)

@@ -6,6 +6,7 @@ use anstream::eprintln;
 use anyhow::{bail, ensure};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
+use jiff::Timestamp;
 use nearfield_transport::AdminError;
 use nearfield_wire::config::NodeConfig;
 use nearfield_wire::{ErrorCode, Failure, Role, Selector};
@@ -23,8 +24,8 @@ pub struct Arguments {
     #[command(flatten)]
     target: TargetArguments,
     /// Every failure since this time, such as 03:12, 2027-01-08T03:12Z or 10m
-    #[arg(long, value_name = "TIME", group = "target", value_parser = parse_unix_seconds)]
-    since: Option<u64>,
+    #[arg(long, value_name = "TIME", group = "target", value_parser = validate_time)]
+    since: Option<String>,
     /// Every failure of the function
     #[arg(long, group = "target")]
     all: bool,
@@ -33,17 +34,27 @@ pub struct Arguments {
     function_version: Option<String>,
 }
 
-fn parse_unix_seconds(text: &str) -> anyhow::Result<u64> {
-    Ok(parse_time(text)?.as_second().try_into().unwrap_or(0))
+fn validate_time(text: &str) -> anyhow::Result<String> {
+    parse_time(text, Timestamp::now()).map(|_| text.into())
+}
+
+async fn resolve_unix_seconds(client: &ControllerClient, text: &str) -> anyhow::Result<u64> {
+    let unix_time = client.read_cluster_clock().await.get_bounds().earliest;
+    let now = Timestamp::UNIX_EPOCH.checked_add(unix_time)?;
+    Ok(parse_time(text, now)?.as_second().try_into().unwrap_or(0))
 }
 
 impl Arguments {
     pub(super) async fn run(self, client: &ControllerClient) -> anyhow::Result<String> {
         let (request, selector) = self.target.parse_target(self.function_version)?;
         let Some(request) = request else {
+            let saved_since = match &self.since {
+                Some(text) => Some(resolve_unix_seconds(client, text).await?),
+                None => None,
+            };
             let count = client
                 .reset_failures(&Selector {
-                    saved_since: self.since,
+                    saved_since,
                     ..selector
                 })
                 .await?;

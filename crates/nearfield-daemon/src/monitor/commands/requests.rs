@@ -41,13 +41,13 @@ pub struct Arguments {
     #[arg(long, value_parser = PossibleValuesParser::new(ErrorCode::ALL.map(ErrorCode::as_str).into_iter().chain([RESULT_CODE, "queued", "running"])))]
     code: Option<String>,
     /// Select replies within two minutes of this time
-    #[arg(long, value_name = "TIME", value_parser = parse_time, conflicts_with_all = ["since", "until"])]
+    #[arg(long, value_name = "TIME", value_parser = parse_time_argument, conflicts_with_all = ["since", "until"])]
     at: Option<Timestamp>,
     /// Earliest time
-    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    #[arg(long, value_name = "TIME", value_parser = parse_time_argument)]
     since: Option<Timestamp>,
     /// Latest time
-    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    #[arg(long, value_name = "TIME", value_parser = parse_time_argument)]
     until: Option<Timestamp>,
     /// Print at most this many of the newest matches
     #[arg(long, value_name = "N", default_value_t = DEFAULT_RECORD_LIMIT, value_parser = clap::value_parser!(u16).range(1..))]
@@ -181,8 +181,12 @@ fn format_records(records: &[RequestRecord]) -> String {
 }
 
 /// Parses a timestamp, a local time or an age.
-pub fn parse_time(text: &str) -> anyhow::Result<Timestamp> {
-    resolve_time(text, &Zoned::now())
+pub fn parse_time(text: &str, now: Timestamp) -> anyhow::Result<Timestamp> {
+    resolve_time(text, &now.to_zoned(TimeZone::system()))
+}
+
+fn parse_time_argument(text: &str) -> anyhow::Result<Timestamp> {
+    parse_time(text, Timestamp::now())
 }
 
 fn resolve_time(text: &str, now: &Zoned) -> anyhow::Result<Timestamp> {
