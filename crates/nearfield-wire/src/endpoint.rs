@@ -74,6 +74,12 @@ impl Capabilities {
     /// Compute nodes read each other's wall clocks.
     pub const CLUSTER_TIME: Self = Self(1 << 12);
 
+    /// Repairs of submitted requests' copies, and copies of their cancellations.
+    pub const SUBMISSION_REPAIR: Self = Self(1 << 10);
+
+    /// Compute nodes tell each other which packages they have synced.
+    pub const PACKAGE_REPORTS: Self = Self(1 << 11);
+
     /// Every addition that this release has.
     pub const SUPPORTED: Self = Self(
         Self::CALLS.0
@@ -81,7 +87,9 @@ impl Capabilities {
             | Self::CLUSTER_TIME.0
             | Self::REFERENCES.0
             | Self::LOAD_REPORTS.0
+            | Self::PACKAGE_REPORTS.0
             | Self::REPLICA_QUERIES.0
+            | Self::SUBMISSION_REPAIR.0
             | Self::SUBMISSIONS.0,
     );
 
