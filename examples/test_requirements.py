@@ -49,6 +49,12 @@ def list_installations(cluster: LocalCluster) -> dict[Path, int]:
     return {path: path.stat().st_mtime_ns for path in paths}
 
 
+def restart_node(cluster: LocalCluster, fault: str) -> None:
+    cluster.apply_fault(fault, "compute-0")
+    wait = [BINARY, "status", "--wait=60s", "--data-dir", str(cluster.data_directory)]
+    subprocess.run(wait, check=True)
+
+
 def test_requirements_install_once_with_bytecode_for_all_versions(tmp_path: Path) -> None:
     write_wheel(tmp_path / "wheels", "1.0")
     write_wheel(tmp_path / "wheels", "2.0")
@@ -78,9 +84,7 @@ def test_a_later_wheel_does_not_reach_a_new_node(tmp_path: Path, version: str, b
     with start_cluster("--set", f"functions_file={json.dumps(str(path))}") as cluster:
         assert "--hash" in (tmp_path / "requirements.txt.lock").read_text()
         write_wheel(tmp_path / "index", version, build)
-        cluster.apply_fault("restart-empty", "compute-0")
-        wait = [BINARY, "status", "--wait=60s", "--data-dir", str(cluster.data_directory)]
-        subprocess.run(wait, check=True)
+        restart_node(cluster, "restart-empty")
         assert {call_function(cluster, "/tare", {"index": index}) for index in range(20)} == {"1.0"}
 
 
@@ -102,3 +106,19 @@ def test_the_installer_runs_the_functions_interpreter_inside_the_sandbox(tmp_pat
         run_function_command(cluster, "deploy", path).check_returncode()
         assert set(log_path.read_text().split()) == {"False"}
         assert call_function(cluster, "/tare", {}) == "1.0"
+
+
+@pytest.mark.parametrize("has_manifest", [True, False])
+def test_a_damaged_installation_is_replaced(tmp_path: Path, has_manifest: bool) -> None:
+    write_wheel(tmp_path / "wheels", "1.0")
+    path = write_function(tmp_path, "wheels", "tare==1.0", [sys.executable, "-c", PROGRAM])
+    with start_cluster("--set", f"functions_file={json.dumps(str(path))}") as cluster:
+        (directory,) = cluster.data_directory.glob("nodes/compute-0/packages/installations/*")
+        (bytecode_path,) = directory.glob("__pycache__/tare.*.pyc")
+        bytecode_path.chmod(0o644)
+        bytecode_path.write_bytes(bytecode_path.read_bytes().replace(b"1.0", b"0.0"))
+        if not has_manifest:
+            # Release 0.5.0 wrote none.
+            (directory / ".nearfield-manifest.json").unlink(missing_ok=True)
+        restart_node(cluster, "restart")
+        assert {call_function(cluster, "/tare", {"index": index}) for index in range(20)} == {"1.0"}

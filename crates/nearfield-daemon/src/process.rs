@@ -52,7 +52,7 @@ impl NodeContext {
             node.role
         );
         let directory = config.get_node_directory(&node.name);
-        std::fs::create_dir_all(&directory)
+        nearfield_transport::create_durable_directory(&directory, 0o777)
             .with_context(|| format!("cannot create {}", directory.display()))?;
         let local = LocalNode::load(
             node.clone(),

@@ -14,6 +14,8 @@ mod admin_client;
 #[cfg(feature = "server")]
 mod authenticator;
 mod clock;
+#[cfg(feature = "server")]
+mod durable_directory;
 mod handshake;
 #[cfg(feature = "server")]
 pub mod http;
@@ -36,6 +38,8 @@ pub use admin_client::{AdminClient, AdminError};
 #[cfg(feature = "server")]
 pub use authenticator::{Caller, MAX_CONNECTIONS_PER_CREDENTIAL};
 pub use clock::read_clock;
+#[cfg(feature = "server")]
+pub use durable_directory::create_durable_directory;
 pub use handshake::{DeviceCredentials, connect_device, connect_device_http, read_frame};
 #[cfg(feature = "server")]
 pub use handshake::{LoopbackListener, LoopbackTls, is_same_token};

@@ -232,5 +232,6 @@ pub fn save_config(data_directory: &Path, config: &ClusterConfig) -> Result<Clus
     file.as_file().sync_data()?;
     file.persist(data_directory.join(CLUSTER_FILE_NAME))
         .context("cannot write the cluster file")?;
+    std::fs::File::open(data_directory)?.sync_all()?;
     Ok(resolved)
 }

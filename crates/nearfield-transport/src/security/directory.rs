@@ -1,9 +1,8 @@
 //! The files of a credentials directory.
 
 use std::collections::BTreeMap;
-use std::fs::{DirBuilder, File};
+use std::fs::File;
 use std::io::{ErrorKind, Write};
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -15,6 +14,7 @@ use rcgen::{Issuer, KeyPair};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 
+use crate::create_durable_directory;
 use crate::security::tokens::get_unix_us;
 use crate::security::{
     Access, Grant, NodeCertificate, NodeTls, RevokedNodes, Rights, SecurityError, TokenIssuer,
@@ -321,10 +321,7 @@ pub fn write_private_file(path: &Path, content: &str) -> Result<(), SecurityErro
     let write = || {
         let mut directory = std::path::absolute(path)?;
         directory.pop();
-        DirBuilder::new()
-            .recursive(true)
-            .mode(0o700)
-            .create(&directory)?;
+        create_durable_directory(&directory, 0o700)?;
         let mut file = tempfile::NamedTempFile::new_in(&directory)?;
         file.write_all(content.as_bytes())?;
         file.as_file().sync_data()?;

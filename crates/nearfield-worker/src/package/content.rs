@@ -13,7 +13,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use nearfield_wire::{Sha256Digest, compute_sha256};
 
-use crate::package::disk::Disk;
+use crate::package::disk::{Disk, evict_cached_pages, sync_path};
 use crate::package::{CHUNK_BYTES, ChunkLocation, FileEntry, Manifest, PackageError, describe_io};
 
 pub(crate) const MANIFEST_FILE_NAME: &str = "manifest.json";
@@ -130,8 +130,12 @@ impl Package {
                 .map_err(describe_io(path))?;
             drop(guard);
             // Flushing a whole model at once would stall the syncs of results on the same disk.
-            if *length == CHUNK_BYTES {
-                (File::open(path).and_then(|file| file.sync_data())).map_err(describe_io(path))?;
+            if *length == CHUNK_BYTES
+                && let Err(error) = File::open(path).and_then(|file| file.sync_data())
+            {
+                // A repeated upload must find the chunk missing.
+                let _ = evict_cached_pages(path);
+                return Err(describe_io(path)(error));
             }
         }
         self.lock_missing_chunks().remove(digest);
@@ -145,20 +149,29 @@ impl Package {
             .try_for_each(|location| self.write_chunk(&location.digest, &location.read_chunk()?))
     }
 
-    /// Makes the complete files read-only, and gives them their executable bits.
+    /// Makes the complete files read-only and durable, and verifies them on the disk. Only then may they
+    /// run. After a failure, the chunks that the disk lacks are missing again.
     pub fn seal_files(&self) -> Result<(), PackageError> {
-        if let missing_count @ 1.. = self.lock_missing_chunks().len() {
-            return Err(PackageError::Invalid(format!(
-                "the package lacks {missing_count} chunks"
-            )));
-        }
-        self.manifest.files.iter().try_for_each(|(path, entry)| {
+        self.check_completeness()?;
+        for (path, entry) in &self.manifest.files {
             let path = self.get_files_directory().join(path);
-            seal_file(&path, entry).map_err(describe_io(&path))
-        })
+            seal_file(&path, entry).map_err(describe_io(&path))?;
+        }
+        let result = self.sync_files();
+        self.verify_chunks();
+        result.and_then(|()| self.check_completeness())
     }
 
-    /// Makes the package survive a power loss.
+    fn check_completeness(&self) -> Result<(), PackageError> {
+        match self.lock_missing_chunks().len() {
+            0 => Ok(()),
+            missing_count => Err(PackageError::Invalid(format!(
+                "the package lacks {missing_count} chunks"
+            ))),
+        }
+    }
+
+    /// Syncs and evicts every file and directory, even after one has failed.
     pub fn sync_files(&self) -> Result<(), PackageError> {
         let files = self
             .manifest
@@ -172,11 +185,12 @@ impl Package {
             .iter()
             .flat_map(|path| path.ancestors())
             .filter(|path| path.starts_with(root));
-        BTreeSet::from_iter(paths).into_iter().try_for_each(|path| {
-            File::open(path)
-                .and_then(|file| file.sync_all())
-                .map_err(describe_io(path))
-        })
+        let mut result = Ok(());
+        for path in BTreeSet::from_iter(paths) {
+            let path_result = sync_path(path).and(evict_cached_pages(path));
+            result = result.and(path_result.map_err(describe_io(path)));
+        }
+        result
     }
 
     /// Creates every file, cuts any that is too long, and finds the chunks that are wrong or absent.
@@ -195,12 +209,16 @@ impl Package {
             };
             create().map_err(describe_io(&path))?;
         }
+        self.verify_chunks();
+        Ok(())
+    }
+
+    fn verify_chunks(&self) {
         let is_damaged = |location: &ChunkLocation| location.read_chunk().is_err();
         let damaged =
             (self.locations.iter()).filter(|(_, locations)| locations.iter().any(is_damaged));
         let damaged = damaged.map(|(digest, _)| *digest).collect();
         *self.lock_missing_chunks() = damaged;
-        Ok(())
     }
 
     fn lock_missing_chunks(&self) -> MutexGuard<'_, BTreeSet<Sha256Digest>> {

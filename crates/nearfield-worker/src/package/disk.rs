@@ -6,6 +6,8 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard};
 
+use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
+
 use crate::package::{FileEntry, PackageError, describe_io};
 
 /// Has a hard link to each distinct file, named by the digest of its [`FileEntry`].
@@ -74,6 +76,20 @@ impl Disk {
             .filter(|path| path.metadata().is_ok_and(|metadata| metadata.nlink() == 1))
             .try_for_each(|path| fs::remove_file(&path).map_err(describe_io(&path)))
     }
+}
+
+/// Drops the clean cached pages of `path`, so that the next read returns what the disk has.
+///
+/// Linux marks a page clean even if its writeback fails, and reports that failure only once. So neither
+/// a cached read nor a later successful sync proves that the disk has the bytes.
+pub(crate) fn evict_cached_pages(path: &Path) -> std::io::Result<()> {
+    let advice = PosixFadviseAdvice::POSIX_FADV_DONTNEED;
+    Ok(posix_fadvise(fs::File::open(path)?, 0, 0, advice)?)
+}
+
+/// Syncs a file or a directory.
+pub(crate) fn sync_path(path: &Path) -> std::io::Result<()> {
+    fs::File::open(path)?.sync_all()
 }
 
 /// A directory that cannot be read counts as empty.

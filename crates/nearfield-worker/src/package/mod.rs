@@ -24,6 +24,7 @@ mod scanner;
 mod selection;
 mod sources;
 mod store;
+mod wheel_records;
 
 use std::path::{Path, PathBuf};
 

@@ -9,7 +9,8 @@ use std::sync::Mutex;
 use std::time::{Duration, UNIX_EPOCH};
 
 use nearfield_membership::function::FunctionConfig;
-use nearfield_wire::compute_sha256;
+use nearfield_wire::{Sha256Digest, compute_sha256};
+use sha2::{Digest, Sha256};
 
 use crate::package::manifest::HexDigest;
 use crate::package::privacy::CredentialSearch;
@@ -115,4 +116,10 @@ pub(crate) fn hash_file(
         chunk.clear();
     }
     Ok(entry)
+}
+
+pub(crate) fn compute_file_sha256(path: &Path) -> std::io::Result<Sha256Digest> {
+    let mut hasher = Sha256::new();
+    std::io::copy(&mut File::open(path)?, &mut hasher)?;
+    Ok(hasher.finalize().into())
 }

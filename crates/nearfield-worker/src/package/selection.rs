@@ -13,7 +13,7 @@ use crate::package::privacy::PrivatePaths;
 use crate::package::{PackageError, Requirements};
 
 /// Python writes these directories, and their content differs between machines.
-const BYTECODE_DIRECTORY: &str = "__pycache__";
+pub(crate) const BYTECODE_DIRECTORY: &str = "__pycache__";
 
 /// Returns paths relative to `config.directory`.
 pub(crate) fn list_pinned_paths(config: &FunctionConfig) -> Result<BTreeSet<String>, PackageError> {

@@ -1,9 +1,11 @@
 //! Which wheels a requirements file pins, and how versions share their installation.
 
 use std::collections::BTreeSet;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::time::Duration;
 
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use nearfield_worker::package::{Installation, LocalDeclaration, PackageStore, find_interpreter};
 
 use super::*;
@@ -101,4 +103,50 @@ fn installations_share_files_and_end_with_their_last_package() {
         fs::read_dir(root.path().join("objects")).unwrap().count(),
         0
     );
+}
+
+fn link_installation(root: &TempDir) -> Installation {
+    let store = PackageStore::new(root.path().into(), 0);
+    let package = store.open_package(&Manifest::default().encode()).unwrap();
+    Installation::link(&package, &[1; 32]).unwrap()
+}
+
+#[test]
+fn a_repeated_installation_does_not_link_to_a_damaged_file() {
+    let root = TempDir::new().unwrap();
+    let installation = link_installation(&root);
+    let path = installation.directory.join("weights");
+    for _ in 0..2 {
+        assert!(!installation.is_intact());
+        let target = installation.reset_staging().unwrap().join("site");
+        fs::create_dir(&target).unwrap();
+        fs::write(target.join("weights"), "123").unwrap();
+        installation.commit(&target).unwrap();
+        assert!(installation.is_intact());
+        assert_eq!(fs::read(&path).unwrap(), b"123");
+        fs::set_permissions(&path, PermissionsExt::from_mode(0o644)).unwrap();
+        fs::write(&path, [0; 3]).unwrap();
+    }
+}
+
+#[test]
+fn an_installation_without_a_manifest_is_adopted_only_if_its_records_match() {
+    let root = TempDir::new().unwrap();
+    let installation = link_installation(&root);
+    let hash = BASE64_URL_SAFE_NO_PAD.encode(nearfield_wire::compute_sha256(b"123"));
+    let record = format!("a.py,sha256={hash},3\na-1.dist-info/RECORD,,\n");
+    for (name, content) in [
+        ("a-1.dist-info/RECORD", record.as_str()),
+        ("__pycache__/a.pyc", "unverified"),
+        ("a.py", "\0\0\0"),
+    ] {
+        let path = installation.directory.join(name);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, content).unwrap();
+    }
+    assert!(!installation.adopt_files().unwrap());
+    fs::write(installation.directory.join("a.py"), "123").unwrap();
+    assert!(!installation.is_intact());
+    assert!(installation.adopt_files().unwrap() && installation.is_intact());
+    assert!(!installation.directory.join("__pycache__/a.pyc").exists());
 }

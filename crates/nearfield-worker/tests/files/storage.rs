@@ -180,3 +180,20 @@ fn a_package_does_not_take_the_reserved_space_but_an_edit_of_its_code_fits() {
     package.check_space().unwrap();
     package.copy_files(source.path()).unwrap();
 }
+
+#[test]
+fn a_package_whose_write_was_lost_is_not_sealed_until_it_is_written_again() {
+    let (source, root) = (create_directory(&["model"]), TempDir::new().unwrap());
+    let manifest = scan_directory(source.path());
+    let store = PackageStore::new(root.path().into(), 0);
+    let package = store.open_package(&manifest.encode()).unwrap();
+    package.copy_files(source.path()).unwrap();
+    // A block whose writeback has failed reads as zeros.
+    fs::write(package.get_files_directory().join("model"), [0; 5]).unwrap();
+    assert!(package.seal_files().is_err());
+    assert_eq!(package.list_missing_chunks().len(), 1);
+
+    package.copy_files(source.path()).unwrap();
+    package.seal_files().unwrap();
+    assert_eq!(scan_directory(&package.get_files_directory()), manifest);
+}

@@ -29,7 +29,7 @@ const INTERPRETER_QUERY: &str = "import sys, sysconfig; print(sys.executable); \
 static INSTALLER_LOCK: Mutex<()> = Mutex::const_new(());
 
 impl FunctionHost {
-    /// Installs the requirements of `config` unless the node has them, and puts them first on
+    /// Installs the requirements of `config` unless the node has them intact, and puts them first on
     /// `PYTHONPATH`.
     pub(super) async fn install_requirements(
         self: &Rc<Self>,
@@ -66,7 +66,7 @@ impl FunctionHost {
         })
         .await?;
         let directory = installation.directory.clone();
-        if directory.exists() {
+        if is_intact(&installation).await {
             return Ok(directory);
         }
         // The task outlives a dropped caller, so that uv is dead before the lock is free.
@@ -116,7 +116,7 @@ impl FunctionHost {
         installation: Installation,
         abandoned: impl Future<Output = ()>,
     ) -> anyhow::Result<()> {
-        if installation.directory.exists() {
+        if is_intact(&installation).await {
             return Ok(());
         }
         let staged = installation.clone();
@@ -138,7 +138,15 @@ impl FunctionHost {
         run_blocking(move || {
             let result = result.and_then(|_| Ok(installation.commit(&target)?));
             installation.reset_staging()?;
-            result
+            // An upgraded node keeps serving even if its wheels are no longer available.
+            match result {
+                Err(error) if installation.adopt_files()? => {
+                    let directory = installation.directory.display();
+                    tracing::warn!(%directory, "keeping the verified installation without its bytecode, since uv cannot replace it: {error:#}");
+                    Ok(())
+                }
+                result => result,
+            }
         })
         .await
     }
@@ -169,6 +177,11 @@ impl FunctionHost {
             ..create_runner_options(&self.context, gateway)?
         })
     }
+}
+
+async fn is_intact(installation: &Installation) -> bool {
+    let installation = installation.clone();
+    run_blocking(move || installation.is_intact()).await
 }
 
 /// Release 0.4.0 installed into the package. Its wheels may have had no hashes, so only those files

@@ -1,16 +1,15 @@
 //! Writes the lock file that gives each requirement the hashes of its wheels.
 
 use std::collections::BTreeSet;
-use std::fs;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use nearfield_membership::function::FunctionConfig;
-use sha2::{Digest, Sha256};
 
 use super::{Requirements, find_interpreter};
 use crate::package::disk::list_directory;
+use crate::package::scanner::compute_file_sha256;
 use crate::package::{PackageError, describe_io};
 
 /// Resolves the unpinned lines of `source` with uv, and returns the path of the new file.
@@ -149,7 +148,7 @@ fn pin_local_wheels(
     for path in &paths {
         line += &format!(
             " --hash=sha256:{}",
-            hash_wheel(path).map_err(describe_io(path))?
+            hex::encode(compute_file_sha256(path).map_err(describe_io(path))?)
         );
     }
     Ok(line)
@@ -166,10 +165,4 @@ fn is_wheel_of(path: &Path, requirement: &str) -> bool {
     let name = parts.next().unwrap_or_default().replace(['_', '.'], "-");
     file_name.ends_with(".whl")
         && requirement == format!("{name}=={}", parts.next().unwrap_or_default())
-}
-
-fn hash_wheel(path: &Path) -> std::io::Result<String> {
-    let mut hasher = Sha256::new();
-    std::io::copy(&mut fs::File::open(path)?, &mut hasher)?;
-    Ok(hex::encode(hasher.finalize()))
 }
