@@ -80,6 +80,9 @@ impl Capabilities {
     /// Compute nodes tell each other which packages they have synced.
     pub const PACKAGE_REPORTS: Self = Self(1 << 11);
 
+    /// A controller accepts restored deletions beyond the limit for deletions.
+    pub const RESTORED_DELETIONS: Self = Self(1 << 17);
+
     /// Every addition that this release has.
     pub const SUPPORTED: Self = Self(
         Self::CALLS.0
@@ -89,6 +92,7 @@ impl Capabilities {
             | Self::LOAD_REPORTS.0
             | Self::PACKAGE_REPORTS.0
             | Self::REPLICA_QUERIES.0
+            | Self::RESTORED_DELETIONS.0
             | Self::SUBMISSION_REPAIR.0
             | Self::SUBMISSIONS.0,
     );

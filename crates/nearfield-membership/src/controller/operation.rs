@@ -30,6 +30,12 @@ pub enum Operation {
     },
     /// Gives up the disks that the node had before its latest one. The node stays a member.
     AcceptDisk { node: String },
+    /// Like `Delete`, but for a deletion that was confirmed before, which no limit may refuse. Requires
+    /// a leader with [`RESTORED_DELETIONS`](nearfield_wire::Capabilities::RESTORED_DELETIONS).
+    RestoreDeletion {
+        selector: Selector,
+        map_version: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -104,6 +110,10 @@ impl Operation {
         let (name, state, liveness) = match self {
             Self::Activate { .. } | Self::Delete { .. } if self.validate(draft).is_err() => return,
             Self::Delete {
+                selector,
+                map_version,
+            }
+            | Self::RestoreDeletion {
                 selector,
                 map_version,
             } => {

@@ -29,9 +29,14 @@ impl ClusterMap {
             .find(|deletion| deletion.number > map_version && deletion.selector.covers(selector))
     }
 
+    /// A restored deletion cannot replace the entries that its original did, so entries of that form
+    /// count separately.
     pub(crate) fn has_capacity_for_deletion(&self, selector: &Selector) -> bool {
+        let has_restored_form =
+            |selector: &Selector| selector.saved_before.is_some() && selector.includes_undated;
         self.deletions
             .iter()
+            .filter(|deletion| has_restored_form(&deletion.selector) == has_restored_form(selector))
             .filter(|deletion| !selector.covers(&deletion.selector))
             .count()
             < MAX_DELETIONS

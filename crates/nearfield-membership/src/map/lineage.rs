@@ -54,6 +54,11 @@ impl Lineage {
         Some(self.0[index.checked_sub(1)?].1)
     }
 
+    /// Returns whether the lineage may have dropped its earliest branches.
+    pub fn is_truncated(&self) -> bool {
+        self.0.len() == MAX_BRANCH_COUNT
+    }
+
     pub fn append_version(&mut self, version: u64, branch: BranchId) {
         if self.find_branch(version) != Some(branch) {
             self.0.push((version, branch));

@@ -206,10 +206,20 @@ impl ClusterMap {
             && branch.is_none_or(|branch| branch == position.branch)
     }
 
-    /// Like [`descends_from`](Self::descends_from), but false for a position that precedes the
-    /// lineage, as the lost versions before a recovery do.
+    /// Like [`descends_from`](Self::descends_from), but false for a position that precedes a recovery
+    /// in the lineage, since that may have lost it.
     pub fn has_ancestor(&self, position: MapPosition) -> bool {
-        self.descends_from(position) && self.lineage.find_branch(position.version).is_some()
+        self.descends_from(position)
+            && (self.find_position(position.version).is_some() || self.lineage.is_truncated())
+    }
+
+    /// Returns the position of this map's earlier `version`, or `None` if that precedes the lineage.
+    pub fn find_position(&self, version: u64) -> Option<MapPosition> {
+        Some(MapPosition {
+            cluster_id: self.cluster_id,
+            version,
+            branch: self.lineage.find_branch(version)?,
+        })
     }
 
     /// Returns whether `position` is a later version of this map, or a fork of it.

@@ -41,6 +41,8 @@ pub(crate) fn rebuild_map(
         .fold(base.version, u64::max)
         + VERSION_GAP;
     map.lineage = Lineage::starting_at(map.version, branch);
+    renumber_deletions(&mut map, base, &forks);
+    lengthen_retentions(&mut map, base, &forks);
     // The nodes of a fork have seen other shard holders, whatever their counts are.
     for fork in &forks {
         map.holder_change_count = map.holder_change_count.max(fork.holder_change_count) + 2;
@@ -76,6 +78,44 @@ pub(crate) fn rebuild_map(
         }
     }
     map
+}
+
+/// Returns whether `base` lacks the changes that `fork` made in its `version`.
+fn is_forked_version(base: &ClusterMap, fork: &ClusterMap, version: u64) -> bool {
+    (fork.find_position(version)).is_some_and(|position| !base.descends_from(position))
+}
+
+/// Applies each deletion that has a time bound to the outcomes of every branch, whose map versions
+/// may exceed its number. With a new number, any other deletion would erase later outcomes.
+fn renumber_deletions(map: &mut ClusterMap, base: &ClusterMap, forks: &[&ClusterMap]) {
+    let forked = forks.iter().flat_map(|fork| {
+        (fork.deletions.iter()).filter(|deletion| is_forked_version(base, fork, deletion.number))
+    });
+    for Deletion { selector, .. } in base.deletions.iter().chain(forked) {
+        if selector.saved_before.is_some() {
+            map.append_deletion(Deletion {
+                number: map.version,
+                selector: selector.clone(),
+            });
+        }
+    }
+}
+
+/// Keeps each retention that a fork has lengthened, since results were delivered under it.
+fn lengthen_retentions(map: &mut ClusterMap, base: &ClusterMap, forks: &[&ClusterMap]) {
+    for fork in forks {
+        for former in &fork.former_retentions {
+            if is_forked_version(base, fork, former.number)
+                && let Some(forked) = fork.find_version(&former.function, &former.version)
+                && let Some(own) = map.find_version(&former.function, &former.version)
+                && own.digest == forked.digest
+            {
+                let mut function = Function::clone(&map.functions[&former.function]);
+                function.set_version(own.with_longer_retentions(forked));
+                map.replace_function(&former.function, &Arc::new(function));
+            }
+        }
+    }
 }
 
 /// Lists the nodes outside the current configuration of `copyset` that may hold its outcomes.

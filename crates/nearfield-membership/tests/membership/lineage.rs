@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nearfield_membership::*;
+use nearfield_wire::Selector;
 
 use crate::cluster::*;
 
@@ -118,6 +119,112 @@ fn a_fork_is_detected_although_it_has_a_higher_version() {
     recover_map(&mut cluster, &[]).unwrap();
     cluster.run_until_healthy(seconds(5));
     assert_eq!(cluster.get_map().get_active_versions()["/f"], "4");
+}
+
+fn delete_outcomes(cluster: &mut Cluster, function: &str, saved_before: Option<u64>) -> Deletion {
+    let operation = Operation::Delete {
+        selector: Selector {
+            saved_before,
+            ..Selector::new(function.parse().unwrap())
+        },
+        map_version: cluster.get_map().get_version(),
+    };
+    cluster.submit_operation(operation).unwrap();
+    cluster.run_for(seconds(1));
+    cluster.get_map().get_deletions().last().unwrap().clone()
+}
+
+fn set_retention(cluster: &mut Cluster, function: &str, retention_seconds: u64) {
+    let version = FunctionVersion {
+        version: "1".into(),
+        digest: [1; 32],
+        declaration: String::new(),
+        files_digest: None,
+        retention: Some(seconds(retention_seconds)),
+        error_retention: Some(seconds(1)),
+        source: CodeSource::Package,
+        state: VersionState::Published,
+    };
+    let operation = Operation::ChangeFunction {
+        function: function.into(),
+        change: FunctionChange::Deploy(version.into()),
+    };
+    cluster.submit_operation(operation).unwrap();
+    cluster.run_for(seconds(1));
+}
+
+/// Recovers a map after only node 0 has seen `edit_fork`, and only the others `edit_base`.
+fn recover_from_fork(
+    cluster: &mut Cluster,
+    edit_fork: impl FnOnce(&mut Cluster),
+    edit_base: impl FnOnce(&mut Cluster),
+) {
+    let stale_map = copy_map(cluster);
+    (1..6).for_each(|index| cluster.hosts[index].side = 1);
+    edit_fork(cluster);
+    cluster.stop_hosts(&[0]);
+    (1..6).for_each(|index| cluster.hosts[index].side = 0);
+    cluster.restart_controller(stale_map);
+    cluster.run_for(seconds(1));
+    edit_base(cluster);
+    cluster.restart_host(0);
+    cluster.controller.handle_peer_up(cluster.now, "0");
+    cluster.run_for(seconds(5));
+    recover_map(cluster, &[]).unwrap();
+}
+
+#[test]
+fn a_recovery_applies_time_bounded_deletions_to_the_outcomes_of_every_branch() {
+    let mut cluster = Cluster::start(6, 3);
+    let mut unbounded = None;
+    recover_from_fork(
+        &mut cluster,
+        |fork| _ = delete_outcomes(fork, "/fork", Some(100)),
+        |base| {
+            delete_outcomes(base, "/base", Some(100));
+            unbounded = Some(delete_outcomes(base, "/unbounded", None));
+        },
+    );
+    let (first, others) = cluster.get_map().get_deletions().split_first().unwrap();
+    assert_eq!(Some(first), unbounded.as_ref());
+    let functions = others
+        .iter()
+        .map(|entry| entry.selector.function.to_string());
+    assert_eq!(Vec::from_iter(functions), ["/base", "/fork"]);
+    assert!(others.iter().all(|entry| entry.number > 1_000_000));
+}
+
+#[test]
+fn a_recovery_keeps_a_retention_that_only_a_fork_has_lengthened() {
+    let mut cluster = Cluster::start(6, 3);
+    set_retention(&mut cluster, "/lengthened", 50);
+    set_retention(&mut cluster, "/shortened", 10);
+    set_retention(&mut cluster, "/shortened", 50);
+    recover_from_fork(
+        &mut cluster,
+        |fork| set_retention(fork, "/lengthened", 90),
+        |base| set_retention(base, "/shortened", 20),
+    );
+    for (function, expected) in [("/lengthened", 90), ("/shortened", 20)] {
+        let version = cluster.get_map().find_version(function, "1").unwrap();
+        assert_eq!(version.retention, Some(seconds(expected)));
+    }
+}
+
+#[test]
+fn a_map_keeps_its_ancestors_after_it_has_forgotten_their_terms() {
+    let mut map = Cluster::start(3, 3).get_map().clone();
+    let ancestor = map.get_position();
+    for term in 0..300 {
+        let delta = MapDelta {
+            version: map.get_version() + 1,
+            parent_branch: map.get_position().branch,
+            branch: BranchId(term),
+            ..MapDelta::default()
+        };
+        map.apply_delta(&delta).unwrap();
+        assert!(map.has_ancestor(ancestor), "term {term}");
+    }
 }
 
 #[test]

@@ -84,6 +84,7 @@ fn list_unlogged_deletions(
                 deletion: deletion.clone(),
                 unix_seconds,
                 is_time_upper_bound: true,
+                has_offline_node: false,
             })
         })
         .collect()

@@ -55,6 +55,16 @@ pub fn rename_credentials(path: &Path) -> anyhow::Result<PathBuf> {
     Ok(new_path)
 }
 
+/// Copies the history of restorations from the replaced credentials in `directory`, if they have one.
+pub fn copy_restore_history(directory: &Path, config: &ClusterConfig) -> anyhow::Result<()> {
+    let path = RestoreLog::get_history_path(config);
+    let source = directory.join(path.file_name().unwrap_or_default());
+    if source.try_exists()? {
+        write_private_file(&path, &std::fs::read_to_string(source)?)?;
+    }
+    Ok(())
+}
+
 /// Records the revocations of `log_entries` and `node_revocations` in `directory`, and returns
 /// them with those that it had.
 pub fn restore_revocation_files(

@@ -12,8 +12,8 @@ use nearfield_worker::package::ChunkLocation;
 
 use super::archive::{Index, read_archive};
 use super::local_files::{
-    check_replaceable, complete_log, rename_credentials, restore_cluster_file,
-    restore_revocation_files, write_missing_files,
+    check_replaceable, complete_log, copy_restore_history, rename_credentials,
+    restore_cluster_file, restore_revocation_files, write_missing_files,
 };
 use crate::revocations::{fetch_revocations, send_revocations};
 
@@ -41,6 +41,17 @@ pub async fn restore_backup(
     let mut log_entries = std::mem::take(&mut index.log_entries);
     log_entries.extend(RestoreLog::read_entries(&config)?);
     println!("The backup is from {}.", format_time(index.unix_seconds));
+    // The backup has an earlier one if it has committed.
+    for pending in RestoreLog::read_pending_deletions(&config)? {
+        if pending.unix_seconds >= index.unix_seconds {
+            println!(
+                "The interrupted `delete` in {} from {} counts as committed.",
+                pending.deletion.selector.function,
+                format_time(pending.unix_seconds)
+            );
+            log_entries.push(LogEntry::Deletion(pending));
+        }
+    }
     let log_path = RestoreLog::get_path(&config);
     if !log_path.exists() {
         println!(
@@ -100,6 +111,7 @@ impl Restoration<'_> {
         }
         let renamed_path = rename_credentials(path)?;
         write_missing_files(path, &self.index.credentials)?;
+        copy_restore_history(&renamed_path, &self.config)?;
         complete_log(&self.config, &self.log_entries)?;
         self.record_revocations(&CredentialsDirectory::new(path), &[])?;
         println!(
@@ -149,7 +161,13 @@ impl Restoration<'_> {
         }
         let restored_count = (client.restore_deletions(deletions, self.offline_nodes)).await?;
         println!("Restored {restored_count} deletion(s) that the cluster lacked.");
-        (client.restore_catalog(&self.index.catalog, &self.index.manifests, &self.chunks)).await
+        let Index {
+            catalog,
+            unix_seconds,
+            manifests,
+            ..
+        } = &self.index;
+        (client.restore_catalog(catalog, *unix_seconds, manifests, &self.chunks)).await
     }
 }
 

@@ -2,9 +2,11 @@
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
 
 use anyhow::Result;
-use nearfield_testkit::local::harness::{LocalCluster, OCR_FUNCTION, build_ocr_params};
+use nearfield_daemon::controller::{decode_checksummed_line, encode_checksummed_line};
+use nearfield_testkit::local::harness::{LocalCluster, OCR_FUNCTION, build_ocr_params, wait_until};
 use serde_json::{Value, json};
 
 use crate::support::*;
@@ -99,6 +101,95 @@ fn an_old_backup_replaces_lost_packages_and_undoes_no_later_activation() -> Resu
     cluster.run_command(&["status", "--wait", "1m"])?;
     assert_eq!(list_states(&cluster)?, expected_states);
     assert_answers(&cluster, 0..3, "2", "second");
+    Ok(())
+}
+
+#[test]
+fn a_repeated_restore_undoes_no_later_rollback() -> Result<()> {
+    let (project, cluster) = (Project::new(WORKER_KEYS)?, start_cluster(&[])?);
+    project.deploy_model(&cluster, "1", "first")?;
+    project.deploy_model(&cluster, "2", "second")?;
+    cluster.run_command(&["function", "activate", FUNCTION, "2"])?;
+    let earlier_backup = project.get_path("earlier").to_string_lossy().into_owned();
+    cluster.run_command(&["backup", &earlier_backup])?;
+    delete_result(&cluster, 0)?;
+    let backup = create_backup(&project, &cluster)?;
+    let cluster = cluster.start_beside(&["--compute-nodes", "3", "--zone-routers", "1"])?;
+    cluster.run_command(&["restore", &backup])?;
+    cluster.run_command(&["function", "activate", FUNCTION, "1"])?;
+    cluster.run_command(&["function", "retire", FUNCTION, "2"])?;
+    let expected_states = list_states(&cluster)?;
+    for path in [backup, earlier_backup] {
+        cluster.run_command(&["restore", &path])?;
+        assert_eq!(list_states(&cluster)?, expected_states);
+    }
+    assert_answers(&cluster, 0..3, "1", "first");
+    Ok(())
+}
+
+#[test]
+fn restored_deletions_neither_meet_nor_use_up_the_limit() -> Result<()> {
+    let (project, mut cluster) = (Project::new(WORKER_KEYS)?, start_cluster(&[])?);
+    let original_id = get_execution_id(&cluster, 0)?;
+    let backup = create_backup(&project, &cluster)?;
+    cluster.copy_disks_to(&project.get_path("disks"))?;
+    delete_result(&cluster, 0)?;
+    let log_path = cluster.get_directory().join("restore-log-v1.txt");
+    let mut log = fs::read_to_string(&log_path)?;
+    let mut entry: Value = decode_checksummed_line(&log)?;
+    for index in 0..1000 {
+        let digest = nearfield_wire::compute_sha256(index.to_string().as_bytes());
+        entry["deletion"]["deletion"]["selector"]["params_sha256"] = json!(digest);
+        log += &encode_checksummed_line(&entry);
+    }
+    fs::write(log_path, log)?;
+    cluster.roll_back_disks(&project.get_path("disks"))?;
+    let output = cluster.run_command(&["restore", &backup])?;
+    assert!(output.contains("Restored 1001 deletion(s)"), "{output}");
+    assert_ne!(get_execution_id(&cluster, 0)?, original_id);
+    delete_result(&cluster, 1)?;
+    Ok(())
+}
+
+#[test]
+fn a_failed_append_leaves_the_log_readable() -> Result<()> {
+    let (project, cluster) = (Project::new(WORKER_KEYS)?, start_cluster(&[])?);
+    // The file size limit, of two blocks of 512 bytes, ends within the next line.
+    let log_path = cluster.get_directory().join("restore-log-v1.txt");
+    fs::write(&log_path, "\n".repeat(1000))?;
+    let command = cluster.build_command(&["delete", OCR_FUNCTION, "--older-than=0s", "--yes"]);
+    let output = Command::new("sh")
+        .args(["-c", r#"trap '' XFSZ; ulimit -f 2; exec "$0" "$@""#])
+        .arg(command.get_program())
+        .args(command.get_args())
+        .output()?;
+    let error = String::from_utf8_lossy(&output.stderr);
+    assert!(error.contains("committed, but not logged"), "{error}");
+    delete_result(&cluster, 0)?;
+    cluster.run_command(&["restore", &create_backup(&project, &cluster)?])?;
+    Ok(())
+}
+
+#[test]
+fn a_deletion_is_restored_although_its_command_was_killed_before_logging_it() -> Result<()> {
+    let (project, mut cluster) = (Project::new(WORKER_KEYS)?, start_cluster(&[])?);
+    let original_id = get_execution_id(&cluster, 0)?;
+    let backup = create_backup(&project, &cluster)?;
+    cluster.copy_disks_to(&project.get_path("disks"))?;
+    let log = fs::File::create(cluster.get_directory().join("restore-log-v1.txt"))?;
+    log.lock()?;
+    let arguments = ["delete", OCR_FUNCTION, "--older-than=0s", "--yes"];
+    let mut command = cluster.build_command(&arguments).spawn()?;
+    let result = wait_until("the result is deleted", TIMEOUT, || {
+        Ok(get_execution_id(&cluster, 0)? != original_id)
+    });
+    command.kill()?;
+    command.wait()?;
+    result?;
+    log.unlock()?;
+    cluster.roll_back_disks(&project.get_path("disks"))?;
+    cluster.run_command(&["restore", &backup])?;
+    assert_ne!(get_execution_id(&cluster, 0)?, original_id);
     Ok(())
 }
 

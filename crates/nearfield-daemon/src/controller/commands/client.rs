@@ -199,6 +199,13 @@ fn downgrade_operation(operation: Operation, capabilities: Capabilities) -> Oper
             FunctionChange::Activate { version } => Operation::Activate { function, version },
             change => Operation::ChangeFunction { function, change },
         },
+        Operation::RestoreDeletion {
+            selector,
+            map_version,
+        } if !capabilities.contains(Capabilities::RESTORED_DELETIONS) => Operation::Delete {
+            selector,
+            map_version,
+        },
         operation => operation,
     }
 }

@@ -6,13 +6,14 @@ use std::time::Duration;
 use anstream::{eprint, eprintln};
 use anyhow::{Context, ensure};
 use futures_util::future::join_all;
-use nearfield_membership::{ClusterId, ClusterMap, Deletion, NodeState, Operation};
+use nearfield_membership::{ClusterMap, Deletion, NodeState, Operation};
 use nearfield_wire::config::NodeConfig;
 use nearfield_wire::{Role, Selector};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::functions::bindings::CallGraph;
+use super::pending_deletion::PendingDeletion;
 use super::{ControllerClient, DatedDeletion, LogEntry, RestoreLog};
 use crate::monitor::search::{MAP_VERSION_PATH, SearchKind, TargetArguments, search_node};
 
@@ -102,18 +103,39 @@ impl ControllerClient {
     ) -> anyhow::Result<()> {
         let log = RestoreLog::open(&self.config).context("nothing was deleted")?;
         let clock = self.read_cluster_clock().await;
-        let (cluster_id, deletion) = self.commit_deletion(selector).await?;
+        let probes = self.config.list_nodes(Role::Compute).map(is_stopped);
+        let has_offline_node = !offline_nodes.is_empty() || join_all(probes).await.contains(&true);
+        let map = self.read_map().await?;
+        let intent = DatedDeletion {
+            cluster_id: map.get_cluster_id(),
+            deletion: Deletion {
+                number: map.get_version() + 1,
+                selector: selector.clone(),
+            },
+            unix_seconds: clock.get_deletion_seconds(),
+            is_time_upper_bound: false,
+            has_offline_node,
+        };
+        let pending =
+            PendingDeletion::create_file(&self.config, &intent).context("nothing was deleted")?;
+        let deletion = match self.commit_deletion(selector, map.get_version()).await {
+            Ok(Ok(deletion)) => deletion,
+            Ok(Err(refusal)) => return pending.remove_file().and(Err(refusal)),
+            Err(error) => {
+                return Err(error.context("the deletion may have committed; repeat the command"));
+            }
+        };
         let unix_seconds = clock.get_deletion_seconds();
         let entry = LogEntry::Deletion(DatedDeletion {
-            cluster_id,
             deletion,
             unix_seconds,
-            is_time_upper_bound: false,
+            ..intent
         });
         let second_end = Instant::now()
             + Duration::from_secs(unix_seconds + 1).saturating_sub(clock.get_bounds().earliest);
         (log.append_entries(&[entry]))
             .context("the deletion is committed, but not logged; repeat the command")?;
+        pending.remove_file()?;
         self.confirm_deletion(&selector.function.to_string(), offline_nodes)
             .await?;
         // A restored deletion covers its whole second, which no later result may therefore have.
@@ -121,21 +143,23 @@ impl ControllerClient {
         Ok(())
     }
 
-    /// Returns the map's entry for the deletion.
-    pub(super) async fn commit_deletion(
+    /// Returns the map's entry for the deletion, or the leader's refusal. Fails if neither is known.
+    async fn commit_deletion(
         &self,
         selector: &Selector,
-    ) -> anyhow::Result<(ClusterId, Deletion)> {
-        let map_version = self.read_map().await?.get_version();
+        map_version: u64,
+    ) -> anyhow::Result<anyhow::Result<Deletion>> {
         let operation = Operation::Delete {
             selector: selector.clone(),
             map_version,
         };
         loop {
-            self.submit_operation(&operation).await?;
-            let map = self.read_map().await?;
-            if let Some(deletion) = map.find_deletion(selector, map_version) {
-                return Ok((map.get_cluster_id(), deletion.clone()));
+            let submission = self.submit_operation(&operation).await;
+            if let Some(deletion) = self.read_map().await?.find_deletion(selector, map_version) {
+                return Ok(Ok(deletion.clone()));
+            }
+            if let Err(refusal) = submission {
+                return Ok(Err(refusal));
             }
         }
     }

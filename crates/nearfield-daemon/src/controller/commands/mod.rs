@@ -5,6 +5,7 @@ mod cluster_time;
 mod delete;
 mod functions;
 mod node;
+mod pending_deletion;
 mod reset;
 mod restore_deletions;
 mod restore_log;

@@ -1,7 +1,7 @@
 //! The log of revocations and deletions on the operator's machine, which `restore` applies again.
 
 use std::fs::File;
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::config::ClusterConfig;
 
 const FILE_NAME: &str = "restore-log-v1.txt";
+const HISTORY_FILE_NAME: &str = "restore-history-v1.txt";
 const CHECKSUM_BYTES: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -32,6 +33,10 @@ pub struct DatedDeletion {
     pub unix_seconds: u64,
     /// If set, `unix_seconds` is only the time of a backup that found the deletion in the map.
     pub is_time_upper_bound: bool,
+    /// A compute node was not running. Its disk may hold a fork of the map, with outcomes whose map
+    /// versions exceed the deletion's number.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_offline_node: bool,
 }
 
 impl LogEntry {
@@ -58,21 +63,26 @@ impl DatedDeletion {
         self.deletion.selector.restrict_to_saved_before(end)
     }
 
-    /// Returns whether `map` has the deletion itself, or one with a time bound that covers it.
+    /// Returns whether `map` has the deletion itself, or one with a time bound that covers it. An
+    /// entry spares a fork's outcomes if its number precedes the map's last recovery.
     pub fn is_in_map(&self, map: &ClusterMap) -> bool {
-        (map.get_deletions().iter()).any(|entry| self.is_applied_by(map.get_cluster_id(), entry))
+        let selector = self.get_bounded_selector();
+        map.get_deletions().iter().any(|entry| {
+            let follows_recovery = map.find_position(entry.number).is_some();
+            match entry.selector.saved_before {
+                Some(_) => follows_recovery && entry.selector.covers(&selector),
+                None => {
+                    (follows_recovery || !self.has_offline_node)
+                        && self.matches_entry(map.get_cluster_id(), entry)
+                }
+            }
+        })
     }
 
     /// Returns whether `entry` of the cluster `cluster_id` is this deletion, or its restoration.
     pub fn matches_entry(&self, cluster_id: ClusterId, entry: &Deletion) -> bool {
         (cluster_id == self.cluster_id && *entry == self.deletion)
             || entry.selector == self.get_bounded_selector()
-    }
-
-    fn is_applied_by(&self, cluster_id: ClusterId, entry: &Deletion) -> bool {
-        self.matches_entry(cluster_id, entry)
-            || (entry.selector.saved_before.is_some()
-                && entry.selector.covers(&self.get_bounded_selector()))
     }
 }
 
@@ -89,34 +99,59 @@ impl RestoreLog {
         directory.unwrap_or(&config.data_directory).join(FILE_NAME)
     }
 
+    /// Returns the file in which `restore` records what it has finished.
+    pub fn get_history_path(config: &ClusterConfig) -> PathBuf {
+        Self::get_path(config).with_file_name(HISTORY_FILE_NAME)
+    }
+
     pub fn open(config: &ClusterConfig) -> anyhow::Result<Self> {
-        let path = Self::get_path(config);
+        Self::open_path(Self::get_path(config))
+    }
+
+    /// Opens another file of checksummed lines.
+    pub(super) fn open_path(path: PathBuf) -> anyhow::Result<Self> {
         let file = open_durably(&path).with_context(|| describe_write_failure(&path))?;
         Ok(Self { path, file })
     }
 
-    /// Returns once `entries` are synced. Earlier damage does not prevent that.
-    pub fn append_entries(self, entries: &[LogEntry]) -> anyhow::Result<()> {
+    /// Returns once `entries` are synced. Earlier damage does not prevent that, and a failure
+    /// leaves no partial line.
+    pub fn append_entries(self, entries: &[impl Serialize]) -> anyhow::Result<()> {
         let mut lines = String::from_iter(entries.iter().map(encode_checksummed_line));
         let mut append = || {
             self.file.lock()?;
             let mut last_byte = [b'\n'];
-            if let Some(offset) = self.file.metadata()?.len().checked_sub(1) {
+            let length = self.file.metadata()?.len();
+            if let Some(offset) = length.checked_sub(1) {
                 self.file.read_exact_at(&mut last_byte, offset)?;
             }
             if last_byte != [b'\n'] {
                 lines.insert(0, '\n');
             }
-            (&self.file).write_all(lines.as_bytes())?;
-            self.file.sync_data()
+            let result =
+                ((&self.file).write_all(lines.as_bytes())).and_then(|()| self.file.sync_data());
+            if result.is_err() {
+                self.file.set_len(length)?;
+                self.file.sync_data()?;
+            }
+            result
         };
         append().with_context(|| describe_write_failure(&self.path))
     }
 
     /// Reads every entry, or fails. A missing log has none.
     pub fn read_entries(config: &ClusterConfig) -> anyhow::Result<Vec<LogEntry>> {
-        let path = Self::get_path(config);
-        let content = match std::fs::read(&path) {
+        let remedy =
+            "replace it from a copy of the log, or remove it and repeat its `revoke` or `delete`";
+        Self::read_path(&Self::get_path(config), remedy)
+    }
+
+    /// Reads a file of checksummed lines. The error for a damaged one includes `remedy`.
+    pub(super) fn read_path<T: DeserializeOwned>(
+        path: &Path,
+        remedy: &str,
+    ) -> anyhow::Result<Vec<T>> {
+        let content = match read_locked_file(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
             content => content.with_context(|| format!("cannot read {}", path.display()))?,
         };
@@ -126,7 +161,7 @@ impl RestoreLog {
             .map(|(line, line_number)| {
                 decode_checksummed_line(line).with_context(|| {
                     format!(
-                        "line {line_number} of {} is damaged; replace it from a copy of the log, or remove it and repeat its `revoke` or `delete`",
+                        "line {line_number} of {} is damaged; {remedy}",
                         path.display()
                     )
                 })
@@ -141,6 +176,14 @@ fn open_durably(path: &Path) -> io::Result<File> {
     let file = options.open(path)?;
     File::open(path.with_file_name("."))?.sync_all()?;
     Ok(file)
+}
+
+/// Waits for an append that is in progress.
+fn read_locked_file(path: &Path) -> io::Result<Vec<u8>> {
+    let (mut file, mut content) = (File::open(path)?, Vec::new());
+    file.lock_shared()?;
+    file.read_to_end(&mut content)?;
+    Ok(content)
 }
 
 fn describe_write_failure(path: &Path) -> String {

@@ -12,6 +12,7 @@ use nearfield_wire::{FunctionName, Sha256Digest};
 use nearfield_worker::package::{ChunkLocation, Manifest};
 use serde::{Deserialize, Serialize};
 
+use super::restore_history::{BackupPosition, RestoreRecord};
 use super::{ControllerClient, FULL_SHARE_PPM, format_share};
 
 #[derive(Serialize, Deserialize)]
@@ -69,21 +70,28 @@ struct FunctionRestoration<'a> {
     chunks: &'a [ChunkLocation],
     /// The map before the restoration.
     map: &'a ClusterMap,
-    /// `map` has every change up to the backup, so each difference is a later decision.
-    is_map_newer: bool,
+    backup: BackupPosition,
+    /// The earlier restorations of the backup that `map` descends from.
+    records: &'a [RestoreRecord],
 }
 
 impl ControllerClient {
     /// Gives the cluster the versions and traffic of `catalog`, and prints each change. `chunks`
-    /// locates the files of `manifests`. One function's failure does not stop the others.
+    /// locates the files of `manifests`, and `unix_seconds` is the backup's time. One function's
+    /// failure does not stop the others.
     pub async fn restore_catalog(
         &self,
         catalog: &Catalog,
+        unix_seconds: u64,
         manifests: &[Manifest],
         chunks: &[ChunkLocation],
     ) -> anyhow::Result<()> {
         let map = &self.read_map().await?;
-        let is_map_newer = map.has_ancestor(catalog.map_position);
+        let backup = BackupPosition {
+            map_position: catalog.map_position,
+            unix_seconds,
+        };
+        let records = &RestoreRecord::read_records(&self.config, backup, map)?;
         let restorations = catalog.functions.iter().map(async |(name, saved)| {
             let restoration = FunctionRestoration {
                 client: self,
@@ -94,7 +102,8 @@ impl ControllerClient {
                 manifests,
                 chunks,
                 map,
-                is_map_newer,
+                backup,
+                records,
             };
             restoration.restore_function().await
         });
@@ -109,27 +118,61 @@ impl ControllerClient {
 }
 
 impl FunctionRestoration<'_> {
+    /// Returns whether the map has had the backup's state of `saved`, so that each difference is a
+    /// later decision.
+    fn is_map_newer(&self, saved: &FunctionVersion) -> bool {
+        self.map.has_ancestor(self.backup.map_position)
+            || (self.records.iter()).any(|record| {
+                record.function == self.name && record.versions.contains(&saved.version)
+            })
+    }
+
     async fn restore_function(&self) -> anyhow::Result<()> {
-        let (mut results, mut restored_versions) = (Vec::new(), Vec::new());
+        let mut results = Vec::new();
         for saved in &self.saved.versions {
-            let result = self.restore_version(saved).await;
-            restored_versions.extend(result.is_ok().then_some(saved));
-            results.push(result.with_context(|| describe_version(self.name, saved)));
+            results.push((saved, self.restore_version(saved).await));
         }
         // A version is never removed, so one that the backup lacks was deployed after it.
         let has_newer_version = (self.map.find_active_version(self.name))
             .is_some_and(|active| self.saved.find_version(&active.version).is_none());
-        if !self.is_map_newer && !has_newer_version {
-            // An activation ends the canary, and must precede the retirement of its predecessor.
-            restored_versions
-                .sort_by_key(|saved| Some(&saved.version) != self.saved_active_version);
-            let mut traffic = Traffic::from_map(self.map, self.name);
-            for saved in restored_versions {
-                let result = self.restore_traffic(saved, &mut traffic).await;
-                results.push(result.with_context(|| describe_version(self.name, saved)));
+        // An activation ends the canary, and must precede the retirement of its predecessor.
+        results.sort_by_key(|(saved, _)| Some(&saved.version) != self.saved_active_version);
+        let mut traffic = Traffic::from_map(self.map, self.name);
+        for (saved, result) in &mut results {
+            if result.is_ok() && !has_newer_version && !self.is_map_newer(saved) {
+                *result = self.restore_traffic(saved, &mut traffic).await;
             }
         }
-        combine_errors(results)
+        let record_result = self.record_results(&results).await;
+        let results = (results.into_iter())
+            .map(|(saved, result)| result.with_context(|| describe_version(self.name, saved)));
+        combine_errors(results.chain([record_result]).collect())
+    }
+
+    /// Records the versions that a repetition must leave as it finds them.
+    async fn record_results(
+        &self,
+        results: &[(&FunctionVersion, anyhow::Result<()>)],
+    ) -> anyhow::Result<()> {
+        let has_activation_failed = results.iter().any(|(saved, result)| {
+            result.is_err() && Some(&saved.version) == self.saved_active_version
+        });
+        let finished = results.iter().filter(|(saved, result)| {
+            let lacks_share =
+                has_activation_failed && self.saved.get_canary_share(&saved.version) > 0;
+            result.is_ok() && !lacks_share && !self.is_map_newer(saved)
+        });
+        let versions = Vec::from_iter(finished.map(|(saved, _)| saved.version.clone()));
+        if versions.is_empty() {
+            return Ok(());
+        }
+        let record = RestoreRecord {
+            backup: self.backup,
+            function: self.name.into(),
+            versions,
+            map_position: self.client.read_map().await?.get_position(),
+        };
+        record.append_to_history(&self.client.config)
     }
 
     /// Restores the declaration and the package of `saved`. It retires nothing and moves no traffic.
@@ -144,7 +187,7 @@ impl FunctionRestoration<'_> {
         );
         let target = &match current {
             None => saved.clone(),
-            Some(current) if self.is_map_newer || saved.state == VersionState::Retired => {
+            Some(current) if self.is_map_newer(saved) || saved.state == VersionState::Retired => {
                 current.clone()
             }
             Some(current) if has_installed_settings(current, saved) => current.clone(),
@@ -197,7 +240,7 @@ impl FunctionRestoration<'_> {
     ) -> anyhow::Result<Option<FunctionVersion>> {
         let current = self.map.find_version(self.name, &saved.version);
         let Some(outdated) = current.filter(|current| {
-            !self.is_map_newer
+            !self.is_map_newer(saved)
                 && current.digest == saved.digest
                 && current.shortens_retention(saved)
                 && !has_installed_settings(current, saved)

@@ -8,6 +8,7 @@ mod development;
 mod download;
 mod list;
 mod propagation;
+mod restore_history;
 mod retention;
 mod scanning;
 mod traffic;
