@@ -18,6 +18,9 @@ that the node runs on, which may be a restored copy. `node accept-disk` gives up
 A salvaged store has no label either, but it is all that remains of its disk. The registration says so, and nothing waits
 for it. It still counts as lacking, so an empty disk beside it is awaited.
 
+`nearfield up` waited for every node, and so stopped such a cluster after two minutes. It now prints the wait and keeps
+running.
+
 **Also considered.**
 
 - Holding back the second empty node's registration. The first is admitted before the second is known, so its disk would

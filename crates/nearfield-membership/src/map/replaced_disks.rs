@@ -60,6 +60,11 @@ impl ClusterMap {
         generations
     }
 
+    /// Lists the live nodes whose previous disks `copyset` waits for.
+    pub fn list_awaited_disks(&self, copyset: &Copyset) -> BTreeSet<NodeId> {
+        self.list_replaced_disks(copyset, |node| node.get_live_incarnation().is_some())
+    }
+
     /// Lists the nodes that satisfy `is_running`, but not on the disk that `copyset` needs.
     pub(crate) fn list_replaced_disks(
         &self,

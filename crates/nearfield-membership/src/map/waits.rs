@@ -29,8 +29,7 @@ impl ClusterMap {
     pub fn describe_shard_waits(&self) -> Vec<String> {
         let mut waits = BTreeMap::<Cause, (usize, Vec<&str>)>::new();
         for copyset in self.get_copysets() {
-            let replaced_disks =
-                self.list_replaced_disks(copyset, |node| node.get_live_incarnation().is_some());
+            let replaced_disks = self.list_awaited_disks(copyset);
             let disk_wait = (!replaced_disks.is_empty())
                 .then(|| (Cause::ReplacedDisks, Vec::from_iter(replaced_disks)));
             for (cause, nodes) in self.find_wait(copyset).into_iter().chain(disk_wait) {

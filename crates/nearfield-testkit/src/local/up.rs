@@ -28,6 +28,7 @@ use crate::local::{Inventory, UpArguments};
 /// Bounds the time for which a node that restarts escapes an isolation.
 const ISOLATION_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const RECOVERY_INTERVAL: Duration = Duration::from_secs(2);
+const MAP_SETTLING_INTERVAL: Duration = Duration::from_secs(3);
 const REQUEST_READ_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_REQUEST_BYTES: u64 = 4096;
 
@@ -84,11 +85,11 @@ async fn supervise_cluster(
             _ = interrupt.recv() => return Ok(()),
             _ = terminate.recv() => return Ok(()),
             result = &mut startup, if !is_ready => {
-                result?;
+                let state = result?;
                 is_ready = true;
                 cluster.save_inventory()?;
                 // A closed standard output must not stop the cluster.
-                let _ = print_summary(&cluster, start.elapsed());
+                let _ = print_summary(&cluster, state, start.elapsed());
             }
             _ = child_exit.recv() => {
                 while let Some((name, status)) = cluster.reap_exited_node() {
@@ -107,7 +108,8 @@ async fn supervise_cluster(
     }
 }
 
-async fn complete_startup(config: &ClusterConfig, data_directory: &Path) -> Result<()> {
+/// Returns the cluster's state, for the summary.
+async fn complete_startup(config: &ClusterConfig, data_directory: &Path) -> Result<&'static str> {
     // A second bootstrap would create a new cluster ID if every controller had lost its disk.
     let marker_path = data_directory.join("bootstrapped");
     let client = ControllerClient::new(config.clone())?;
@@ -123,8 +125,26 @@ async fn complete_startup(config: &ClusterConfig, data_directory: &Path) -> Resu
         }
     };
     tokio::select! {
-        outcome = wait_until_serving(config, &client) => outcome,
+        outcome = wait_until_serving(config, &client) => outcome.map(|()| "ready"),
+        waits = wait_for_replaced_disks(&client) => {
+            waits.into_iter().for_each(print_warning);
+            Ok("running without some shards")
+        }
         outcome = recover_map => outcome,
+    }
+}
+
+/// Returns the shards' waits once a settled map needs a replaced disk, which takes an operator.
+async fn wait_for_replaced_disks(client: &ControllerClient) -> Vec<String> {
+    let mut previous_version = None;
+    loop {
+        sleep(MAP_SETTLING_INTERVAL).await;
+        if let Ok(map) = client.read_map().await
+            && previous_version.replace(map.get_version()) == Some(map.get_version())
+            && map.count_shards(|copyset| !map.list_awaited_disks(copyset).is_empty()) > 0
+        {
+            return map.describe_shard_waits();
+        }
     }
 }
 
@@ -155,7 +175,7 @@ async fn serve_request(cluster: &mut RunningCluster, mut stream: UnixStream) -> 
     Ok(stream.write_all(&serde_json::to_vec(&response)?).await?)
 }
 
-fn print_summary(cluster: &RunningCluster, elapsed: Duration) -> std::io::Result<()> {
+fn print_summary(cluster: &RunningCluster, state: &str, elapsed: Duration) -> std::io::Result<()> {
     let config = &cluster.config;
     let count_nodes = |role| config.list_nodes(role).count();
     let scheme = if config.credentials.is_some() {
@@ -166,7 +186,7 @@ fn print_summary(cluster: &RunningCluster, elapsed: Duration) -> std::io::Result
     let mut output = std::io::stdout().lock();
     writeln!(
         output,
-        "Nearfield is ready after {:.1} s. Press Ctrl-C to stop it.",
+        "Nearfield is {state} after {:.1} s. Press Ctrl-C to stop it.",
         elapsed.as_secs_f64()
     )?;
     writeln!(
