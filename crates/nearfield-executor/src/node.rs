@@ -182,7 +182,8 @@ impl<S: Storage> ComputeNode<S> {
             (self.agent.is_draining(), "the node is draining"),
             (!self.agent.may_claim(now), "the node has no valid lease"),
             (
-                !executor.engine.is_ready(),
+                // The shards do not wait for a full disk, which the node's status reports.
+                !executor.engine.is_ready() && !executor.engine.is_copy_stalled(),
                 "the node is catching up on its shards",
             ),
             (
@@ -366,6 +367,8 @@ impl<S: Storage> Endpoint for ComputeNode<S> {
                 .steps
                 .drain(..)
                 .for_each(|step| self.agent.report_step(step));
+            self.agent
+                .set_copy_stalled(executor.engine.is_copy_stalled());
             self.agent.set_has_work(!executor.may_exit());
             if self.has_moved_shards && executor.may_exit() {
                 self.agent.leave();

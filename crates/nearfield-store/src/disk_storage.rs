@@ -287,6 +287,15 @@ impl Storage for DiskStorage {
     fn get_free_bytes(&self) -> u64 {
         self.get_usage().free_bytes
     }
+
+    fn get_reserve_bytes(&self) -> u64 {
+        let log_bytes = self.log.get_unused_bytes(!self.maintenance.is_flushing());
+        self.maintenance.space.get_available_bytes() + log_bytes
+    }
+
+    fn is_sync_blocked(&self) -> bool {
+        self.syncer.is_blocked()
+    }
 }
 
 /// Writes nothing, so that every start takes the same path as a start after a crash.

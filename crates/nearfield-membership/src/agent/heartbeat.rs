@@ -48,6 +48,7 @@ impl Agent {
             has_work: self.has_work,
             refusals: self.witness.list_refusals(now, holder, &map),
             steps: self.steps.iter().copied().collect(),
+            is_copy_stalled: self.is_copy_stalled,
         })));
         if !self.proposals.is_empty() {
             self.send_to_leader(ControlMessage::Proposals(self.proposals.clone()));

@@ -77,6 +77,7 @@ pub struct Agent {
     witness: Witness,
     intent: Intent,
     has_work: bool,
+    is_copy_stalled: bool,
     is_drained: bool,
     has_exited: bool,
     /// The index of the controller that last acted as the leader, unless it has missed a heartbeat.
@@ -110,6 +111,7 @@ impl Agent {
             witness: Witness::default(),
             intent: Intent::Serve,
             has_work: false,
+            is_copy_stalled: false,
             is_drained: false,
             has_exited: false,
             leader_index: None,
@@ -204,6 +206,11 @@ impl Agent {
         if mem::replace(&mut self.has_work, has_work) && !has_work && self.is_draining() {
             self.next_heartbeat_at = self.last_heartbeat_at;
         }
+    }
+
+    /// Records whether the node's disk is too full to receive shards.
+    pub fn set_copy_stalled(&mut self, is_copy_stalled: bool) {
+        self.is_copy_stalled = is_copy_stalled;
     }
 
     /// Asks the controllers to declare this incarnation dead. The node must hold no claim.

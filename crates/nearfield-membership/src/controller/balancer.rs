@@ -25,7 +25,7 @@ pub(super) struct ShardBalancer {
     mean_copyset_size: usize,
     incoming_move_counts: Vec<usize>,
     max_moves_per_node: usize,
-    /// The active, responsive incarnations of each zone, ordered by shard count.
+    /// The active incarnations of each zone that can receive shards, ordered by shard count.
     candidates: Vec<BTreeSet<(usize, Incarnation)>>,
 }
 
@@ -46,7 +46,7 @@ impl ShardBalancer {
             vec![BTreeSet::new(); zone_indexes.iter().max().map_or(0, |index| index + 1)];
         for node in nodes.iter().filter(|node| context.is_serving(node)) {
             let index = node.id.to_index();
-            let incarnation = context.get_working_incarnation(node);
+            let incarnation = context.get_receiver(node);
             candidates[zone_indexes[index]]
                 .extend(incarnation.map(|incarnation| (shard_counts[index], incarnation)));
         }

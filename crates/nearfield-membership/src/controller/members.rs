@@ -6,16 +6,22 @@ use super::recovery::{Context, RecoveryPlan};
 use crate::map::*;
 
 /// Returns the members that `copyset` needs after restarts, losses, drains and removals.
+///
+/// A node whose disk is too full to receive shards gets a placeholder, like one that is down, unless
+/// it is in `kept_members`.
 pub(super) fn choose_members(
     context: &Context,
     copyset: &Copyset,
     plan: &RecoveryPlan,
+    kept_members: &[Incarnation],
     balancer: &ShardBalancer,
     map: &ClusterMap,
 ) -> Members {
     let get_successor = |member: &Incarnation| {
-        context
-            .get_working_incarnation(&map[member.node])
+        let node = &map[member.node];
+        (context.get_working_incarnation(node))
+            .filter(|incarnation| kept_members.contains(incarnation))
+            .or(context.get_receiver(node))
             .unwrap_or(Incarnation::new_placeholder(member.node))
     };
     let mut members: Members = copyset.current.members.iter().map(get_successor).collect();
@@ -35,8 +41,10 @@ pub(super) fn choose_members(
 
     // With a quorum, one member changes at a time and a lost one goes first. The two members that
     // continue then serve through the seal.
-    let is_draining =
-        |member: &Incarnation| !member.is_placeholder() && must_move_shards(&map[member.node]);
+    let is_draining = |member: &Incarnation| {
+        let node = &map[member.node];
+        context.get_working_incarnation(node).is_some() && must_move_shards(node)
+    };
     let is_waiting_to_exit = |member: &Incarnation| {
         context.observations.get_exit_delay(context.now, *member) >= Some(URGENT_REPAIR_DELAY)
     };
@@ -99,7 +107,7 @@ pub(super) fn is_repair_obsolete(context: &Context, copyset: &Copyset, map: &Clu
         let node = &map[member.node];
         node.is_active()
             && node.disk_generations.contains(&member.generation)
-            && context.get_working_incarnation(node).is_some()
+            && context.get_receiver(node).is_some()
             && !next
                 .configuration
                 .members

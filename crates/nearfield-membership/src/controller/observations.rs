@@ -17,6 +17,7 @@ struct NodeObservation {
     /// When the incarnation last reported a valid lease, or else when the leader first saw it.
     last_lease_at: Time,
     intent: Intent,
+    is_copy_stalled: bool,
     /// When the draining incarnation finished its work.
     idle_since: Option<Time>,
     /// When any incarnation of the node last reported a valid lease.
@@ -49,6 +50,7 @@ impl Observations {
         let was_responsive = self.is_responsive(now, heartbeat.request.holder);
         let node = self.observe_incarnation(now, heartbeat.request.holder);
         node.last_heartbeat_at = Some(now);
+        node.is_copy_stalled = heartbeat.is_copy_stalled;
         if heartbeat.has_lease {
             node.last_lease_at = now;
             node.last_working_at = now;
@@ -86,6 +88,12 @@ impl Observations {
     pub fn get_intent(&self, incarnation: Incarnation) -> Intent {
         self.get_observation(incarnation)
             .map_or(Intent::Serve, |node| node.intent)
+    }
+
+    /// Returns whether the disk of `incarnation` is too full to complete a reconfiguration.
+    pub fn is_copy_stalled(&self, incarnation: Incarnation) -> bool {
+        self.get_observation(incarnation)
+            .is_some_and(|node| node.is_copy_stalled)
     }
 
     /// Returns for how long `incarnation` has waited to exit, or `None` while it serves or has work.

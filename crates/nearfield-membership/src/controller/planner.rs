@@ -76,7 +76,12 @@ impl Planner {
     }
 
     /// Runs one planning pass, in which only the incarnations in `reports` are responsive.
-    pub fn plan_copysets(&mut self, reports: &[(Incarnation, Vec<Step>)]) {
+    /// The disk of `full_node` is too full to receive shards.
+    pub fn plan_copysets(
+        &mut self,
+        reports: &[(Incarnation, Vec<Step>)],
+        full_node: Option<NodeId>,
+    ) {
         let mut observations = Observations::new(Time::ZERO);
         observations.refresh(Time::ZERO, &self.map);
         let mut now = Time::ZERO;
@@ -84,7 +89,8 @@ impl Planner {
             now = Time::ZERO + Duration::from_secs(seconds);
             observations.record_quorum(now);
             for (holder, _) in reports {
-                observations.record_heartbeat(now, &self.create_heartbeat(*holder));
+                let heartbeat = self.create_heartbeat(*holder, full_node == Some(holder.node));
+                observations.record_heartbeat(now, &heartbeat);
             }
         }
         for (reporter, steps) in reports {
@@ -105,7 +111,7 @@ impl Planner {
         });
     }
 
-    fn create_heartbeat(&self, holder: Incarnation) -> Heartbeat {
+    fn create_heartbeat(&self, holder: Incarnation, is_copy_stalled: bool) -> Heartbeat {
         Heartbeat {
             request: LeaseRequest {
                 holder,
@@ -118,6 +124,7 @@ impl Planner {
             has_work: false,
             refusals: Vec::new(),
             steps: Vec::new(),
+            is_copy_stalled,
         }
     }
 

@@ -83,20 +83,27 @@ impl Reconfigurator {
             let Some(plan) = plan_recovery(context, copyset, draft) else {
                 continue;
             };
-            let members = choose_members(context, copyset, &plan, &balancer, draft);
-            let is_unchanged = members.len() == copyset.current.members.len()
-                && members
-                    .iter()
-                    .all(|member| member.is_placeholder() || copyset.has_member(*member));
-            if !is_unchanged
-                || plan.missing_disks != copyset.missing_disks
-                || copyset.has_deferred_copy()
-            {
-                start_reconfiguration(copyset, members, plan, &mut balancer, draft);
-            } else if members
-                .iter()
-                .all(|member| !member.is_placeholder() && draft[member.node].is_active())
-            {
+            let needs_reconfiguration = |members: &Members| {
+                members.len() != copyset.current.members.len()
+                    || members
+                        .iter()
+                        .any(|member| !member.is_placeholder() && !copyset.has_member(*member))
+                    || plan.missing_disks != copyset.missing_disks
+                    || copyset.has_deferred_copy()
+            };
+            // A member with a full disk serves what it has until it would delay a reconfiguration.
+            let current_members = &copyset.current.members;
+            let members =
+                choose_members(context, copyset, &plan, current_members, &balancer, draft);
+            if needs_reconfiguration(&members) {
+                let members = choose_members(context, copyset, &plan, &[], &balancer, draft);
+                if needs_reconfiguration(&members) {
+                    start_reconfiguration(copyset, members, plan, &mut balancer, draft);
+                }
+            } else if members.iter().all(|member| {
+                let node = &draft[member.node];
+                node.is_active() && context.get_receiver(node).is_some()
+            }) {
                 healthy.push((copyset, plan));
             }
         }
@@ -169,6 +176,8 @@ impl Reconfigurator {
             .chain(&next.receivers);
 
         if incomplete_survivor.is_some()
+            || (next.receivers.iter())
+                .any(|receiver| context.observations.is_copy_stalled(*receiver))
             || is_repair_obsolete(context, copyset, draft)
             || !participants.all(|participant| draft.is_live(*participant))
         {

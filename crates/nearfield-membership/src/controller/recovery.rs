@@ -33,6 +33,12 @@ impl Context<'_> {
             .filter(|incarnation| self.observations.is_responsive(self.now, *incarnation))
     }
 
+    /// Returns the incarnation of `node` that can complete a reconfiguration as a receiver now.
+    pub fn get_receiver(&self, node: &Node) -> Option<Incarnation> {
+        self.get_working_incarnation(node)
+            .filter(|incarnation| !self.observations.is_copy_stalled(*incarnation))
+    }
+
     /// Returns whether to stop waiting for `node`, which is down.
     pub fn is_overdue(&self, node: &Node) -> bool {
         node.state != NodeState::Member
@@ -162,7 +168,10 @@ pub(super) fn plan_recovery(
         return None;
     }
 
-    let is_complete = |incarnation: &Incarnation| !copyset.incomplete_members.contains(incarnation);
+    let is_complete = |incarnation: &Incarnation| {
+        !copyset.incomplete_members.contains(incarnation)
+            && !context.observations.is_copy_stalled(*incarnation)
+    };
     let has_complete_survivor = survivors.iter().any(is_complete);
     if copyset.has_deferred_copy() && !has_complete_survivor {
         // The only complete member may have lost its disk, which leaves the missing disks' copies.

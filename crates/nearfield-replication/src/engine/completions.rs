@@ -86,6 +86,14 @@ impl<S: Storage> Engine<S> {
         consumer: Consumer,
     ) -> StorageResult {
         let database = &mut self.acceptor.replica.database;
+        // The coordinator of a store retransmits it until there is space.
+        if consumer != Consumer::Operation
+            && !self
+                .downloads
+                .has_disk_space(database, key, &outcome.record)
+        {
+            return Ok(());
+        }
         if !self
             .downloads
             .start_download(&mut self.shared, database, key, outcome, consumer)?

@@ -17,7 +17,7 @@ use crate::Storage;
 use crate::database::{Database, StorageResult};
 use crate::limits::{
     BACKGROUND_PAUSE, MAX_DELIVERY_BYTES, MAX_DOWNLOAD_RETRIES, MAX_REQUESTED_SEGMENTS,
-    SEGMENT_WINDOW,
+    SEGMENT_BYTES, SEGMENT_WINDOW,
 };
 use crate::message::{Message, SegmentMessage};
 use crate::operation::LocatedOutcome;
@@ -85,6 +85,28 @@ impl Download {
 }
 
 impl Downloads {
+    /// Returns whether the disk can sync `record` in addition to the downloads of other outcomes.
+    /// A write that does not fit would block every later sync, including those of a recovery.
+    pub fn has_disk_space(
+        &self,
+        database: &Database<impl Storage>,
+        key: Key,
+        record: &OutcomeRecord,
+    ) -> bool {
+        if !database.is_full() {
+            return true;
+        }
+        let mut required_bytes = record.estimate_size() as u64;
+        for (id, download) in self.active.iter().filter(|(id, _)| id.is_to_disk) {
+            if id.key == key && Some(id.body) == record.get_segmented_body() {
+                return true;
+            }
+            let received_bytes = download.window.get_received_end() * SEGMENT_BYTES as u64;
+            required_bytes += u64::from(id.body.length).saturating_sub(received_bytes);
+        }
+        required_bytes <= database.storage.get_reserve_bytes()
+    }
+
     /// Downloads the segments of `outcome`, or joins the download that is in progress. Returns false
     /// if there is no memory for it now.
     pub fn start_download(

@@ -90,6 +90,11 @@ impl<S: Storage> Engine<S> {
         self.storage_error.is_none() && self.count_joining_shards() == 0
     }
 
+    /// Returns whether the disk is too full for this node to complete a reconfiguration.
+    pub fn is_copy_stalled(&self) -> bool {
+        self.repair.has_stalled_pulls() || self.get_storage().is_sync_blocked()
+    }
+
     /// Lists the nodes other than this one that replicate `key`, unless they are dead.
     pub fn iter_other_replicas(&self, key: Key) -> impl Iterator<Item = NodeId> {
         let topology = &self.shared.topology;

@@ -24,6 +24,7 @@ pub struct MemoryStorage {
     /// Each requested sync, with the length of the prefix of `undo_log` that it covers.
     pending_syncs: VecDeque<(SyncId, usize)>,
     is_full: bool,
+    reserve_bytes: Option<u64>,
     is_backlogged: bool,
     are_reads_pending: bool,
 }
@@ -73,6 +74,11 @@ impl MemoryStorage {
     /// Sets whether the disk reports that it has reached its free-space floor.
     pub fn set_full(&mut self, is_full: bool) {
         self.is_full = is_full;
+    }
+
+    /// Sets the value of [`Storage::get_reserve_bytes`].
+    pub fn set_reserve_bytes(&mut self, reserve_bytes: u64) {
+        self.reserve_bytes = Some(reserve_bytes);
     }
 
     /// Sets the value of [`Storage::is_write_backlogged`].
@@ -162,5 +168,9 @@ impl Storage for MemoryStorage {
 
     fn get_free_bytes(&self) -> u64 {
         if self.is_full { 0 } else { u64::MAX }
+    }
+
+    fn get_reserve_bytes(&self) -> u64 {
+        self.reserve_bytes.unwrap_or(u64::MAX)
     }
 }

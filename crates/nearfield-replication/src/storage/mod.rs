@@ -117,6 +117,16 @@ pub trait Storage {
     /// must still succeed below the floor, which is the reserve for executions already granted.
     fn get_free_bytes(&self) -> u64;
 
+    /// Estimates the bytes that a full store can still write before its syncs wait for space.
+    fn get_reserve_bytes(&self) -> u64 {
+        u64::MAX
+    }
+
+    /// Returns whether syncs wait for disk space.
+    fn is_sync_blocked(&self) -> bool {
+        false
+    }
+
     /// Returns whether writes arrive faster than the store can absorb them, so that further bulk
     /// writes would soon delay syncs.
     fn is_write_backlogged(&self) -> bool {

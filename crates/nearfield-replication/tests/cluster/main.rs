@@ -5,6 +5,7 @@ mod claims;
 mod cold_reads;
 mod committed_results;
 mod deletion;
+mod full_disks;
 mod harness;
 mod history;
 mod lagging_maps;

@@ -18,6 +18,8 @@ pub(crate) struct LogWriter {
     position: LogPosition,
     segment_bytes: u64,
     segment_limit: u64,
+    /// The end of the restart reserve's share for outcomes, or 0 after the recovered segment.
+    restart_limit: u64,
     /// The current segment. Its bytes after `position` are a frame that is still open.
     pub buffer: WriteBuffer,
     /// The previous segment, or an empty buffer. The next segment reuses its memory.
@@ -33,6 +35,7 @@ impl LogWriter {
             segment_bytes,
             // Replicas fill at equal rates. A random first limit keeps them from flushing together.
             segment_limit: rand::random_range(segment_bytes / 8..=get_max_limit(segment_bytes)),
+            restart_limit: log.end.offset + segment_bytes.saturating_sub(log.end.offset) / 4,
             buffer: log.buffer,
             previous_buffer: log.previous_buffer,
         }
@@ -45,6 +48,18 @@ impl LogWriter {
     /// Returns the bytes of the records that the sync thread has not received.
     pub fn get_open_frame_length(&self) -> u64 {
         self.get_segment_length() - self.position.offset
+    }
+
+    /// Returns the bytes of outcomes that fit in the log's files, with room left for metadata.
+    pub fn get_unused_bytes(&self, is_next_file_free: bool) -> u64 {
+        let max_limit = get_max_limit(self.segment_bytes);
+        let limit = max_limit.saturating_sub(get_restart_reserve_bytes(self.segment_bytes));
+        let length = self.get_segment_length();
+        if is_next_file_free {
+            self.segment_limit.saturating_sub(length) + limit
+        } else {
+            limit.max(self.restart_limit).saturating_sub(length)
+        }
     }
 
     pub fn is_segment_full(&self) -> bool {
@@ -87,6 +102,7 @@ impl LogWriter {
             offset: 0,
         };
         self.segment_limit = get_max_limit(self.segment_bytes);
+        self.restart_limit = 0;
         self.swap_buffers();
         self.get_previous_segment()
     }

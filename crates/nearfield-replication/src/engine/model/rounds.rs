@@ -33,12 +33,14 @@ impl System {
             incarnations.push(map.get_nodes()[index].get_latest_incarnation());
         }
         for local in &incarnations {
-            self.poll_peers(state, *local, &incarnations);
+            if state.full_node != Some(local.node) {
+                self.poll_peers(state, *local, &incarnations);
+            }
         }
         let reports = incarnations
             .iter()
             .map(|local| (*local, self.complete_steps(state, *local, &incarnations)));
-        let input = PlannerInput::Plan(reports.collect());
+        let input = PlannerInput::Plan(reports.collect(), state.full_node);
         self.update_planner(state, input);
     }
 
@@ -151,7 +153,8 @@ impl System {
         );
         for copyset in map.get_copysets() {
             let Some(next) = &copyset.next else { continue };
-            let has_sources = has_enough_sources(next, |source| incarnations.contains(&source));
+            let has_sources = state.full_node != Some(local.node)
+                && has_enough_sources(next, |source| incarnations.contains(&source));
             let is_receiver = next.receivers.contains(&local);
             let mut kinds = Vec::new();
             if next.phase == Phase::Sealing {

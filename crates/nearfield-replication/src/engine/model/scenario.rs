@@ -14,6 +14,8 @@ pub struct Scenario {
     pub partitions: &'static [Partition],
     /// Leaves out the final faults in which the controllers keep their map, which saves most states.
     pub requires_stale_map: bool,
+    /// The index of the shard's first member whose disk may fill at any time, and have space later.
+    pub full_member: Option<usize>,
 }
 
 /// The nodes that a partition may leave connected. Indexes are into the shard's first members.

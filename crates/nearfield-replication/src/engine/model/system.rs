@@ -9,7 +9,7 @@ use std::time::Duration;
 use hashbrown::HashMap;
 use indexmap::IndexSet;
 use nearfield_membership::{
-    self as control, BranchId, ClusterId, ClusterMap, Incarnation, MapPosition, Planner,
+    self as control, BranchId, ClusterId, ClusterMap, Incarnation, MapPosition, NodeId, Planner,
     Registration,
 };
 use nearfield_wire::{Shard, Time};
@@ -36,6 +36,10 @@ pub enum Step {
     Round,
     /// The controller declares every node dead that is not connected.
     Evict,
+    /// This node's disk becomes too full to copy outcomes.
+    FillDisk(NodeId),
+    /// The full disk has space again.
+    FreeDisk,
     Save(Save),
     Fail(FinalFault),
 }
@@ -49,6 +53,8 @@ pub struct State {
     pub connected_nodes: NodeSet,
     pub epoch: u8,
     is_partition_new: bool,
+    pub full_node: Option<NodeId>,
+    has_filled_disk: bool,
     pub is_saved: bool,
     pub has_failed: bool,
 }
@@ -65,7 +71,8 @@ pub enum PlannerInput {
     Positions(Vec<(usize, Option<MapPosition>, bool)>),
     Register(Vec<Registration>),
     DeclareDead(Vec<Incarnation>),
-    Plan(Vec<(Incarnation, Vec<control::Step>)>),
+    /// The responsive incarnations with their steps, and the node whose disk is full.
+    Plan(Vec<(Incarnation, Vec<control::Step>)>, Option<NodeId>),
     /// Restarts with this history's map.
     Restart(Id),
 }
@@ -131,6 +138,7 @@ impl System {
     pub fn list_steps(&self, state: &State) -> Vec<Step> {
         let mut steps = vec![Step::Round];
         steps.extend(self.is_map_confirmed(state).then_some(Step::Evict));
+        steps.extend(state.full_node.map(|_| Step::FreeDisk));
         // A partition changes nothing until the controller acts.
         if state.has_failed || state.is_partition_new {
             return steps;
@@ -141,6 +149,12 @@ impl System {
                     .into_iter()
                     .map(Step::Partition),
             );
+        }
+        if let Some(index) = self.scenario.full_member
+            && !state.has_filled_disk
+        {
+            let copyset = self.get_map(&self.initial).get_shard_copyset(SHARD);
+            steps.push(Step::FillDisk(copyset.current.members[index].node));
         }
         if state.is_saved {
             steps.extend(self.list_final_faults(state).into_iter().map(Step::Fail));
@@ -158,6 +172,8 @@ impl System {
             }
             Step::Round => self.run_round(state),
             Step::Evict => self.evict_disconnected_nodes(state),
+            Step::FillDisk(node) => (state.full_node, state.has_filled_disk) = (Some(node), true),
+            Step::FreeDisk => state.full_node = None,
             Step::Save(save) => self.apply_save(state, save),
             Step::Fail(fault) => self.apply_final_fault(state, fault),
         }
@@ -186,7 +202,9 @@ impl System {
                 }
                 PlannerInput::Register(registrations) => planner.register_nodes(registrations),
                 PlannerInput::DeclareDead(incarnations) => planner.declare_dead(incarnations),
-                PlannerInput::Plan(reports) => planner.plan_copysets(reports),
+                PlannerInput::Plan(reports, full_node) => {
+                    planner.plan_copysets(reports, *full_node)
+                }
                 PlannerInput::Restart(earlier) => {
                     history = *earlier;
                     let map = Arc::clone(&self.histories[history as usize].0);

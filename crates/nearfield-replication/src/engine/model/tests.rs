@@ -13,6 +13,7 @@ fn start_cluster(node_count: usize, partitions: &'static [Partition]) -> Scenari
         node_count,
         partitions,
         requires_stale_map: false,
+        full_member: None,
     }
 }
 
@@ -110,6 +111,16 @@ fn five_nodes_that_lose_two_replicas() {
     let scenario = Scenario {
         requires_stale_map: true,
         ..start_cluster(5, &[Without(&[1, 2]), Only(&[0])])
+    };
+    scenario.check();
+}
+
+#[test]
+#[ignore = "over 100,000 states"]
+fn three_nodes_with_a_full_disk() {
+    let scenario = Scenario {
+        full_member: Some(0),
+        ..start_cluster(3, &[Any, Any])
     };
     scenario.check();
 }

@@ -209,6 +209,7 @@ impl Cluster {
                 .keys()
                 .for_each(|key| engine.report_progress(*key, Some(0.5)));
         }
+        process.agent.set_copy_stalled(engine.is_copy_stalled());
         while let Some(event) = engine.poll_event() {
             if let Event::Step(step) = event {
                 process.agent.report_step(step);

@@ -11,7 +11,8 @@ use crate::database::StorageResult;
 use crate::engine::downloads::Consumer;
 use crate::engine::repair::{Context, Repair};
 use crate::limits::{
-    BACKGROUND_PAUSE, FETCH_BYTES, LISTING_COPY_COUNT, LISTING_SIZE, MAINTENANCE_INTERVAL,
+    BACKGROUND_PAUSE, FETCH_BYTES, FULL_DISK_COPY_BYTES, LISTING_COPY_COUNT, LISTING_SIZE,
+    MAINTENANCE_INTERVAL,
 };
 use crate::message::{CatchUpMessage, ListRequest, Message};
 use crate::operation::LocatedOutcome;
@@ -165,6 +166,11 @@ impl Repair {
                     .zip(records)
                     .filter_map(|((key, _), record)| Some((key, record?)))
                 {
+                    if !self.has_space_for_copy(context, key, &record) {
+                        // Dropping the pull keeps the cursors before this outcome.
+                        self.catch_up.stalled_sources.insert(sender);
+                        return Ok(());
+                    }
                     if self.copy_outcome(context, sender.node, key, Arc::new(record))? {
                         pull.downloading_keys.insert(key);
                     }
@@ -180,6 +186,17 @@ impl Repair {
             _ => context.shared.counters.malformed_messages += 1,
         }
         self.continue_pull(context, sender.node, pull)
+    }
+
+    fn has_space_for_copy(
+        &self,
+        context: &Context<impl Storage>,
+        key: Key,
+        record: &OutcomeRecord,
+    ) -> bool {
+        let database = &context.replica.database;
+        (!database.is_full() || self.catch_up.full_disk_bytes <= FULL_DISK_COPY_BYTES)
+            && context.downloads.has_disk_space(database, key, record)
     }
 
     /// Stores a fetched outcome, and returns whether that waits for a download of its segments.

@@ -18,9 +18,7 @@ use source::{Cursors, Source};
 
 use super::{Context, Repair};
 use crate::database::{MetadataTag, StorageResult};
-use crate::limits::{
-    FULL_DISK_COPY_BYTES, MAINTENANCE_INTERVAL, MAX_FETCH_KEYS, RETRANSMIT_INTERVAL,
-};
+use crate::limits::{MAINTENANCE_INTERVAL, MAX_FETCH_KEYS, RETRANSMIT_INTERVAL};
 use crate::listing::Listing;
 use crate::message::{CatchUpMessage, ListRequest, Message, ShardSet};
 use crate::{Ballot, Storage, Table};
@@ -73,6 +71,8 @@ pub(super) struct CatchUp {
     last_message_id: u64,
     /// The bytes copied since the disk became full.
     full_disk_bytes: usize,
+    /// The peers whose next outcome does not fit on the full disk.
+    stalled_sources: BTreeSet<Incarnation>,
 }
 
 impl CatchUp {
@@ -82,6 +82,7 @@ impl CatchUp {
             peers: BTreeMap::new(),
             last_message_id: u64::from(local.generation) << 36,
             full_disk_bytes: 0,
+            stalled_sources: BTreeSet::new(),
         }
     }
 
@@ -204,14 +205,22 @@ impl Repair {
         self.discard_cursors(context, &(0..SHARD_COUNT as Shard))
     }
 
+    pub fn has_stalled_pulls(&self) -> bool {
+        !self.catch_up.stalled_sources.is_empty()
+    }
+
     /// Starts the pulls that are due, and sends or repeats their requests.
     pub fn advance_pulls(&mut self, context: &mut Context<impl Storage>) {
         let catch_up = &mut self.catch_up;
         if !context.replica.database.is_full() {
             catch_up.full_disk_bytes = 0;
-        } else if catch_up.full_disk_bytes > FULL_DISK_COPY_BYTES {
-            return;
+            catch_up.stalled_sources.clear();
         }
+        // The peer's successor lacks the outcome if that was never synced.
+        let map = &context.shared.topology.map;
+        catch_up
+            .stalled_sources
+            .retain(|source| map.is_live(*source));
         // Peers list the same outcomes, so a pull leaves alone what a responsive peer is delivering.
         let (mut scanned_shards, mut fetched_keys) = (ShardSet::new(), HashSet::new());
         for (_, peer) in catch_up
@@ -228,6 +237,9 @@ impl Repair {
             fetched_keys.extend(sent_pulls.flat_map(Pull::iter_missing_keys));
         }
         for (node, peer) in &mut catch_up.peers {
+            if catch_up.stalled_sources.contains(&peer.source.incarnation) {
+                continue;
+            }
             if peer.pulls[CHANGES].is_none()
                 && (std::mem::take(&mut peer.is_poll_due) || peer.source.has_lagging_cursor())
             {

@@ -1,0 +1,121 @@
+//! Reconfigurations while a disk is too full to copy the outcomes that it lacks.
+
+use nearfield_membership::{NodeId, Operation};
+use nearfield_replication::{Event, Table};
+
+use crate::harness::{Call, Cluster};
+
+const REQUEST_COUNT: u32 = 60;
+
+/// Returns a cluster in which `full_nodes` have missed more outcomes than a full disk copies.
+fn start_with_full_disks(node_count: usize, full_nodes: &[usize]) -> Cluster {
+    let mut cluster = Cluster::start(node_count);
+    cluster.function.result_bytes = Some(1 << 20);
+    for node in full_nodes {
+        cluster.get_engine(*node).get_storage_mut().set_full(true);
+    }
+    for request in 0..REQUEST_COUNT {
+        cluster.run_call(Call::Claim, node_count - 1, request);
+    }
+    cluster.function.result_bytes = Some(64);
+    cluster.run_for_millis(3000);
+    cluster
+}
+
+/// Expects that the controller does not start and abandon reconfigurations in a loop.
+#[track_caller]
+fn expect_stable_map(cluster: &mut Cluster) {
+    cluster.run_for_millis(10_000);
+    let version = cluster.get_map().get_version();
+    cluster.run_for_millis(5000);
+    assert_eq!(cluster.get_map().get_version(), version);
+}
+
+#[test]
+fn restarted_replicas_rejoin_beside_a_full_disk() {
+    for node_count in [3, 6] {
+        let mut cluster = start_with_full_disks(node_count, &[0]);
+        let mut request_count = REQUEST_COUNT;
+        for nodes in [2..3, 1..2, 0..1, 1..3, 0..node_count] {
+            nodes.for_each(|node| cluster.restart_node(node));
+            expect_stable_map(&mut cluster);
+            request_count += 20;
+            cluster.expect_outcomes(Call::Claim, 1, 0..request_count);
+            assert!(cluster.get_map().count_under_replicated_shards() > 0);
+        }
+        cluster.get_engine(0).get_storage_mut().set_full(false);
+        cluster.wait_until_replicated();
+        cluster.expect_outcomes(Call::Lookup, 0, 0..request_count);
+    }
+}
+
+#[test]
+fn shards_move_beside_a_full_disk_and_away_from_it() {
+    for (node_count, index, is_removal) in [
+        (3, 0, true),
+        (6, 0, true),
+        (6, 0, false),
+        (6, 1, true),
+        (6, 3, false),
+    ] {
+        let mut cluster = start_with_full_disks(node_count, &[0]);
+        cluster.restart_node(2);
+        cluster.run_for_millis(3000);
+        let node = index.to_string();
+        let operation = if is_removal {
+            Operation::Remove { node, force: false }
+        } else {
+            Operation::Drain { node }
+        };
+        cluster.submit_operation(operation).unwrap();
+        cluster.wait_until(30, |cluster| {
+            cluster
+                .get_map()
+                .count_shards(|copyset| copyset.depends_on(NodeId(index)))
+                == 0
+        });
+        expect_stable_map(&mut cluster);
+        cluster.expect_outcomes(Call::Lookup, 2, 0..REQUEST_COUNT);
+    }
+}
+
+#[test]
+fn restarted_replica_beside_two_full_disks_continues_with_other_nodes() {
+    let mut cluster = start_with_full_disks(6, &[0, 1]);
+    (2..6).for_each(|node| cluster.restart_node(node));
+    expect_stable_map(&mut cluster);
+    cluster.expect_outcomes(Call::Claim, 2, 0..REQUEST_COUNT);
+}
+
+#[test]
+fn result_beyond_the_reserve_is_not_written_until_space_returns() {
+    let mut cluster = Cluster::start(3);
+    cluster.function.result_bytes = Some(1 << 20);
+    cluster.start_execution(0, 0, 1);
+    for node in 0..3 {
+        let storage = cluster.get_engine(node).get_storage_mut();
+        storage.set_full(true);
+        storage.set_reserve_bytes(1 << 19);
+    }
+    let count_segments = |cluster: &mut Cluster, node| {
+        cluster
+            .get_engine(node)
+            .get_storage()
+            .get_entry_count(Table::Segments)
+    };
+    cluster.run_for_millis(5000);
+    cluster.restart_node(1);
+    cluster.wait_until_replicated();
+    cluster.run_for_millis(5000);
+    assert!((0..3).all(|node| count_segments(&mut cluster, node) == 0));
+
+    (0..2).for_each(|node| cluster.get_engine(node).get_storage_mut().set_full(false));
+    assert!(matches!(cluster.finish_call(0, 0), Event::Saved { .. }));
+    cluster.run_for_millis(3000);
+    assert_eq!(count_segments(&mut cluster, 2), 0);
+    assert!(cluster.get_engine(2).is_copy_stalled());
+    cluster.get_engine(2).get_storage_mut().set_full(false);
+    cluster.wait_until(5, |cluster| {
+        count_segments(cluster, 2) == count_segments(cluster, 0)
+    });
+}
