@@ -30,6 +30,7 @@ mod job_directory;
 mod job_table;
 mod load;
 mod node;
+mod package_directory;
 mod peer_message;
 mod peers;
 mod queries;
@@ -47,11 +48,14 @@ mod work_stealer;
 
 pub use action::{Action, Execution, ExecutionResult, ExitReason};
 pub use catalog::propose_versions;
-pub use executor::Executor;
+pub use executor::{Executor, RetirementLease};
 pub use inputs::FIRST_INPUT_TRANSFER_ID;
 pub use node::ComputeNode;
+pub use package_directory::iter_published_packages;
 pub use settings::{ComputeConfig, ComputeSettings};
-pub use statistics::{Counters, RunningExecution, SlotUsage, Statistics};
+pub use statistics::{
+    Counters, RedundancyStatus, RunningExecution, SlotUsage, Statistics, UnderReplicatedRecords,
+};
 pub use task::{Task, TaskOutput};
 
 /// A hash map whose iteration order is the same in every process.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use nearfield_membership::function::FunctionConfig;
 use nearfield_wire::binding::strip_binding;
-use nearfield_wire::{Channel, FaceId, IdentityRef, Key, Outbox, decode_message};
+use nearfield_wire::{Channel, FaceId, IdentityRef, Key, Outbox, Sha256Digest, decode_message};
 use serde::{Deserialize, Serialize};
 
 use crate::cancellations::Fence;
@@ -91,6 +91,13 @@ pub(crate) enum PeerMessage<'a> {
     Fence(Key, Fence),
     /// Concerns the submission with this identifier.
     Submission(u64, SubmissionMessage),
+    /// Asks for a report of all packages. It and the next require `PACKAGE_REPORTS`.
+    PackageQuery,
+    /// The sender has synced these packages, or no longer keeps them.
+    PackageReport {
+        digests: Vec<Sha256Digest>,
+        is_stored: bool,
+    },
 }
 
 impl<'a> PeerMessage<'a> {

@@ -1,5 +1,7 @@
 //! A snapshot of a node's load and counters. The serialized fields are part of `GET /v1/status`.
 
+use std::collections::BTreeMap;
+
 use nearfield_wire::{Identity, Time};
 use serde::{Deserialize, Serialize};
 
@@ -52,4 +54,25 @@ pub struct RunningExecution {
     pub attempt: u8,
     pub started_at: Time,
     pub fraction: Option<f32>,
+}
+
+/// The confirmed state that is stored beside the shards, as one node knows it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct RedundancyStatus {
+    /// The version of the cluster map that the rest reflects.
+    pub map_version: u64,
+    pub jobs: UnderReplicatedRecords,
+    pub cancellations: UnderReplicatedRecords,
+    /// Names a version of each package in the map, by hexadecimal digest.
+    pub published_packages: BTreeMap<String, String>,
+}
+
+/// The records on one node that some replica has not synced.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct UnderReplicatedRecords {
+    pub count: u64,
+    /// How long the node has had the oldest of them.
+    pub max_age_ms: u32,
 }

@@ -1,6 +1,6 @@
 //! The messages with which the holders of a submitted request keep their copies.
 
-use nearfield_wire::{Identity, Key, Priority, Sha256Digest, Traceparent};
+use nearfield_wire::{Identity, Key, Priority, Sha256Digest, Shard, Traceparent};
 use serde::{Deserialize, Serialize};
 
 /// A submitted request, without the content of its inputs.
@@ -44,6 +44,22 @@ pub(crate) enum SubmissionMessage {
     },
     /// The request has an outcome, was cancelled, or can never run.
     End,
+    /// The announcement of a job that may have been accepted, to which no caller's share applies. It
+    /// and the next two require [`SUBMISSION_REPAIR`](nearfield_wire::Capabilities::SUBMISSION_REPAIR).
+    Repair(Announcement),
+    /// Records of one shard. The message's identifier is a sequence number of the sender.
+    Cancellations(Vec<CancellationRecord>),
+    /// Acknowledges the [`Self::Cancellations`] with the same identifier.
+    CancellationsSynced(Shard),
+}
+
+/// A cancelled submission. Disks hold it in the same encoding.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct CancellationRecord {
+    pub key: Key,
+    pub id: u64,
+    /// Exceeds that of every record that the committing node had.
+    pub logical_time: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

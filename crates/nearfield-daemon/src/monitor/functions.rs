@@ -14,6 +14,9 @@ pub const PACKAGES_PATH: &str = "/v1/admin/packages";
 pub const CHUNKS_PATH: &str = "/v1/admin/chunks/";
 /// `POST` of `[FUNCTION, VERSION]` starts the workers of a stopped version.
 pub const START_WORKERS_PATH: &str = "/v1/admin/start-workers";
+/// `POST` of a [`RetirementLease`](nearfield_executor::RetirementLease) returns the hexadecimal keys of
+/// the node's submitted jobs that need the version.
+pub const RETIREMENT_LEASE_PATH: &str = "/v1/admin/retirement-lease";
 /// A version counts as failing after this many consecutive failed runs.
 pub const FAILED_RUN_COUNT: usize = 3;
 

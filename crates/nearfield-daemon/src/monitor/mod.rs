@@ -14,6 +14,7 @@ mod latency;
 mod metrics;
 mod overview;
 mod polling;
+pub(crate) mod redundancy;
 pub mod requests;
 pub mod saved_results;
 pub mod search;

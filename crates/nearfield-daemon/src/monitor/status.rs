@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-pub use nearfield_executor::{Counters as ComputeCounters, SlotUsage};
+pub use nearfield_executor::{Counters as ComputeCounters, RedundancyStatus, SlotUsage};
 use nearfield_wire::Capabilities;
 use nearfield_wire::link::FunctionRoute;
 use serde::{Deserialize, Serialize};
@@ -94,6 +94,8 @@ pub struct ComputeStatus {
     /// Executions that have run for at least a second.
     pub executions: Vec<RunningExecution>,
     pub functions: FunctionsStatus,
+    /// `None` before the node has registered, and up to release 0.5.0.
+    pub redundancy: Option<RedundancyStatus>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -10,7 +10,7 @@ use super::admission::Preparation;
 use crate::job::{Job, Phase, UploadStep, Work};
 use crate::reply::{Refusal, Reply};
 use crate::submission_message::Description;
-use crate::submissions::list_replica_faces;
+use crate::submissions::{Submission, list_replica_faces};
 use crate::waiters::Waiter;
 
 impl<S: Storage> Executor<S> {
@@ -72,7 +72,7 @@ impl<S: Storage> Executor<S> {
         let submission = (self.submissions.find_submission(id)).expect("the copy exists");
         // Earlier acknowledgements may predate a cancellation that this node has missed.
         if submission.announced_at < latest_arrival {
-            submission.send_announcements(now, &faces, (true, epoch), out);
+            submission.send_announcements(now, &faces, (true, epoch), &self.engine, out);
         }
         let required_count = QUORUM - usize::from(self.engine.is_replica(key));
         let availability = submission.check_replicas(now, &faces, required_count, latest_arrival);
@@ -117,11 +117,15 @@ impl<S: Storage> Executor<S> {
             epoch: self.cancellations.get_epoch(key),
             has_private_inputs: lineage.has_private_inputs,
         };
-        if !(self.submissions).has_disk_space(self.engine.get_storage(), description.byte_count) {
+        if self.is_retiring(now, &description.identity) {
+            let message = "the version, or one that it calls, is being retired and accepts no job";
+            return Err(Reply::new_failure(ErrorCode::Unavailable, message));
+        } else if !(self.submissions).may_admit_copy(self.engine.get_storage(), &description) {
             return Err(Refusal::NoSubmissionMemory.into());
         }
-        let submission = self.submissions.try_insert(now, id, description, contents);
-        submission.ok_or(Refusal::NoSubmissionMemory)?.is_unaccepted = true;
+        let submission =
+            (self.submissions).add_copy(Submission::new(now, id, description, contents));
+        (submission.is_unaccepted, submission.may_be_accepted) = (true, false);
         Ok(id)
     }
 

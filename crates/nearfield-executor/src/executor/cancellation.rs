@@ -140,7 +140,7 @@ impl<S: Storage> Executor<S> {
             );
         }
         for id in &cancellation.submission_ids {
-            self.end_submission(now, *id, out);
+            self.cancel_submission(now, key, *id, out);
         }
         if self.cancellations.record_fence(key, fence) || lock_time.is_some() {
             self.apply_fence(now, key, fence, out);

@@ -140,6 +140,10 @@ impl<S: Storage> Executor<S> {
                 self.send_fence(key, face, out);
             }
             PeerMessage::Fence(key, fence) => self.handle_fence(now, key, fence, out),
+            PeerMessage::PackageQuery => self.packages.send_report(face, out),
+            PeerMessage::PackageReport { digests, is_stored } => {
+                self.packages.handle_report(face, &digests, is_stored)
+            }
             PeerMessage::Submission(id, message) => {
                 self.handle_submission_message(now, face, id, message, out)
             }

@@ -17,7 +17,9 @@ mod phases;
 mod queries;
 mod query_routing;
 mod queueing;
+mod redundancy;
 mod references;
+mod retirement;
 mod routers;
 mod stealing;
 mod submitted_jobs;
@@ -32,6 +34,8 @@ use nearfield_replication::{Engine, Storage, SyncId};
 use nearfield_wire::transfer::send_to;
 use nearfield_wire::{Key, Outbox, Time};
 
+use self::redundancy::CopyHandover;
+pub use self::retirement::RetirementLease;
 use crate::announcer::Announcer;
 use crate::cancellations::CancellationTable;
 use crate::catalog::Catalog;
@@ -39,11 +43,12 @@ use crate::inputs::{InputStore, SharedReads};
 use crate::job::Phase;
 use crate::job_table::JobTable;
 use crate::load::LoadMonitor;
+use crate::package_directory::PackageDirectory;
 use crate::queries::Queries;
 use crate::reply::Replier;
 use crate::rerun_gate::RerunGate;
 use crate::scheduler::Scheduler;
-use crate::submissions::{CopyHandover, SubmissionTable};
+use crate::submissions::SubmissionTable;
 use crate::work_stealer::WorkStealer;
 use crate::{Action, ComputeConfig, RunningExecution, Statistics};
 
@@ -66,6 +71,9 @@ pub struct Executor<S> {
     /// The jobs that may have a waiter with `Method::Submit`.
     unanswered_submit_keys: BTreeSet<Key>,
     copy_handover: CopyHandover,
+    packages: PackageDirectory,
+    /// Each with its expiry.
+    retirement_leases: Vec<(RetirementLease, Time)>,
     pub(crate) load: LoadMonitor,
     rerun_gate: RerunGate,
     claim_deadline: Time,
@@ -108,6 +116,8 @@ impl<S: Storage> Executor<S> {
             ),
             unanswered_submit_keys: BTreeSet::new(),
             copy_handover: CopyHandover::default(),
+            packages: PackageDirectory::default(),
+            retirement_leases: Vec::new(),
             load: LoadMonitor::default(),
             rerun_gate: RerunGate::default(),
             claim_deadline: Time::ZERO,
@@ -184,7 +194,7 @@ impl<S: Storage> Executor<S> {
     pub(crate) fn may_exit(&self) -> bool {
         !self.engine.holds_claims()
             && self.replier.get_held_bytes() == 0
-            && !(self.copy_handover).is_pending(self.last_batch_at, &self.submissions, &self.engine)
+            && !self.is_handover_pending(self.last_batch_at)
     }
 
     pub(crate) fn handle_timeout(&mut self, now: Time, out: &mut impl Outbox) {
@@ -251,6 +261,7 @@ impl<S: Storage> Executor<S> {
             }
         }
         self.balance_load(now, out);
+        self.submissions.advance_repairs(now, out);
         self.submissions.write_copies(now, &mut self.engine, out);
         self.answer_submitters(now, out);
         self.queries.send_synced_answers(&self.engine, out);

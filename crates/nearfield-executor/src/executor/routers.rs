@@ -39,6 +39,7 @@ impl<S: Storage> Executor<S> {
         if (map.get_deletions().last()).is_some_and(|deletion| deletion.number > previous_version) {
             self.discard_pending_results(now, out);
         }
+        self.handle_replica_change(now, out);
         self.catalog.set_map(map);
         (self.announcer).announce_map(&self.catalog, map, incarnation, out);
     }
@@ -103,11 +104,15 @@ impl<S: Storage> Executor<S> {
                     self.load.add_subscriber(face, &self.catalog, out);
                 }
             }
-            Role::Compute => self.work_stealer.add_peer(face, peer),
+            Role::Compute => {
+                self.work_stealer.add_peer(face, peer);
+                self.packages.add_peer(face, peer, out);
+            }
             _ => {}
         }
         self.load.request_check();
         self.engine.handle_open(now, face, peer);
+        self.handle_replica_change(now, out);
     }
 
     /// The work of a closed face continues: its Interests arrive again through another router.
@@ -120,7 +125,9 @@ impl<S: Storage> Executor<S> {
         self.work_stealer.remove_peer(face);
         self.queries.remove_face(face);
         self.submissions.handle_close(now, face, out);
+        self.packages.remove_peer(face);
         self.engine.handle_close(face);
+        self.handle_replica_change(now, out);
         for key in self.jobs.list_keys(|job| job.phase.is_handed_to(face)) {
             self.look_up_handoff(now, key, out);
         }

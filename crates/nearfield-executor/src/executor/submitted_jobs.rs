@@ -8,8 +8,10 @@ use super::admission::Preparation;
 use crate::job::{Phase, Work};
 use crate::peer_message::{PeerMessage, VersionName};
 use crate::reply::Reply;
-use crate::submission_message::SubmissionMessage;
-use crate::submissions::{ANNOUNCEMENT_INTERVAL, can_hold_copies, list_replica_faces};
+use crate::submission_message::{Announcement, SubmissionMessage};
+use crate::submissions::{
+    ANNOUNCEMENT_INTERVAL, can_hold_copies, connect_to_live_nodes, list_replica_faces,
+};
 
 impl<S: Storage> Executor<S> {
     pub(super) fn handle_submission_message(
@@ -21,27 +23,11 @@ impl<S: Storage> Executor<S> {
         out: &mut impl Outbox,
     ) {
         match message {
-            SubmissionMessage::Announcement(mut announcement) => {
-                // A new copy may stem from a `submit` that predates a cancellation.
-                let key = announcement.key;
-                if announcement.epoch < self.cancellations.get_epoch(key)
-                    || self.cancellations.is_locked(now, key)
-                {
-                    self.send_fence(key, face, out);
-                    announcement.description = None;
-                }
-                let byte_count = (announcement.description.as_ref())
-                    .map_or(0, |description| description.byte_count);
-                let accepts_copies = !self.announcer.is_draining()
-                    && (self.submissions).has_disk_space(self.engine.get_storage(), byte_count);
-                (self.submissions).handle_announcement(
-                    now,
-                    (face, id),
-                    announcement,
-                    accepts_copies,
-                    out,
-                );
-                self.schedule_sweep(now);
+            SubmissionMessage::Announcement(announcement) => {
+                self.handle_copy_announcement(now, (face, id), announcement, false, out)
+            }
+            SubmissionMessage::Repair(announcement) => {
+                self.handle_copy_announcement(now, (face, id), announcement, true, out)
             }
             SubmissionMessage::Acknowledgement {
                 sent_at_ns,
@@ -49,13 +35,72 @@ impl<S: Storage> Executor<S> {
                 is_stored,
             } => {
                 if let Some(submission) = self.submissions.find_submission(id) {
-                    let holder = submission.ensure_holder(face);
-                    (holder.state, holder.confirmed_at) = (state, Time::from_nanos(sent_at_ns));
-                    holder.is_stored = is_stored;
+                    let sent_at = Time::from_nanos(sent_at_ns);
+                    submission.record_acknowledgement(face, sent_at, state, is_stored);
                 }
             }
             SubmissionMessage::End => self.end_submission(now, id, out),
+            SubmissionMessage::Cancellations(records) => {
+                for record in &records {
+                    self.submissions.cancelled.add_record(now, *record);
+                    if self.submissions.find_submission(record.id).is_some() {
+                        self.end_submission(now, record.id, out);
+                    }
+                }
+                if let Some(record) = records.first() {
+                    let (sync, shard) = (self.engine.schedule_sync(), record.key.get_shard());
+                    (self.submissions.cancelled).defer_acknowledgement(sync, face, shard, id);
+                    self.schedule_sweep(now);
+                }
+            }
+            SubmissionMessage::CancellationsSynced(shard) => {
+                (self.submissions.cancelled).handle_acknowledgement(face, shard, id)
+            }
         }
+    }
+
+    fn handle_copy_announcement(
+        &mut self,
+        now: Time,
+        (face, id): (FaceId, u64),
+        mut announcement: Announcement,
+        is_repair: bool,
+        out: &mut impl Outbox,
+    ) {
+        // A new copy may stem from a `submit` that predates a cancellation.
+        let key = announcement.key;
+        if announcement.epoch < self.cancellations.get_epoch(key)
+            || self.cancellations.is_locked(now, key)
+        {
+            self.send_fence(key, face, out);
+            announcement.description = None;
+        }
+        let storage = self.engine.get_storage();
+        let accepts_copies =
+            (announcement.description.as_ref()).is_some_and(|description| match is_repair {
+                _ if self.announcer.is_draining() => false,
+                true => self.submissions.may_repair_copy(storage, description),
+                false => {
+                    !self.is_retiring(now, &description.identity)
+                        && self.submissions.may_admit_copy(storage, description)
+                }
+            });
+        let decision = (accepts_copies, is_repair);
+        (self.submissions).handle_announcement(now, (face, id), announcement, decision, out);
+        self.schedule_sweep(now);
+    }
+
+    /// Ends the submission `id` of `key`, and records that for the holders that are down.
+    pub(super) fn cancel_submission(
+        &mut self,
+        now: Time,
+        key: Key,
+        id: u64,
+        out: &mut impl Outbox,
+    ) {
+        self.submissions.cancelled.add_submission(now, key, id);
+        self.end_submission(now, id, out);
+        self.schedule_sweep(now);
     }
 
     /// Also ends a job that has not started, if it existed only for the submission `id`.
@@ -81,13 +126,24 @@ impl<S: Storage> Executor<S> {
 
     pub(crate) fn load_submissions(&mut self, now: Time) {
         self.submissions.load_copies(now, &mut self.engine);
-        if self.submissions.count_submissions() > 0 {
+        if self.submissions.needs_sweep() {
             self.schedule_sweep(now);
         }
     }
 
     pub(super) fn sweep_submissions(&mut self, now: Time, out: &mut impl Outbox) {
-        (self.submissions).review_loaded_copies(&self.engine, &self.cancellations, out);
+        (self.submissions.cancelled).send_records(now, &self.engine, out);
+        let has_loaded_copy = (self.submissions.iter_submissions()).any(|copy| copy.may_have_ended);
+        let live_faces = match has_loaded_copy {
+            true => connect_to_live_nodes(&self.engine, out),
+            false => Vec::new(),
+        };
+        (self.submissions).review_loaded_copies(
+            &live_faces,
+            &self.engine,
+            &self.cancellations,
+            out,
+        );
         let complete = self
             .submissions
             .iter_submissions()
@@ -104,7 +160,7 @@ impl<S: Storage> Executor<S> {
                 self.start_submitted_job(now, id, out);
             }
             // A holder that has seen the submission end answers before it votes on the new job.
-            let faces = list_replica_faces(&self.engine, key);
+            let mut faces = list_replica_faces(&self.engine, key);
             let has_job = self.jobs.find_job(key).is_some_and(|job| {
                 job.waiters.has_call()
                     && job.get_request_state().is_some()
@@ -112,7 +168,13 @@ impl<S: Storage> Executor<S> {
             });
             let epoch = self.cancellations.get_epoch(key);
             if let Some(submission) = self.submissions.find_submission(id) {
-                submission.send_announcements(now, &faces, (has_job, epoch), out);
+                if submission.may_have_ended {
+                    faces.extend(live_faces.iter().flatten().copied().filter(|face| {
+                        !submission.answered_faces.contains(face)
+                            && can_hold_copies(&self.engine, *face)
+                    }));
+                }
+                submission.send_announcements(now, &faces, (has_job, epoch), &self.engine, out);
             }
         }
     }

@@ -52,8 +52,8 @@ impl<S: Storage> Executor<S> {
             self.register_job(now, key, out);
         }
         self.scheduler.remove_idle_flows();
-        let pending_count = self.jobs.count_jobs() + self.submissions.count_submissions();
-        self.next_sweep = (pending_count > 0).then(|| now + PROGRESS_INTERVAL);
+        let needs_sweep = self.jobs.count_jobs() > 0 || self.submissions.needs_sweep();
+        self.next_sweep = needs_sweep.then(|| now + PROGRESS_INTERVAL);
     }
 
     /// Removes the queued, parked and handed-off jobs that should wait no longer.

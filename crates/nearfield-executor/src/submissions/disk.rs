@@ -11,6 +11,7 @@ use nearfield_replication::{Engine, Storage, SyncId};
 use nearfield_wire::{Outbox, Time};
 use serde::{Deserialize, Serialize};
 
+use super::cancelled::RECORD_INDEX;
 use super::{Submission, SubmissionTable};
 use crate::submission_message::Description;
 
@@ -69,6 +70,9 @@ impl SubmissionTable {
     /// Reads the copies of earlier incarnations, and deletes the remains of incomplete ones.
     pub fn load_copies(&mut self, now: Time, engine: &mut Engine<impl Storage>) {
         let mut chunks = engine.read_submission_chunks(now);
+        for (_, chunk) in chunks.extract_if(.., |((_, index), _)| *index == RECORD_INDEX) {
+            self.cancelled.load_record(&chunk);
+        }
         let tombstones = chunks.extract_if(.., |((_, index), _)| *index == TOMBSTONE_INDEX);
         let numbers = tombstones.map(|((id, _), number)| {
             (
@@ -85,7 +89,9 @@ impl SubmissionTable {
             }
         }
         for chunks in chunks.chunk_by(|((id, _), _), ((other_id, _), _)| id == other_id) {
-            match decode_copy(now, chunks).filter(|submission| !self.has_ended(submission.id)) {
+            match decode_copy(now, chunks)
+                .filter(|submission| !self.has_ended(submission.key, submission.id))
+            {
                 Some(submission) => _ = self.insert_copy(submission),
                 None => {
                     (chunks.iter()).for_each(|(id, _)| engine.delete_submission_chunk(now, *id))
@@ -101,6 +107,7 @@ impl SubmissionTable {
         engine: &mut Engine<impl Storage>,
         out: &mut impl Outbox,
     ) {
+        self.cancelled.write_records(now, engine, out);
         let writes = &mut self.pending_writes;
         for (id, evicted_id) in writes.tombstones.drain(..) {
             writes.last_tombstone_number += 1;
@@ -173,6 +180,6 @@ fn decode_copy(now: Time, chunks: &[((u64, u32), Bytes)]) -> Option<Submission> 
     let mut submission = Submission::new(now, *id, header.description, contents.collect());
     submission.is_shared = header.is_shared;
     (submission.is_stored, submission.may_have_ended) = (true, true);
-    submission.is_unknown_to_peers = true;
+    (submission.is_unknown_to_peers, submission.created_at) = (true, Time::ZERO);
     Some(submission)
 }

@@ -4,39 +4,43 @@
 //! when no holder has one. A holder only stands in for a device that retries, so claims still decide
 //! who runs. See `journal/submitted-jobs.md`.
 
+mod cancelled;
+mod capacity;
 mod disk;
 mod replicas;
 mod submission;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use bytes::Bytes;
 use nearfield_replication::{Engine, Storage};
 use nearfield_wire::link::TransferMessage;
 use nearfield_wire::transfer::{FetchEvent, Fetcher, WorkSpawner, send_to, serve_range};
 use nearfield_wire::{FaceId, Key, Outbox, Time};
 
+use self::cancelled::CancelledSubmissions;
 use self::disk::PendingWrites;
-pub(crate) use self::replicas::{CopyHandover, can_hold_copies, list_replica_faces};
+pub(crate) use self::replicas::{
+    can_hold_copies, compute_age, connect_to_live_nodes, list_replica_faces,
+};
 pub(crate) use self::submission::{ANNOUNCEMENT_INTERVAL, Submission};
 use crate::cancellations::CancellationTable;
 use crate::peer_message::VersionName;
 use crate::recent_map::RecentMap;
 use crate::reply::Reply;
-use crate::submission_message::{Announcement, CopyState, Description, SubmissionMessage};
+use crate::submission_message::{Announcement, CopyState, SubmissionMessage};
 
 /// Transfers of copies have at least this identifier, and those of a job's inputs a lower one.
 pub(crate) const FIRST_COPY_TRANSFER_ID: u64 = 1 << 56;
 
-/// What a copy is charged besides its inputs. It also bounds the rate of announcements.
-const OVERHEAD_BYTES: u64 = 64 << 10;
-
-/// The store's free space lags its writes by about a second, and ended copies return theirs later.
-const FREE_BYTES_PER_COPY_BYTE: u64 = 4;
+/// Repairs start no fetch beyond this many. More would share a slow link until each of them stalls.
+const MAX_CONCURRENT_REPAIRS: usize = 2;
 
 pub(crate) struct SubmissionTable {
     pub fetcher: Fetcher<FaceId, u64>,
+    pub cancelled: CancelledSubmissions,
     submissions: BTreeMap<u64, Submission>,
+    /// The repairs that are fetching their inputs, followed by those that wait for their turn.
+    repair_queue: VecDeque<u64>,
     ids_by_key: BTreeSet<(Key, u64)>,
     /// Keeps a holder that has missed the end of a submission from spreading it again.
     ended_ids: RecentMap<u64, ()>,
@@ -49,7 +53,9 @@ impl SubmissionTable {
         Self {
             fetcher: Fetcher::new(capacity_bytes, spawner)
                 .with_first_transfer_id(FIRST_COPY_TRANSFER_ID),
+            cancelled: CancelledSubmissions::default(),
             submissions: BTreeMap::new(),
+            repair_queue: VecDeque::new(),
             ids_by_key: BTreeSet::new(),
             ended_ids: RecentMap::default(),
             pending_writes: PendingWrites::default(),
@@ -59,6 +65,10 @@ impl SubmissionTable {
 
     pub fn count_submissions(&self) -> usize {
         self.submissions.len()
+    }
+
+    pub fn needs_sweep(&self) -> bool {
+        !self.submissions.is_empty() || self.cancelled.needs_sweep()
     }
 
     pub fn iter_submissions(&self) -> impl Iterator<Item = &Submission> {
@@ -86,46 +96,16 @@ impl SubmissionTable {
         self.submissions.get_mut(&id)
     }
 
-    fn has_ended(&self, id: u64) -> bool {
-        self.ended_ids.get(id).is_some()
+    fn has_ended(&self, key: Key, id: u64) -> bool {
+        self.ended_ids.get(id).is_some() || self.cancelled.contains(key, id)
     }
 
-    /// Returns whether `caller` may add a copy with inputs of `byte_count`. A caller that already
-    /// holds as much as is free may not, so that it cannot fill the table against the others.
-    pub fn has_capacity(&self, caller: u64, byte_count: u64) -> bool {
-        let (mut free_bytes, mut caller_bytes) = (self.capacity_bytes, 0);
-        for Submission { description, .. } in self.submissions.values() {
-            let charge = OVERHEAD_BYTES + description.byte_count;
-            free_bytes = free_bytes.saturating_sub(charge);
-            caller_bytes += charge * u64::from(description.caller == caller);
-        }
-        OVERHEAD_BYTES + byte_count <= free_bytes && caller_bytes < free_bytes
-    }
-
-    /// Returns whether the disk may take a copy of `byte_count`. A full disk grants no claim, so the
-    /// jobs whose copies had filled it could never end.
-    pub fn has_disk_space(&self, storage: &impl Storage, byte_count: u64) -> bool {
-        let copies = self.iter_submissions();
-        let held_bytes: u64 = copies.map(|copy| copy.description.byte_count).sum();
-        storage.get_free_bytes() / FREE_BYTES_PER_COPY_BYTE > held_bytes + byte_count
-    }
-
-    /// Returns `None`, and does nothing, if the table has no capacity for the copy.
-    pub fn try_insert(
-        &mut self,
-        now: Time,
-        id: u64,
-        description: Description,
-        contents: Vec<Bytes>,
-    ) -> Option<&mut Submission> {
-        if !self.has_capacity(description.caller, description.byte_count) {
-            return None;
-        }
-        let submission = Submission::new(now, id, description, contents);
+    /// The caller has checked that the table has capacity for the copy.
+    pub fn add_copy(&mut self, submission: Submission) -> &mut Submission {
         if submission.is_complete() {
             self.pending_writes.add_copy(&submission);
         }
-        Some(self.insert_copy(submission))
+        self.insert_copy(submission)
     }
 
     fn insert_copy(&mut self, submission: Submission) -> &mut Submission {
@@ -154,7 +134,7 @@ impl SubmissionTable {
 
     /// Ends the submission `id` on every holder, and returns its key if this node was one.
     pub fn end_submission(&mut self, id: u64, out: &mut impl Outbox) -> Option<Key> {
-        if !self.has_ended(id) {
+        if self.ended_ids.get(id).is_none() {
             let evicted_id = self.ended_ids.insert(id, ());
             self.pending_writes.add_tombstone(id, evicted_id);
         }
@@ -182,10 +162,11 @@ impl SubmissionTable {
         }
     }
 
-    /// A copy from the disk is valid once every replica has answered without ending it. That two
-    /// lack it proves nothing, because one of them may have lost its disk.
+    /// A copy from the disk is valid once every replica, and every node of `live_faces`, has answered
+    /// without ending it. That the replicas lack it proves nothing, because they may be new.
     pub fn review_loaded_copies(
         &mut self,
+        live_faces: &[Option<FaceId>],
         engine: &Engine<impl Storage>,
         cancellations: &CancellationTable,
         out: &mut impl Outbox,
@@ -199,7 +180,15 @@ impl SubmissionTable {
             let submission = (self.find_submission(id)).expect("the copy exists");
             let is_answered = !submission.may_have_ended
                 || face_count + usize::from(engine.is_replica(key)) == engine.count_replicas(key)
-                    && faces.iter().all(|face| submission.has_answer_from(*face));
+                    && live_faces.iter().all(|face| {
+                        face.is_some_and(|face| {
+                            submission.answered_faces.contains(&face)
+                                || !can_hold_copies(engine, face)
+                        })
+                    })
+                    && faces
+                        .iter()
+                        .all(|face| submission.answered_faces.contains(face));
             // A cancellation cannot name a submission whose only holder is down.
             submission.is_unknown_to_peers =
                 !submission.holders.iter().any(|holder| holder.has_copy());
@@ -209,6 +198,7 @@ impl SubmissionTable {
                 self.remove_copy(id, out);
             } else if is_answered {
                 submission.may_have_ended = false;
+                submission.answered_faces.clear();
             }
         }
     }
@@ -232,7 +222,7 @@ impl SubmissionTable {
         for submission in waiting {
             submission.awaits_offer = false;
             let epoch = cancellations.get_epoch(submission.key);
-            submission.send_announcements(now, &[face], (false, epoch), out);
+            submission.send_announcements(now, &[face], (false, epoch), engine, out);
         }
     }
 
@@ -242,20 +232,20 @@ impl SubmissionTable {
         now: Time,
         (face, id): (FaceId, u64),
         mut announcement: Announcement,
-        accepts_copies: bool,
+        (accepts_copies, is_repair): (bool, bool),
         out: &mut impl Outbox,
     ) {
-        if self.has_ended(id) {
+        if self.has_ended(announcement.key, id) {
             return SubmissionMessage::End.send(id, face, out);
         }
         let is_new = !self.submissions.contains_key(&id);
         let refusal = match announcement.description.take() {
             _ if !is_new => None,
             None => Some(CopyState::Missing),
+            Some(_) if !accepts_copies => Some(CopyState::Refused),
             Some(description) => {
-                let is_accepted =
-                    accepts_copies && self.try_insert(now, id, *description, Vec::new()).is_some();
-                (!is_accepted).then_some(CopyState::Refused)
+                self.add_copy(Submission::new(now, id, *description, Vec::new()));
+                None
             }
         };
         if let Some(state) = refusal {
@@ -272,8 +262,28 @@ impl SubmissionTable {
         let submission = self.submissions.get_mut(&id).expect("the copy exists");
         submission.record_announcement(now, face, &announcement);
         submission.send_acknowledgements(|other| other == face, out);
-        if is_new {
+        if is_new && is_repair {
+            self.repair_queue.push_back(id);
+        } else if !is_repair {
             self.fetch_next_input(now, id, out);
+        }
+    }
+
+    /// Fetches the inputs of the first repairs that are incomplete.
+    pub fn advance_repairs(&mut self, now: Time, out: &mut impl Outbox) {
+        let mut index = 0;
+        while index < MAX_CONCURRENT_REPAIRS
+            && let Some(&id) = self.repair_queue.get(index)
+        {
+            match self.submissions.get(&id).filter(|copy| !copy.is_complete()) {
+                None => _ = self.repair_queue.remove(index),
+                // The next announcement starts the copy again.
+                Some(copy) if copy.holders.is_empty() => _ = self.remove_copy(id, out),
+                Some(_) => {
+                    self.fetch_next_input(now, id, out);
+                    index += 1;
+                }
+            }
         }
     }
 
@@ -325,6 +335,7 @@ impl SubmissionTable {
         }
     }
 
+    /// Does nothing if that fetch is running, or the copy is complete.
     fn fetch_next_input(&mut self, now: Time, id: u64, out: &mut impl Outbox) {
         let Submission {
             description,

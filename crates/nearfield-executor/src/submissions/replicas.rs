@@ -1,16 +1,14 @@
-//! The replicas that can hold a copy, and a draining node's wait for them to fetch its copies.
+//! The nodes that a copy concerns, and whether its replicas have synced it.
 
 use std::time::Duration;
 
+use nearfield_membership::{Node, QUORUM};
 use nearfield_replication::{Engine, Storage};
-use nearfield_wire::{Capabilities, FaceId, Key, Time};
+use nearfield_wire::{Capabilities, FaceId, Key, Outbox, Time};
 use smallvec::SmallVec;
 
 use super::{Submission, SubmissionTable};
 use crate::submission_message::CopyState;
-
-/// A draining node waits at most this long for the replicas to fetch its copies.
-const COPY_HANDOVER_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Lists the faces of the other replicas of `key` that can hold a copy.
 pub(crate) fn list_replica_faces(engine: &Engine<impl Storage>, key: Key) -> SmallVec<[FaceId; 3]> {
@@ -25,35 +23,75 @@ pub(crate) fn can_hold_copies(engine: &Engine<impl Storage>, face: FaceId) -> bo
     !engine.lacks_capability(face, Capabilities::SUBMISSIONS)
 }
 
-#[derive(Default)]
-pub(crate) struct CopyHandover {
-    /// `Time::ZERO` until the node drains.
-    deadline: Time,
+/// Returns the face of each other live compute node, or `None` for one that it has had to dial.
+pub(crate) fn connect_to_live_nodes(
+    engine: &Engine<impl Storage>,
+    out: &mut impl Outbox,
+) -> Vec<Option<FaceId>> {
+    let is_peer = |node: &&Node| {
+        node.id != engine.get_incarnation().node && node.get_live_incarnation().is_some()
+    };
+    let nodes = engine.get_map().get_nodes().iter().map(AsRef::as_ref);
+    let faces = nodes.filter(is_peer).map(|node| {
+        let face = engine.find_face(node.id);
+        if face.is_none() {
+            out.connect(&node.name, &node.address);
+        }
+        face
+    });
+    faces.collect()
 }
 
-impl CopyHandover {
-    pub fn start_drain(&mut self, now: Time) {
-        self.deadline = now + COPY_HANDOVER_TIMEOUT;
+/// Returns whether a quorum of the replicas of `key` is alive, and each of them but this node
+/// `has_synced` a record. One of release 0.4.0 never does, and is not awaited.
+pub(super) fn is_replicated(
+    engine: &Engine<impl Storage>,
+    key: Key,
+    has_synced: impl Fn(FaceId) -> bool,
+) -> bool {
+    engine.iter_other_replicas(key).count() + usize::from(engine.is_replica(key)) >= QUORUM
+        && engine.iter_other_replicas(key).all(|node| {
+            (engine.find_face(node))
+                .is_some_and(|face| has_synced(face) || !can_hold_copies(engine, face))
+        })
+}
+
+/// A record from the disk has a `created_at` of zero, and may have any age.
+pub(crate) fn compute_age(now: Time, created_at: Time) -> Duration {
+    match created_at {
+        Time::ZERO => Duration::MAX,
+        _ => now - created_at,
+    }
+}
+
+impl SubmissionTable {
+    /// Lists this node's complete copies that some replica has not synced.
+    pub fn iter_under_replicated(
+        &self,
+        engine: &Engine<impl Storage>,
+    ) -> impl Iterator<Item = &Submission> {
+        self.iter_submissions().filter(|submission| {
+            let has_synced = |face| {
+                (submission.holders.iter()).any(|holder| holder.face == face && holder.is_stored)
+            };
+            let faces = list_replica_faces(engine, submission.key);
+            submission.is_complete()
+                && submission.may_be_accepted
+                && !(is_replicated(engine, submission.key, has_synced)
+                    && faces.into_iter().any(has_synced))
+        })
     }
 
-    /// Returns whether the node is draining, and some replica has yet to fetch one of its copies.
-    pub fn is_pending(
-        &self,
-        now: Time,
-        submissions: &SubmissionTable,
-        engine: &Engine<impl Storage>,
-    ) -> bool {
-        let is_needed = |submission: &Submission| {
-            !submission.may_have_ended
-                && list_replica_faces(engine, submission.key)
-                    .iter()
-                    .any(|face| {
-                        !submission.holders.iter().any(|holder| {
-                            holder.face == *face
-                                && matches!(holder.state, CopyState::Complete | CopyState::Refused)
-                        })
-                    })
-        };
-        now < self.deadline && submissions.iter_submissions().any(is_needed)
+    /// Returns whether a connected replica has neither synced nor refused one of the copies.
+    pub fn has_copy_in_transfer(&self, engine: &Engine<impl Storage>) -> bool {
+        let mut valid = (self.iter_submissions()).filter(|submission| !submission.may_have_ended);
+        valid.any(|submission| {
+            let has_finished = |face| {
+                submission.holders.iter().any(|holder| {
+                    holder.face == face && (holder.is_stored || holder.state == CopyState::Refused)
+                })
+            };
+            !(list_replica_faces(engine, submission.key).into_iter()).all(has_finished)
+        })
     }
 }

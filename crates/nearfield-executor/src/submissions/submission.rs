@@ -1,9 +1,11 @@
 //! One node's copy of a submitted request, and what it knows of the other copies.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use nearfield_wire::{ErrorCode, FaceId, Key, Outbox, Sha256Digest, Time};
+use nearfield_replication::{Engine, Storage};
+use nearfield_wire::{Capabilities, ErrorCode, FaceId, Key, Outbox, Sha256Digest, Time};
 use smallvec::SmallVec;
 
 use crate::reply::{Refusal, Reply};
@@ -57,16 +59,21 @@ pub(crate) struct Submission {
     pub is_shared: bool,
     /// This node has created the submission, and has not yet told a device that it is accepted.
     pub is_unaccepted: bool,
+    /// Another node has or had a copy, so a device may have been told that the job is accepted.
+    pub may_be_accepted: bool,
     /// This node has synced its copy.
     pub is_stored: bool,
     /// The copy is from the disk, and the submission may have ended while this node was down. It
-    /// neither spreads nor starts a job until every replica has answered.
+    /// neither spreads nor starts a job until every replica and every live node has answered.
     pub may_have_ended: bool,
+    /// The faces that have answered while `may_have_ended`.
+    pub answered_faces: BTreeSet<FaceId>,
     /// The copy is from the disk, and no other node has confirmed one. A cancellation may not find it.
     pub is_unknown_to_peers: bool,
     /// This node cannot run the function, and has asked the others for an offer.
     pub awaits_offer: bool,
     pub holders: SmallVec<[Holder; 3]>,
+    /// Zero for a copy from the disk.
     pub created_at: Time,
     pub announced_at: Time,
     /// When this node or another holder last had a job.
@@ -85,7 +92,9 @@ impl Submission {
             is_shared: false,
             is_unaccepted: false,
             is_stored: false,
+            may_be_accepted: true,
             may_have_ended: false,
+            answered_faces: BTreeSet::new(),
             is_unknown_to_peers: false,
             awaits_offer: false,
             holders: SmallVec::new(),
@@ -131,8 +140,20 @@ impl Submission {
         self.last_job_at = Time::ZERO;
     }
 
-    pub fn has_answer_from(&self, face: FaceId) -> bool {
-        (self.holders.iter()).any(|holder| holder.face == face && holder.confirmed_at > Time::ZERO)
+    /// The node behind `face` has acknowledged the announcement from `sent_at`.
+    pub fn record_acknowledgement(
+        &mut self,
+        face: FaceId,
+        sent_at: Time,
+        state: CopyState,
+        is_stored: bool,
+    ) {
+        let holder = self.ensure_holder(face);
+        (holder.state, holder.confirmed_at, holder.is_stored) = (state, sent_at, is_stored);
+        self.may_be_accepted |= is_stored;
+        if self.may_have_ended && sent_at > Time::ZERO {
+            self.answered_faces.insert(face);
+        }
     }
 
     fn iter_holders(&self, faces: &[FaceId]) -> impl Iterator<Item = &Holder> {
@@ -195,6 +216,7 @@ impl Submission {
         now: Time,
         faces: &[FaceId],
         (has_job, epoch): (bool, u64),
+        engine: &Engine<impl Storage>,
         out: &mut impl Outbox,
     ) {
         self.announced_at = now;
@@ -212,7 +234,13 @@ impl Submission {
                 description: (!holder.has_copy() && !self.may_have_ended)
                     .then(|| self.description.clone().into()),
             };
-            SubmissionMessage::Announcement(announcement).send(self.id, holder.face, out);
+            let is_repair = self.may_be_accepted
+                && !engine.lacks_capability(holder.face, Capabilities::SUBMISSION_REPAIR);
+            let message = match is_repair {
+                true => SubmissionMessage::Repair(announcement),
+                false => SubmissionMessage::Announcement(announcement),
+            };
+            message.send(self.id, holder.face, out);
         }
     }
 
@@ -220,6 +248,7 @@ impl Submission {
         if announcement.has_job {
             (self.last_job_at, self.awaits_offer) = (now, false);
         }
+        self.may_be_accepted = true;
         let holder = self.ensure_holder(face);
         (holder.state, holder.announced_at_ns) = (CopyState::Complete, announcement.sent_at_ns);
     }

@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use nearfield_executor::ComputeSettings;
 pub use nearfield_executor::ExecutionResult;
-use nearfield_membership::{ClusterMap, ControlMessage, Function, MapDelta, NodeDescriptor};
-use nearfield_replication::describe_message;
+use nearfield_membership::{
+    ClusterMap, ControlMessage, Function, Intent, MapDelta, NodeDescriptor,
+};
+use nearfield_replication::{MemoryStorage, describe_message};
 use nearfield_wire::harness::{Network, VirtualClock};
 use nearfield_wire::link::{InterestUpdate, LinkMessage};
 use nearfield_wire::*;
@@ -182,7 +184,7 @@ impl Cluster {
         Self::start_nodes(ComputeSettings::default(), Some("absent".into()))
     }
 
-    fn with_settings(settings: ComputeSettings) -> Self {
+    pub fn with_settings(settings: ComputeSettings) -> Self {
         Self::start_nodes(settings, None)
     }
 
@@ -201,7 +203,15 @@ impl Cluster {
             .take(NODE_COUNT)
             .enumerate()
             .map(|(index, descriptor)| {
-                Host::new(now, index, descriptor, &map, settings.clone(), &mut network)
+                Host::new(
+                    now,
+                    index,
+                    descriptor,
+                    &map,
+                    settings.clone(),
+                    MemoryStorage::new(),
+                    &mut network,
+                )
             })
             .collect();
         let mut cluster = Self {
@@ -394,6 +404,7 @@ impl Cluster {
                 if let ControlMessage::Heartbeat(heartbeat) = decode_message(payload).unwrap()
                     && self.renews_leases
                 {
+                    self.hosts[source].has_left = heartbeat.intent == Intent::Leave;
                     self.hosts[source].push_control_message(&ControlMessage::Renewal {
                         request: heartbeat.request,
                         map_version: heartbeat.map_position.version,

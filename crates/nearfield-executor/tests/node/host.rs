@@ -35,6 +35,8 @@ pub struct Host {
     pub node: ComputeNode<MemoryStorage>,
     pub out: MemoryOutbox,
     pub is_paused: bool,
+    /// The node has asked the controllers to declare it dead.
+    pub has_left: bool,
     pub replies: BTreeMap<u64, Reply>,
     pub failures: BTreeMap<u64, Failure>,
     /// The node that each result's trace names.
@@ -93,6 +95,7 @@ impl Host {
         descriptor: NodeDescriptor,
         map: &Arc<ClusterMap>,
         settings: ComputeSettings,
+        storage: MemoryStorage,
         network: &mut Network,
     ) -> Self {
         let config = ComputeConfig {
@@ -107,9 +110,10 @@ impl Host {
         };
         let mut host = Self {
             index,
-            node: ComputeNode::new(now, config, MemoryStorage::new()).unwrap(),
+            node: ComputeNode::new(now, config, storage).unwrap(),
             out: MemoryOutbox::default(),
             is_paused: false,
+            has_left: false,
             replies: BTreeMap::new(),
             failures: BTreeMap::new(),
             executors: BTreeMap::new(),

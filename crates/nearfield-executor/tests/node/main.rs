@@ -12,6 +12,7 @@ mod lease;
 mod load;
 mod progress;
 mod queries;
+mod redundancy;
 mod references;
 mod scheduling;
 mod successors;

@@ -5,6 +5,8 @@ use nearfield_wire::{Sha256Digest, compute_sha256};
 
 /// The ancestors that a node asks before it turns to the seed nodes.
 const MAX_ANCESTORS: usize = 2;
+/// How many of the nodes that are known to have a package are asked for one chunk.
+const MAX_HOLDERS: usize = 2;
 
 /// Lists the active nodes that store `package` whether or not they run it. Rendezvous hashing
 /// replaces a lost one without moving the others. `function deploy` uploads to the first.
@@ -26,6 +28,8 @@ pub struct SourceTree {
     seed_nodes: Vec<String>,
     /// In the same order on every node.
     members: Vec<String>,
+    /// Every running node, also if it is draining.
+    live_nodes: Vec<String>,
 }
 
 impl SourceTree {
@@ -52,11 +56,21 @@ impl SourceTree {
             own_name: own_name.into(),
             seed_nodes,
             members,
+            live_nodes: (map.get_nodes().iter())
+                .filter(|node| node.get_live_incarnation().is_some())
+                .map(|node| node.name.clone())
+                .collect(),
         }
     }
 
-    /// Lists the nodes to ask for `chunk`, best first. Each later `round` starts with other members.
-    pub fn list_sources(&self, chunk: &Sha256Digest, round: usize) -> Vec<&str> {
+    /// Lists the nodes to ask for `chunk`, best first. `holders` are known to have the package. Each
+    /// later `round` starts with them, and continues with other nodes.
+    pub fn list_sources<'a>(
+        &'a self,
+        chunk: &Sha256Digest,
+        round: usize,
+        holders: &'a [String],
+    ) -> Vec<&'a str> {
         let member_count = self.members.len();
         let root_index = usize::from(u16::from_be_bytes([chunk[30], chunk[31]]));
         let get_member = |position: usize| &self.members[(root_index + position) % member_count];
@@ -66,14 +80,27 @@ impl SourceTree {
             std::iter::successors(own_position, |position| Some(position.checked_sub(1)? / 2));
         let ancestors = ancestors.skip(1).take(MAX_ANCESTORS).map(get_member);
         // After a failure the package may be anywhere, such as on the seed nodes of an earlier map.
-        let others = (0..member_count)
-            .filter(|_| round > 0)
-            .map(|offset| get_member(round + offset));
-        (others.chain(ancestors).chain(&self.seed_nodes))
-            .filter(|name| **name != self.own_name)
-            .map(String::as_str)
-            .collect()
+        let holders = rotate_names(holders, root_index + round).take(MAX_HOLDERS);
+        let others =
+            (holders.clone().chain(rotate_names(&self.live_nodes, round))).filter(|_| round > 0);
+        // New seed nodes would otherwise wait for each other.
+        let (first_seed_node, other_seed_nodes) = (
+            self.seed_nodes.iter().take(1),
+            self.seed_nodes.iter().skip(1),
+        );
+        (others
+            .chain(ancestors)
+            .chain(first_seed_node)
+            .chain(holders)
+            .chain(other_seed_nodes))
+        .filter(|name| **name != self.own_name)
+        .map(String::as_str)
+        .collect()
     }
+}
+
+fn rotate_names(names: &[String], start_index: usize) -> impl Iterator<Item = &String> + Clone {
+    (0..names.len()).map(move |offset| &names[(start_index + offset) % names.len()])
 }
 
 #[cfg(test)]
@@ -83,6 +110,27 @@ mod tests {
     use nearfield_membership::NodeDescriptor;
 
     use super::*;
+
+    #[test]
+    fn former_seed_node_is_a_source() {
+        let descriptors = (0..6).map(|index| NodeDescriptor {
+            name: format!("compute-{index}"),
+            zone: "quay".into(),
+            address: format!("compute-{index}"),
+        });
+        let map = ClusterMap::new_running(descriptors.collect(), 6).unwrap();
+        let (package, chunk) = ([7; 32], [8; 32]);
+        let own_name = &list_seed_nodes(&map, &package)[0].name;
+        let tree = SourceTree::new(&map, &package, own_name, |_| false);
+        for node in map.get_nodes().iter().filter(|node| node.name != *own_name) {
+            let holders = [node.name.clone()];
+            assert_eq!(tree.list_sources(&chunk, 0, &holders)[0], node.name);
+            assert!(
+                tree.list_sources(&chunk, 1, &[])
+                    .contains(&node.name.as_str())
+            );
+        }
+    }
 
     #[test]
     fn no_node_of_150_uploads_much_more_than_one_package() {
@@ -103,7 +151,7 @@ mod tests {
             let tree = SourceTree::new(&map, &package, name, |_| true);
             for chunk in &chunks {
                 *upload_counts
-                    .entry(tree.list_sources(chunk, 0)[0].into())
+                    .entry(tree.list_sources(chunk, 0, &[])[0].into())
                     .or_default() += 1;
             }
         }

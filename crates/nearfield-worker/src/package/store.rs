@@ -88,6 +88,15 @@ impl PackageStore {
         self.disk.check_space(byte_count)
     }
 
+    /// Lists the digest and the directory of each package on the disk, complete or not.
+    pub fn iter_packages(&self) -> impl Iterator<Item = (Sha256Digest, PathBuf)> {
+        list_directory(&self.disk.directory).filter_map(|path| {
+            let mut digest = Sha256Digest::default();
+            hex::decode_to_slice(path.file_name()?.as_encoded_bytes(), &mut digest).ok()?;
+            Some((digest, path))
+        })
+    }
+
     /// Deletes the packages that are not `used`, held or being uploaded and were last opened at least
     /// `min_age` ago, with the files that only they have.
     pub fn delete_unused(
@@ -97,12 +106,9 @@ impl PackageStore {
     ) -> Result<(), PackageError> {
         let _guard = self.disk.lock_writes();
         let mut has_deleted = false;
-        for path in list_directory(&self.disk.directory) {
-            let mut digest = Sha256Digest::default();
-            let name = path.file_name().unwrap_or_default().as_encoded_bytes();
+        for (digest, path) in self.iter_packages() {
             let opened_at = path.metadata().and_then(|metadata| metadata.modified());
-            if hex::decode_to_slice(name, &mut digest).is_ok()
-                && !used.contains(&digest)
+            if !used.contains(&digest)
                 && opened_at.is_ok_and(|time| time.elapsed().unwrap_or_default() >= min_age)
                 && self.close_package(&digest)
             {

@@ -3,6 +3,7 @@
 mod backup;
 mod deployment;
 mod pinning;
+mod removal;
 mod saved_results;
 mod standby;
 mod support;

@@ -20,7 +20,8 @@ pub struct Arguments {
     /// List every node, even in a large cluster
     #[arg(long)]
     all: bool,
-    /// Wait this long until every node is ready and no shard is under-replicated, or else fail
+    /// Wait this long until every node is ready and every result, job, cancellation and package has
+    /// its copies, or else fail
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     wait: Option<Duration>,
     #[command(flatten)]
@@ -32,8 +33,13 @@ pub(super) async fn create_report(arguments: Arguments) -> anyhow::Result<String
     let (config, client) = common.load_cluster()?;
     let start = Instant::now();
     let (responses, overview) = loop {
+        let elapsed = start.elapsed();
         let responses = poll_nodes(&client, &config.nodes, STATUS_PATH).await;
-        let overview = Overview::new(&responses);
+        // A wait covers all that was confirmed before the command started.
+        let overview = match wait {
+            Some(_) => Overview::with_min_record_age(&responses, elapsed),
+            None => Overview::new(&responses),
+        };
         if is_healthy(&overview) || start.elapsed() >= wait.unwrap_or_default() {
             break (responses, overview);
         }
@@ -61,6 +67,7 @@ fn is_healthy(overview: &Overview) -> bool {
     count_ready_nodes(overview.nodes.iter()) == count_members(overview.nodes.iter())
         && overview.outages.is_empty()
         && overview.under_replicated_shards == Some(0)
+        && overview.copy_waits.is_empty()
 }
 
 fn format_overview(overview: &Overview, list_all: bool) -> String {
@@ -84,6 +91,12 @@ fn format_overview(overview: &Overview, list_all: bool) -> String {
         sections.push(format_versions(&overview.versions));
     }
     sections.push(format_totals(overview));
+    if !overview.copy_waits.is_empty() {
+        sections.push(format!(
+            "Missing copies:\n  {}\n",
+            overview.copy_waits.join("\n  ")
+        ));
+    }
     sections.extend(
         overview
             .outages

@@ -4,13 +4,16 @@ mod health;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
+use nearfield_membership::REPLICA_COUNT;
 use nearfield_transport::AdminError;
 use nearfield_wire::config::NodeConfig;
 use nearfield_wire::{NO_ROUTE_REASON, Role};
 use serde::Serialize;
 
 use self::health::{find_degradation, list_failing_versions, list_outages};
+use crate::monitor::redundancy::RedundancyReports;
 use crate::monitor::requests::{RequestRecord, read_unix_ms};
 use crate::monitor::status::{ControllerStatus, NodeStatus, RoleStatus, RunningExecution};
 use crate::monitor::versions::{VersionSummary, summarize_versions};
@@ -19,6 +22,8 @@ const RECENT_FAILURES_PER_FUNCTION: usize = 10;
 const MAX_RECENT_FAILURE_COUNT: usize = 100;
 const SLOW_REQUESTS_PER_FUNCTION: usize = 5;
 const SECONDS_PER_DAY: f64 = 86_400.0;
+/// The copies of a younger job or cancellation are normally still in transfer.
+const MIN_REPORTED_RECORD_AGE: Duration = Duration::from_secs(2);
 
 pub(crate) type StatusResponse<'a> = (&'a NodeConfig, Result<NodeStatus, AdminError>);
 
@@ -36,6 +41,8 @@ pub(crate) struct Overview {
     pub unavailable_shards: Option<u64>,
     /// Each cause for which shards wait, with the command that ends the wait.
     pub shard_waits: Vec<String>,
+    /// Describes the accepted jobs, cancellations and packages that lack synced copies.
+    pub copy_waits: Vec<String>,
     /// The controller that reports that it leads a quorum.
     pub leader: Option<String>,
     /// Why the controllers do not act on their map. The shard counts are then `None`.
@@ -146,8 +153,29 @@ fn limit_per_function(records: &mut Vec<RequestRecord>, max_count: usize) {
     });
 }
 
+fn list_copy_waits(
+    responses: &[StatusResponse<'_>],
+    controller: &ControllerStatus,
+    min_record_age: Duration,
+) -> Vec<String> {
+    let statuses = (responses.iter()).filter_map(|(_, response)| response.as_ref().ok());
+    let mut waits = RedundancyReports::new(statuses.clone())
+        .describe_record_waits(controller.map_version, min_record_age);
+    let active = statuses.filter(|status| !controller.inactive_nodes.contains_key(&status.name));
+    let reports = RedundancyReports::new(active);
+    waits.extend(reports.iter_packages().filter_map(|(digest, version)| {
+        reports.describe_package_wait(digest, version, REPLICA_COUNT)
+    }));
+    waits
+}
+
 impl Overview {
     pub fn new(responses: &[StatusResponse<'_>]) -> Self {
+        Self::with_min_record_age(responses, MIN_REPORTED_RECORD_AGE)
+    }
+
+    /// `copy_waits` omits the jobs and cancellations that are younger than `min_record_age`.
+    pub fn with_min_record_age(responses: &[StatusResponse<'_>], min_record_age: Duration) -> Self {
         let mut overview = Self {
             unix_ms: read_unix_ms(),
             ..Self::default()
@@ -175,6 +203,7 @@ impl Overview {
             controllers.max_by_key(|(is_leader, controller)| (controller.map_version, *is_leader))
         {
             overview.apply_cluster_map(controller);
+            overview.copy_waits = list_copy_waits(responses, controller, min_record_age);
         }
         overview
             .executions

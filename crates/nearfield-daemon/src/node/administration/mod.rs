@@ -20,7 +20,9 @@ use nearfield_wire::limits::{MAX_BOUND_VERSION_BYTES, MAX_INLINE_PARAMS_BYTES};
 use nearfield_wire::{ErrorCode, Failure, FunctionName, Identity, IdentityRef};
 use tokio::sync::oneshot;
 
-use crate::monitor::functions::{CHUNKS_PATH, FUNCTIONS_PATH, PACKAGES_PATH, START_WORKERS_PATH};
+use crate::monitor::functions::{
+    CHUNKS_PATH, FUNCTIONS_PATH, PACKAGES_PATH, RETIREMENT_LEASE_PATH, START_WORKERS_PATH,
+};
 use crate::monitor::inspection::{
     GrantSummary, INSPECT_PATH, InspectRequest, Inspection, OutcomeSummary, RESET_PATH,
     ReplicaRecord,
@@ -57,6 +59,7 @@ pub(crate) async fn handle_request(
             StatusCode::OK,
             &reactor.inspect(Driver::get_functions_status),
         )),
+        (&Method::POST, RETIREMENT_LEASE_PATH) => handle_retirement_lease(&reactor, request).await,
         (&Method::POST, START_WORKERS_PATH) => handle_start_request(&functions, request).await,
         (&Method::POST, path) if path.starts_with(PACKAGES_PATH) => {
             handle_upload(&functions, request).await
@@ -67,6 +70,24 @@ pub(crate) async fn handle_request(
         _ => Ok(create_not_found_response(&request)),
     };
     result.unwrap_or_else(|failure| create_failure_response(&failure))
+}
+
+async fn handle_retirement_lease(
+    reactor: &Reactor<Driver>,
+    request: Request,
+) -> Result<Response, Failure> {
+    let lease = read_json(request).await?;
+    let keys = reactor.with(|driver, now, _| {
+        Some(
+            driver
+                .node
+                .get_executor_mut()?
+                .set_retirement_lease(now, lease),
+        )
+    });
+    let keys = keys.ok_or_else(create_unregistered_error)?;
+    let keys = Vec::from_iter(keys.iter().map(|key| hex::encode(key.0)));
+    Ok(create_json_response(StatusCode::OK, &keys))
 }
 
 async fn handle_inspection(

@@ -38,11 +38,14 @@ struct HeldPackage {
 pub(super) struct Packages {
     pub store: Arc<PackageStore>,
     held: RefCell<BTreeMap<Sha256Digest, HeldPackage>>,
+    /// The packages that were on the disk when the process started.
+    initial_digests: BTreeSet<Sha256Digest>,
 }
 
 impl Packages {
     pub fn new(store: PackageStore) -> Self {
         Self {
+            initial_digests: store.iter_packages().map(|(digest, _)| digest).collect(),
             store: Arc::new(store),
             held: RefCell::default(),
         }
@@ -58,7 +61,8 @@ pub(super) fn iter_live_versions(map: &ClusterMap) -> impl Iterator<Item = &Func
 }
 
 impl FunctionHost {
-    /// Holds the packages in `digests` and those of which this node is a seed node, and no others.
+    /// Holds the packages in `digests`, those of which this node is a seed node, and those of other
+    /// live versions that are on its disk, since their seed nodes may have yet to fetch them.
     pub(super) fn hold_packages(
         self: &Rc<Self>,
         map: &ClusterMap,
@@ -69,16 +73,16 @@ impl FunctionHost {
             packages
                 .filter_map(|version| version.files_digest)
                 .filter(|digest| {
-                    (list_seed_nodes(map, digest).iter())
-                        .any(|seed_node| seed_node.name == self.context.node.name)
+                    self.packages.held.borrow().contains_key(digest)
+                        || self.packages.initial_digests.contains(digest)
+                        || (list_seed_nodes(map, digest).iter())
+                            .any(|seed_node| seed_node.name == self.context.node.name)
                 }),
         );
         let mut held = self.packages.held.borrow_mut();
         for (digest, _) in held.extract_if(.., |digest, _| !digests.contains(digest)) {
-            self.reactor.with(|driver, _, _| {
-                driver.packages.set_expected(&digest, false);
-                driver.functions.stored_packages.remove(&digest);
-            });
+            (self.reactor).with(|driver, _, _| driver.packages.set_expected(&digest, false));
+            self.set_package_stored(digest, false);
         }
         for digest in digests {
             held.entry(digest).or_insert_with(|| {
@@ -89,6 +93,18 @@ impl FunctionHost {
                 }
             });
         }
+    }
+
+    fn set_package_stored(&self, digest: Sha256Digest, is_stored: bool) {
+        self.reactor.with(|driver, _, links| {
+            match is_stored {
+                true => driver.functions.stored_packages.insert(digest),
+                false => driver.functions.stored_packages.remove(&digest),
+            };
+            if let Some(executor) = driver.node.get_executor_mut() {
+                executor.set_package_stored(digest, is_stored, links);
+            }
+        });
     }
 
     /// Waits for a held package. It fails if the latest download of the package has.
@@ -132,8 +148,7 @@ impl FunctionHost {
             sender.send_replace(Some(Err(message)));
             sleep(RETRY_INTERVAL).await;
         }
-        self.reactor
-            .with(|driver, _, _| driver.functions.stored_packages.insert(digest));
+        self.set_package_stored(digest, true);
         // Dropping `sender` would fail later calls of `acquire_package`.
         std::future::pending().await
     }
@@ -179,7 +194,13 @@ impl FunctionHost {
     ) -> anyhow::Result<Bytes> {
         let mut round = 0;
         loop {
-            let sources = tree.list_sources(&chunk, round);
+            let holders = self.reactor.inspect(|driver| {
+                let executor = driver.node.get_executor();
+                executor.map_or(Vec::new(), |executor| {
+                    executor.list_package_holders(package)
+                })
+            });
+            let sources = tree.list_sources(&chunk, round, &holders);
             let sources =
                 Vec::from_iter(sources.into_iter().filter_map(|name| map.find_node(name)));
             let result = (self.reactor).with(|driver, now, links| {

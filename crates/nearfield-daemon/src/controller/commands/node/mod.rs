@@ -1,5 +1,7 @@
 //! The `node` commands. Interrupting one does not cancel its operation.
 
+mod handover;
+
 use anyhow::ensure;
 use nearfield_membership::{ClusterMap, Node, NodeState, Operation, OperationError};
 
@@ -30,7 +32,8 @@ impl ControllerClient {
             if map.is_dead(incarnation) {
                 return Ok(count_dependent_shards(&map, node));
             }
-            self.report_and_wait(describe_progress(&map, node)).await;
+            self.report_and_wait(self.describe_handover(&map, node).await)
+                .await;
         }
     }
 
@@ -71,7 +74,7 @@ impl ControllerClient {
             .await
     }
 
-    /// Removes the node `name` and waits until it is dead, and without `force` also until no shard
+    /// Removes the node `name` and waits until it is dead, and without `force` also until nothing
     /// depends on it. Returns the number of its shards that have yet to move.
     pub async fn remove_node(&self, name: &str, force: bool) -> anyhow::Result<usize> {
         let id = find_node(&self.read_map().await?, name)?.id;
@@ -93,8 +96,11 @@ impl ControllerClient {
             let node = &map[id];
             if node.records.is_empty() {
                 let dependent_count = count_dependent_shards(&map, node);
-                if force || dependent_count == 0 {
+                if force {
                     return Ok(dependent_count);
+                } else if dependent_count == 0 {
+                    self.wait_for_copies(name, map.get_version()).await?;
+                    return Ok(0);
                 }
                 let blocked_count = map.count_shards(|copyset| {
                     let lacks_quorum =
@@ -109,7 +115,8 @@ impl ControllerClient {
                      start {name} with its disk to hand them over, or give them up with --force"
                 );
             }
-            self.report_and_wait(describe_progress(&map, node)).await;
+            self.report_and_wait(self.describe_handover(&map, node).await)
+                .await;
         }
     }
 }
@@ -121,17 +128,4 @@ fn find_node<'a>(map: &'a ClusterMap, name: &str) -> Result<&'a Node, OperationE
 
 fn count_dependent_shards(map: &ClusterMap, node: &Node) -> usize {
     map.count_shards(|copyset| copyset.depends_on(node.id))
-}
-
-fn describe_progress(map: &ClusterMap, node: &Node) -> String {
-    match count_dependent_shards(map, node) {
-        0 if node.get_live_incarnation().is_some() => {
-            format!("waiting for {} to finish its work and exit", node.name)
-        }
-        0 => format!(
-            "waiting for the lease of {} to run out; if its witnesses are lost too, use `node confirm-dead`",
-            node.name
-        ),
-        shard_count => format!("{shard_count} shards left to move from {}", node.name),
-    }
 }

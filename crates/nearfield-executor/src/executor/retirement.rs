@@ -1,0 +1,49 @@
+//! Lets `function retire` find the jobs that need a version, while no new one is accepted.
+
+use std::time::Duration;
+
+use nearfield_replication::Storage;
+use nearfield_wire::binding::{list_callees, strip_binding};
+use nearfield_wire::{Identity, Key, Time, format_name};
+use serde::{Deserialize, Serialize};
+
+use super::Executor;
+
+/// One command's request to accept no job that needs a version. It replaces that command's last one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RetirementLease {
+    pub command_id: u64,
+    pub function: String,
+    pub version: String,
+    /// Zero releases the lease.
+    pub duration_ms: u32,
+}
+
+impl RetirementLease {
+    fn covers_identity(&self, identity: &Identity) -> bool {
+        let identity = identity.as_ref();
+        strip_binding(identity.version) == self.version.as_bytes()
+            && format_name(identity.function) == self.function
+            || list_callees(&String::from_utf8_lossy(identity.version))
+                .any(|callee| callee == (&self.function, &self.version))
+    }
+}
+
+impl<S: Storage> Executor<S> {
+    /// Returns the keys of this node's submissions that run or call the version of `lease`.
+    pub fn set_retirement_lease(&mut self, now: Time, lease: RetirementLease) -> Vec<Key> {
+        let submissions = (self.submissions.iter_submissions())
+            .filter(|submission| lease.covers_identity(&submission.description.identity));
+        let keys = submissions.map(|submission| submission.key).collect();
+        (self.retirement_leases)
+            .retain(|(other, expiry)| other.command_id != lease.command_id && now < *expiry);
+        let expiry = now + Duration::from_millis(lease.duration_ms.into());
+        self.retirement_leases.push((lease, expiry));
+        keys
+    }
+
+    pub(super) fn is_retiring(&self, now: Time, identity: &Identity) -> bool {
+        (self.retirement_leases.iter())
+            .any(|(lease, expiry)| now < *expiry && lease.covers_identity(identity))
+    }
+}

@@ -1,0 +1,290 @@
+//! Accepted jobs, cancellations and packages keep their copies through removals and new disks.
+
+use std::sync::Arc;
+
+use nearfield_executor::ComputeSettings;
+use nearfield_membership::*;
+use nearfield_replication::MemoryStorage;
+use nearfield_wire::link::RequestState;
+use nearfield_wire::{Capabilities, Endpoint, Method, Peer, Role};
+
+use crate::cluster::*;
+
+impl Cluster {
+    fn copy_map(&self) -> ClusterMap {
+        ClusterMap::clone(self.hosts[0].node.get_agent().get_map().unwrap())
+    }
+
+    fn edit_map(&mut self, edit: impl FnOnce(&ClusterMap, &mut MapDelta)) {
+        let map = self.copy_map();
+        let mut delta = MapDelta {
+            version: map.get_version() + 1,
+            ..MapDelta::default()
+        };
+        edit(&map, &mut delta);
+        for host in &mut self.hosts {
+            host.push_control_message(&ControlMessage::Delta(delta.clone().into()));
+        }
+        self.advance_time(10);
+    }
+
+    /// Gives every shard these replicas, without a reconfiguration.
+    fn move_shards(&mut self, node_indexes: [u16; 2]) {
+        self.edit_map(|map, delta| {
+            let members = node_indexes.map(|index| Incarnation::new(NodeId(index), 1));
+            delta.copysets = map.get_copysets().to_vec();
+            for copyset in &mut delta.copysets {
+                Arc::make_mut(copyset).current = Configuration {
+                    number: delta.version,
+                    members: members.into_iter().collect(),
+                };
+            }
+        });
+    }
+
+    /// Tells node 0 that it is removed, and that its shards have moved.
+    fn remove_first_node(&mut self) {
+        self.move_shards([1, 2]);
+        self.edit_map(|map, delta| {
+            let mut node = map[NodeId(0)].clone();
+            (node.state, node.records[0].liveness) = (NodeState::Removed, Liveness::Drained);
+            delta.nodes.push(node.into());
+        });
+    }
+
+    fn get_disk(&mut self, node_index: usize) -> &mut MemoryStorage {
+        self.hosts[node_index].node.get_storage_mut().unwrap()
+    }
+
+    fn restart_node(&mut self, index: usize, disk: MemoryStorage) {
+        self.close_faces_to_node(index);
+        let mut map = self.copy_map();
+        let delta = create_restart_delta(&map, NodeId(index as u16));
+        map.apply_delta(&delta).unwrap();
+        let (name, map) = (get_name(index), Arc::new(map));
+        let peer = Peer {
+            capabilities: Capabilities::SUPPORTED,
+            ..Peer::new_node(name.clone(), Role::Compute, "")
+        };
+        let descriptor = NodeDescriptor {
+            zone: name.clone(),
+            address: name.clone(),
+            name,
+        };
+        let (settings, network) = (create_settings(), &mut self.network);
+        self.hosts[index] = Host::new(self.now, index, descriptor, &map, settings, disk, network);
+        for host in self.hosts.iter_mut().filter(|host| host.index != index) {
+            let face = network.ensure_face(host.index, index);
+            host.node.handle_open(self.now, face, &peer, &mut host.out);
+            host.push_control_message(&ControlMessage::Delta(delta.clone().into()));
+        }
+        self.advance_time(2500);
+    }
+
+    fn send_method(
+        &mut self,
+        node_index: usize,
+        method: Method,
+        caller: u64,
+        number: u32,
+    ) -> Reply {
+        let call = Call {
+            method,
+            caller,
+            ..Call::new()
+        };
+        let token = self.send_call(node_index, &create_plain_identity(number), call);
+        self.advance_time(50);
+        self.get_reply(token).unwrap()
+    }
+
+    fn submit_job(&mut self, node_index: usize, caller: u64, number: u32) {
+        let reply = self.send_method(node_index, Method::Submit, caller, number);
+        assert!(matches!(reply, Reply::Status(..)), "{reply:?}");
+    }
+
+    /// Submits job 0 while every node's only slot is in use.
+    fn submit_queued_job(&mut self) {
+        for index in 0..NODE_COUNT {
+            self.send_interest(index, &create_plain_identity(100 + index as u32));
+        }
+        self.submit_job(1, 1, 0);
+    }
+
+    fn cancel_queued_job(&mut self) {
+        let reply = self.send_method(1, Method::Cancel, 1, 0);
+        assert_eq!(reply, Reply::Status(RequestState::Cancelled, None));
+        (0..NODE_COUNT).for_each(|index| self.finish_execution(index, Ok(b"")));
+    }
+
+    fn count_job_copies(&self) -> [usize; NODE_COUNT] {
+        std::array::from_fn(|index| self.hosts[index].get_statistics().submission_count)
+    }
+}
+
+/// Replaces the incarnation of the node `id` with its next, also in every configuration.
+fn create_restart_delta(map: &ClusterMap, id: NodeId) -> MapDelta {
+    let (version, mut node) = (map.get_version() + 1, map[id].clone());
+    node.generation += 1;
+    node.records[0].incarnation.generation += 1;
+    let mut copysets = map.get_copysets().to_vec();
+    for Copyset { current, .. } in copysets.iter_mut().map(Arc::make_mut) {
+        current.number = version;
+        (current.members.iter_mut())
+            .for_each(|member| member.generation += u32::from(member.node == id));
+    }
+    MapDelta {
+        version,
+        nodes: vec![node.into()],
+        copysets,
+        ..MapDelta::default()
+    }
+}
+
+/// A node has one slot, and admits eight jobs without inputs.
+fn create_settings() -> ComputeSettings {
+    ComputeSettings {
+        slots: 1,
+        queue_per_slot: 16,
+        submission_memory_bytes: 8 * (64 << 10),
+        ..ComputeSettings::default()
+    }
+}
+
+#[test]
+fn new_disk_takes_the_accepted_jobs_in_any_order() {
+    for [first_index, second_index] in [[0, 1], [1, 0]] {
+        let mut cluster = Cluster::with_settings(create_settings());
+        (0..4).for_each(|number| cluster.submit_job(first_index, 1, number));
+        (4..6).for_each(|number| cluster.submit_job(second_index, 2, number));
+        cluster.restart_node(2, MemoryStorage::new());
+        assert_eq!(cluster.count_job_copies(), [6; 3]);
+        assert_eq!(Some(cluster.send_method(2, Method::Submit, 1, 6)), BUSY);
+    }
+}
+
+#[test]
+fn removed_node_stays_while_a_replica_refuses_its_job() {
+    let mut cluster = Cluster::with_settings(create_settings());
+    cluster.move_shards([0, 1]);
+    cluster.submit_job(1, 1, 0);
+    cluster.get_disk(2).set_full(true);
+    cluster.remove_first_node();
+    cluster.advance_time(35_000);
+    assert!(!cluster.hosts[0].has_left);
+
+    cluster.get_disk(2).set_full(false);
+    cluster.advance_time(2000);
+    assert!(cluster.hosts[0].has_left);
+    assert_eq!(cluster.count_job_copies(), [1; 3]);
+}
+
+#[test]
+fn removed_node_stays_until_the_replicas_have_its_cancellation() {
+    let mut cluster = Cluster::with_settings(create_settings());
+    cluster.move_shards([0, 1]);
+    cluster.submit_queued_job();
+    cluster.cancel_queued_job();
+    cluster.hosts[2].is_paused = true;
+    cluster.remove_first_node();
+    cluster.advance_time(2000);
+    assert!(!cluster.hosts[0].has_left);
+
+    cluster.hosts[2].is_paused = false;
+    cluster.advance_time(2000);
+    assert!(cluster.hosts[0].has_left);
+}
+
+#[test]
+fn cancellation_outlasts_the_disks_that_committed_it() {
+    let mut cluster = Cluster::with_settings(create_settings());
+    cluster.submit_queued_job();
+    let stale_disk = cluster.get_disk(0).clone();
+    cluster.cancel_queued_job();
+    for index in [1, 2] {
+        cluster.restart_node(index, MemoryStorage::new());
+    }
+    // Only the new disks have the record from here on.
+    cluster.delivers_executor_messages = false;
+    for index in [1, 2] {
+        let mut disk = cluster.get_disk(index).clone();
+        disk.lose_power(0);
+        cluster.restart_node(index, disk);
+    }
+    cluster.delivers_executor_messages = true;
+    cluster.restart_node(0, stale_disk);
+    assert_eq!(cluster.count_job_copies(), [0; 3]);
+}
+
+#[test]
+fn former_replica_ends_a_copy_from_a_disk() {
+    let mut cluster = Cluster::with_settings(create_settings());
+    cluster.move_shards([0, 1]);
+    cluster.submit_job(1, 1, 0);
+    let stale_disk = cluster.get_disk(0).clone();
+    cluster.finish_execution(1, Ok(b""));
+    cluster.move_shards([0, 2]);
+    cluster.restart_node(0, stale_disk);
+    assert_eq!(cluster.count_job_copies(), [0; 3]);
+}
+
+#[test]
+fn removed_node_stays_until_two_others_have_each_package() {
+    let mut cluster = Cluster::new();
+    let digest = [7; 32];
+    cluster.edit_map(|map, delta| {
+        let mut function = Function::clone(&map.get_functions()[PLAIN]);
+        function.versions[0].source = CodeSource::Package;
+        function.versions[0].files_digest = Some(digest);
+        delta.functions.insert(PLAIN.into(), function.into());
+    });
+    cluster.remove_first_node();
+    for index in 0..NODE_COUNT {
+        assert!(!cluster.hosts[0].has_left);
+        let host = &mut cluster.hosts[index];
+        let executor = host.node.get_executor_mut().unwrap();
+        executor.set_package_stored(digest, true, &mut host.out);
+        cluster.advance_time(2000);
+    }
+    assert!(cluster.hosts[0].has_left);
+}
+
+#[test]
+fn status_counts_a_job_until_every_replica_has_synced_it() {
+    let mut cluster = Cluster::with_settings(create_settings());
+    cluster.get_disk(2).set_full(true);
+    cluster.submit_job(0, 1, 0);
+    for expected_count in [1, 0] {
+        cluster.advance_time(2000);
+        let executor = cluster.hosts[1].node.get_executor().unwrap();
+        assert_eq!(
+            executor.get_redundancy_status(cluster.now).jobs.count,
+            expected_count
+        );
+        cluster.get_disk(2).set_full(false);
+    }
+}
+
+#[test]
+fn no_job_is_accepted_during_a_retirement_lease() {
+    let mut cluster = Cluster::with_slots(8);
+    cluster.submit_job(0, 1, 0);
+    // Node 0 stands for one that has restarted since it got the lease.
+    for host in &mut cluster.hosts[1..] {
+        let lease = nearfield_executor::RetirementLease {
+            command_id: 1,
+            function: PLAIN.into(),
+            version: "1".into(),
+            duration_ms: 1000,
+        };
+        let executor = host.node.get_executor_mut().unwrap();
+        let keys = executor.set_retirement_lease(cluster.now, lease);
+        assert_eq!(keys, [create_plain_identity(0).compute_key()]);
+    }
+    for index in 0..NODE_COUNT {
+        let reply = cluster.send_method(index, Method::Submit, 1, 1 + index as u32);
+        assert!(matches!(reply, Reply::Failure(_)), "{reply:?}");
+    }
+    cluster.advance_time(1000);
+    cluster.submit_job(1, 1, 4);
+}

@@ -1,0 +1,56 @@
+//! A deployed package outlives the nodes that stored it.
+
+use std::fs;
+
+use anyhow::{Context, Result};
+use nearfield_testkit::local::harness::{wait_for_value, wait_until};
+
+use crate::support::*;
+
+#[test]
+fn node_with_the_only_copy_of_a_package_hands_it_over_before_its_removal() -> Result<()> {
+    let (project, mut cluster) = (Project::new("")?, start_cluster(&[])?);
+    let nodes_directory = cluster.get_directory().join("nodes");
+    project.deploy_model(&cluster, "1", "old")?;
+    let package = fs::read_dir(nodes_directory.join("compute-0/packages"))?
+        .flatten()
+        .find(|entry| entry.path().join("files/model.txt").exists())
+        .context("compute-0 has no package")?;
+    project.deploy_model(&cluster, "2", "new")?;
+    cluster.run_command(&["function", "activate", FUNCTION, "2"])?;
+
+    // A file in place of the package's directory fails every download.
+    cluster.stop()?;
+    let paths = ["compute-1", "compute-2"].map(|node| {
+        nodes_directory
+            .join(node)
+            .join("packages")
+            .join(package.file_name())
+    });
+    for path in &paths {
+        fs::remove_dir_all(path)?;
+        fs::write(path, "")?;
+        fs::remove_dir_all(path.with_file_name("objects"))?;
+    }
+    cluster.resume(&[])?;
+    let expected = "package of version 1 of /test/model has 1 of";
+    wait_for_status_text(&cluster, expected)?;
+    assert_fails_with(cluster.run_command(&["status", "--wait", "1s"]), expected);
+
+    let mut command = cluster.build_command(&["node", "remove", "compute-0"]);
+    let log_path = project.get_path("removal.log");
+    let mut removal = command.stderr(fs::File::create(&log_path)?).spawn()?;
+    wait_until("the removal names the package", TIMEOUT, || {
+        Ok(fs::read_to_string(&log_path)?.contains("package of version 1"))
+    })?;
+    paths.iter().try_for_each(fs::remove_file)?;
+    assert!(wait_for_value("the removal ends", TIMEOUT, || Ok(removal.try_wait()?))?.success());
+    cluster.run_command(&["status", "--wait", "60s"])?;
+    wait_for_value("the rollback succeeds", TIMEOUT, || {
+        cluster
+            .run_command(&["function", "activate", FUNCTION, "1"])
+            .map(Some)
+    })?;
+    assert_answers(&cluster, 1..3, "1", "old");
+    Ok(())
+}
