@@ -78,6 +78,13 @@ impl Run {
         gateway.is_some_and(|gateway| gateway.has_call_progress(self.id, interval))
     }
 
+    /// Records that neither the node nor the function's process is paused.
+    pub fn record_liveness(&self) {
+        if let Some(gateway) = &self.context.options.gateway {
+            gateway.record_liveness(self.id);
+        }
+    }
+
     pub fn set_heartbeat(&self, duration: Duration) {
         self.remaining_heartbeat.set(duration);
     }
@@ -93,6 +100,7 @@ impl Run {
     pub async fn report_during<T>(&self, future: impl Future<Output = T>) -> T {
         let mut future = std::pin::pin!(future);
         loop {
+            self.record_liveness();
             match tokio::time::timeout(REPORT_INTERVAL, &mut future).await {
                 Ok(output) => return output,
                 Err(_) => self.report_progress(None),

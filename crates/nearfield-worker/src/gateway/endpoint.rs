@@ -67,7 +67,7 @@ impl Endpoint {
     /// Attributes the process's calls to the run of `execution_id`, until that run ends.
     pub fn set_execution(&self, execution_id: u64) {
         let runs = self.session.gateway.runs.borrow();
-        let run = runs.get(&execution_id).inspect(|run| run.restart_clock());
+        let run = runs.get(&execution_id).inspect(|run| run.record_start());
         if let Some((run, failure)) = run.zip(self.session.forbidden_call.take()) {
             run.record_early_call(&failure);
         }

@@ -1,17 +1,15 @@
 //! Relays one HTTP connection.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::convert::Infallible;
 use std::io;
-use std::pin::pin;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::stream;
-use http_body_util::{BodyExt, Either, StreamBody};
-use hyper::body::{Body, Frame, Incoming};
-use hyper::client::conn::http1::{SendRequest, handshake};
+use http_body_util::{Either, StreamBody};
+use hyper::body::Frame;
 use hyper::header::{self, HeaderValue};
 use hyper::service::service_fn;
 use hyper::{StatusCode, Uri};
@@ -19,56 +17,66 @@ use hyper_util::rt::TokioIo;
 use nearfield_transport::http::{
     Request, Response, create_failure_response, discard_body, find_token, find_traceparent,
 };
-use nearfield_transport::{BoxedStream, Task, YieldingStream, spawn_scoped_task};
+use nearfield_transport::{BoxedStream, YieldingStream};
 use nearfield_wire::limits::DEFAULT_DEADLINE;
 use nearfield_wire::{ErrorCode, Failure, FunctionName, Lineage, Reference, Traceparent};
 use percent_encoding::percent_decode_str;
+use tokio::io::AsyncWriteExt;
+use tokio::sync::Notify;
 
 use super::session::Session;
 use crate::gateway::event_stream::EventFilter;
-use crate::gateway::http_body::{
-    BufferedBody, BufferedRequest, attach_parent_blobs, build_request, create_body,
-};
+use crate::gateway::http_body::{BufferedRequest, attach_parent_blobs, build_request};
+use crate::gateway::http_failover::send_with_failover;
+use crate::gateway::http_pool::{EdgeBody, EdgeResponse};
 use crate::gateway::parent::{CallRequest, ChildCall, ParentRun};
+use crate::gateway::reply_receipt::ReplyReceipt;
 
-/// A call can be sent again for this long. Its body keeps its reservation meanwhile.
-const FAILOVER_PERIOD: Duration = Duration::from_millis(500);
+/// An edge router's own reply to an expired call has this long to arrive.
+const DEADLINE_GRACE: Duration = Duration::from_millis(100);
 
 struct Connection {
     session: Rc<Session>,
-    /// Kept for the function's next request.
-    upstream: Cell<Option<Upstream>>,
     /// The parent of the latest call, until that call has its whole reply.
     latest_call: RefCell<Weak<Weak<ParentRun>>>,
-}
-
-struct Upstream {
-    sender: SendRequest<BufferedBody>,
-    edge_index: usize,
-    host: HeaderValue,
-    _task: Task<hyper::Result<()>>,
+    receipt: Rc<ReplyReceipt>,
+    /// Signals that a response cannot be completed. Only a closed connection shows that.
+    truncation: Notify,
 }
 
 pub(crate) async fn relay_connection(
     session: Rc<Session>,
     mut stream: BoxedStream,
 ) -> io::Result<()> {
+    let receipt = ReplyReceipt::new(stream.get_socket().expect("the stream was accepted"))?;
     if let Some((tls, _)) = session.get_credentials() {
         stream = tls.accept_https(stream).await?;
     }
-    let connection = &Connection {
+    let connection = &Rc::new(Connection {
         session,
-        upstream: Cell::default(),
         latest_call: RefCell::default(),
-    };
-    let service = service_fn(|request| async move {
-        let response = connection.relay_request(request).await;
-        Ok::<_, Infallible>(response.unwrap_or_else(|failure| create_failure_response(&failure)))
+        receipt,
+        truncation: Notify::new(),
     });
-    let serving = hyper::server::conn::http1::Builder::new()
-        .serve_connection(TokioIo::new(YieldingStream::new(stream)), service);
+    let service = service_fn(|request| {
+        Box::pin(async move {
+            let response = connection.relay_request(request).await;
+            Ok::<_, Infallible>(
+                response.unwrap_or_else(|failure| create_failure_response(&failure)),
+            )
+        })
+    });
+    let serving = async {
+        let serving = hyper::server::conn::http1::Builder::new()
+            .serve_connection(TokioIo::new(YieldingStream::new(stream)), service);
+        let parts = serving.without_shutdown().await.map_err(io::Error::other)?;
+        // The shutdown writes a TLS alert, which a client need not read.
+        connection.receipt.wait_until_read().await;
+        parts.io.into_inner().shutdown().await
+    };
     tokio::select! {
-        result = serving => result.map_err(io::Error::other),
+        result = serving => result,
+        () = connection.truncation.notified() => Err(io::ErrorKind::UnexpectedEof.into()),
         // Only closing its connection abandons an HTTP call.
         () = connection.wait_until_orphaned() => Ok(()),
     }
@@ -83,14 +91,11 @@ impl Connection {
         }
     }
 
-    async fn relay_request(&self, mut request: Request) -> Result<Response, Failure> {
+    async fn relay_request(self: &Rc<Self>, mut request: Request) -> Result<Response, Failure> {
         if matches!(request.uri().path(), "/healthz" | "/readyz") {
             let request = build_request(request.into_parts().0, Vec::new());
-            let upstream = self.take_upstream(0).await?;
-            return Ok(relay_body(
-                self.send_request(upstream, request).await?,
-                Some,
-            ));
+            let response = send_with_failover(&self.session.gateway, || Ok(request.clone()));
+            return Ok(self.relay_body(response.await?, Some));
         }
         let call = match self.begin_call(&mut request) {
             Ok(call) => call,
@@ -100,6 +105,7 @@ impl Connection {
             }
         };
         self.latest_call.replace(Rc::downgrade(&call.parent));
+        self.receipt.expect_reply(&call);
         let response = match self.send_call(&call, request).await {
             Ok(response) => response,
             Err(failure) => return Err(call.fail(failure)),
@@ -108,17 +114,12 @@ impl Connection {
         Ok(match response.status() {
             StatusCode::OK if content_type.is_some_and(|value| value == "text/event-stream") => {
                 let mut filter = EventFilter::new(call);
-                relay_body(response, move |chunk| filter.filter_chunk(chunk))
+                self.relay_body(response, move |chunk| filter.filter_chunk(chunk))
             }
-            StatusCode::OK => relay_result(response, call),
+            StatusCode::OK => self.relay_result(response, call),
             // The state of pending work is no outcome, so the call stays unsettled.
-            status if status.is_success() => relay_body(response, Some),
-            _ => {
-                let body = response.collect().await.map(|body| body.to_bytes());
-                let failure =
-                    body.map_or_else(refuse_unreachable, |body| Failure::from_json(&body));
-                return Err(call.fail(failure));
-            }
+            status if status.is_success() => self.relay_body(response, Some),
+            _ => return Err(call.fail(self.read_failure(response.into_body()).await)),
         })
     }
 
@@ -182,11 +183,7 @@ impl Connection {
         Ok(call)
     }
 
-    async fn send_call(
-        &self,
-        call: &ChildCall,
-        request: Request,
-    ) -> Result<hyper::Response<Incoming>, Failure> {
+    async fn send_call(&self, call: &ChildCall, request: Request) -> Result<EdgeResponse, Failure> {
         let (head, mut body) = request.into_parts();
         let budget = &self.session.gateway.body_budget;
         let content = budget.read_body(&mut body, call.timeout).await;
@@ -197,74 +194,97 @@ impl Connection {
         if let Some(params) = params.filter(|_| request.uri().path().starts_with("/v1/call/")) {
             call.record_work(params.into());
         }
-        self.send_with_failover(call, request).await
+        let create_request = move || add_deadline(request.clone(), call.get_remaining_time());
+        let sending = send_with_failover(&self.session.gateway, create_request);
+        let outcome = tokio::time::timeout(call.get_remaining_time() + DEADLINE_GRACE, sending);
+        outcome.await.map_err(|_| {
+            let message = format!("no edge router has answered within {:?}", call.timeout);
+            Failure::new(ErrorCode::DeadlineExceeded, message)
+        })?
     }
 
-    /// Moves to the next edge router if one fails or refuses because it is draining. A function has only
-    /// one HTTP address, so it cannot fail over by itself.
-    async fn send_with_failover(
-        &self,
-        call: &ChildCall,
-        request: BufferedRequest,
-    ) -> Result<hyper::Response<Incoming>, Failure> {
-        let mut remaining_attempts = self.session.gateway.edges.nodes.len();
-        let mut edge_index = 0;
+    async fn read_chunk(&self, body: &mut EdgeBody) -> Result<Option<Bytes>, Failure> {
+        let health = &self.session.gateway.edge_health;
+        (health.fail_on_silence(body.edge_index, body.read_chunk())).await
+    }
+
+    async fn read_failure(&self, mut body: EdgeBody) -> Failure {
+        let mut content = Vec::new();
         loop {
-            let upstream = self.take_upstream(edge_index).await?;
-            (edge_index, remaining_attempts) = (upstream.edge_index + 1, remaining_attempts - 1);
-            let attempt = add_deadline(request.clone(), call.get_remaining_time())?;
-            let mut sending = pin!(self.send_request(upstream, attempt));
-            match tokio::time::timeout(FAILOVER_PERIOD, &mut sending).await {
-                Ok(Ok(response)) if !is_drain_refusal(&response) => return Ok(response),
-                Ok(outcome) if remaining_attempts == 0 => return outcome,
-                Ok(_) => self.upstream.set(None),
-                Err(_) => {
-                    drop(request);
-                    return sending.await;
-                }
+            match self.read_chunk(&mut body).await {
+                Ok(Some(chunk)) => content.extend(chunk),
+                Ok(None) => return Failure::from_json(&content),
+                Err(failure) => return failure,
             }
         }
     }
 
-    async fn send_request(
-        &self,
-        mut upstream: Upstream,
-        mut request: BufferedRequest,
-    ) -> Result<hyper::Response<Incoming>, Failure> {
-        let headers = request.headers_mut();
-        headers.insert(header::HOST, upstream.host.clone());
-        if let Some(credentials) = &self.session.gateway.edges.credentials {
-            let authorization = format!("Bearer {}", credentials.get_token());
-            headers.insert(
-                header::AUTHORIZATION,
-                authorization.parse().map_err(refuse_unreachable)?,
-            );
-        }
-        let response = upstream.sender.send_request(request.map(create_body)).await;
-        self.upstream.set(Some(upstream));
-        response.map_err(refuse_unreachable)
+    /// Settles `call` with the last byte, since the edge router may fail in the middle of a result.
+    fn relay_result(self: &Rc<Self>, response: EdgeResponse, call: ChildCall) -> Response {
+        let length = response.body().get_length();
+        let (mut remaining_bytes, mut call) = (length.unwrap_or(u64::MAX), Some(call));
+        let mut count_chunk = move |chunk: Bytes| {
+            remaining_bytes -= chunk.len() as u64;
+            if let Some(call) = call.take_if(|_| remaining_bytes == 0) {
+                call.settle();
+            }
+            Some(chunk)
+        };
+        count_chunk(Bytes::new());
+        self.relay_body(response, count_chunk)
     }
 
-    async fn take_upstream(&self, first_index: usize) -> Result<Upstream, Failure> {
-        if let Some(mut upstream) = self.upstream.take()
-            && upstream.sender.ready().await.is_ok()
-        {
-            return Ok(upstream);
-        }
-        let edges = &self.session.gateway.edges;
-        let (stream, edge_index) = edges
-            .connect_http(first_index)
-            .await
-            .map_err(refuse_unreachable)?;
-        let stream = TokioIo::new(YieldingStream::new(stream));
-        let (sender, connection) = handshake(stream).await.map_err(refuse_unreachable)?;
-        let address = &edges.nodes[edge_index].http_address;
-        Ok(Upstream {
-            sender,
-            edge_index,
-            host: address.parse().map_err(refuse_unreachable)?,
-            _task: spawn_scoped_task(connection),
+    /// Passes each chunk of the body through `filter`, which may hold it back.
+    fn relay_body(
+        self: &Rc<Self>,
+        response: EdgeResponse,
+        filter: impl FnMut(Bytes) -> Option<Bytes> + 'static,
+    ) -> Response {
+        response.map(|body| {
+            let relay = BodyRelay {
+                connection: self.clone(),
+                body,
+                filter,
+                last_part: None,
+            };
+            let frames = stream::unfold(relay, async |mut relay| {
+                Some((Ok(Frame::data(relay.read_chunk().await?)), relay))
+            });
+            Either::Right(Box::pin(StreamBody::new(frames)) as _)
         })
+    }
+}
+
+struct BodyRelay<F> {
+    connection: Rc<Connection>,
+    body: EdgeBody,
+    filter: F,
+    /// The end of a reply, which gets a TLS record of its own. A client that has timed out reads one
+    /// record while it closes the connection, and must not seem to have read the reply.
+    last_part: Option<Bytes>,
+}
+
+impl<F: FnMut(Bytes) -> Option<Bytes>> BodyRelay<F> {
+    async fn read_chunk(&mut self) -> Option<Bytes> {
+        if let Some(chunk) = self.last_part.take() {
+            // The server flushes while the body is pending.
+            tokio::task::yield_now().await;
+            return Some(chunk);
+        }
+        let connection = &self.connection;
+        loop {
+            let Ok(chunk) = connection.read_chunk(&mut self.body).await else {
+                connection.truncation.notify_one();
+                return std::future::pending().await;
+            };
+            if let Some(mut chunk) = (self.filter)(chunk?) {
+                let is_last = connection.latest_call.borrow().strong_count() == 0;
+                if is_last && connection.session.get_credentials().is_some() {
+                    self.last_part = Some(chunk.split_off(chunk.len() / 2));
+                }
+                return Some(chunk);
+            }
+        }
     }
 }
 
@@ -276,12 +296,6 @@ fn add_deadline(
     let uri = format!("{}&deadline_ms={timeout_ms}", request.uri());
     *request.uri_mut() = uri.parse().map_err(|error| refuse_query(&error))?;
     Ok(request)
-}
-
-fn is_drain_refusal(response: &hyper::Response<Incoming>) -> bool {
-    let connection = response.headers().get(header::CONNECTION);
-    response.status() == StatusCode::SERVICE_UNAVAILABLE
-        && connection.is_some_and(|value| value == "close")
 }
 
 /// Returns the path of `/v1/METHOD/NAME`, and the function that it names.
@@ -307,44 +321,4 @@ fn refuse_query(error: &dyn std::fmt::Display) -> Failure {
         ErrorCode::InvalidParams,
         format!("invalid query string: {error}"),
     )
-}
-
-fn refuse_unreachable(error: impl std::fmt::Display) -> Failure {
-    Failure::new(
-        ErrorCode::Unavailable,
-        format!("no edge router has answered: {error}"),
-    )
-}
-
-/// Settles `call` with the last byte, since the edge router may fail in the middle of a result.
-fn relay_result(response: hyper::Response<Incoming>, call: ChildCall) -> Response {
-    let length = response.body().size_hint().exact();
-    let (mut remaining_bytes, mut call) = (length.unwrap_or(u64::MAX), Some(call));
-    let mut count_chunk = move |chunk: Bytes| {
-        remaining_bytes -= chunk.len() as u64;
-        if let Some(call) = call.take_if(|_| remaining_bytes == 0) {
-            call.settle();
-        }
-        Some(chunk)
-    };
-    count_chunk(Bytes::new());
-    relay_body(response, count_chunk)
-}
-
-/// Passes each chunk of the body through `filter`, which may hold it back.
-fn relay_body(
-    response: hyper::Response<Incoming>,
-    filter: impl FnMut(Bytes) -> Option<Bytes> + 'static,
-) -> Response {
-    response.map(|body| {
-        let frames = stream::unfold((body, filter), async |(mut body, mut filter)| {
-            loop {
-                let frame = body.frame().await?.ok()?;
-                if let Some(chunk) = frame.into_data().ok().and_then(&mut filter) {
-                    return Some((Ok(Frame::data(chunk)), (body, filter)));
-                }
-            }
-        });
-        Either::Right(Box::pin(StreamBody::new(frames)) as _)
-    })
 }

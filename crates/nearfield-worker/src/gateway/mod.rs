@@ -8,14 +8,19 @@
 //! This module knows neither the scheduler nor how processes run.
 
 mod body_budget;
+mod call_log;
 mod child_request;
+mod edge_health;
 mod edges;
 mod endpoint;
 mod event_stream;
 mod http;
 mod http_body;
+mod http_failover;
+mod http_pool;
 mod ndn;
 mod parent;
+mod reply_receipt;
 mod session;
 
 use std::cell::RefCell;
@@ -27,13 +32,18 @@ use std::time::Duration;
 use nearfield_transport::LoopbackTls;
 
 use crate::gateway::body_budget::BodyBudget;
+pub use crate::gateway::call_log::UnsettledCall;
 pub use crate::gateway::child_request::ChildRequest;
+use crate::gateway::edge_health::EdgeHealth;
 pub use crate::gateway::edges::Edges;
 pub use crate::gateway::endpoint::Endpoint;
-pub use crate::gateway::parent::{ParentRun, UnsettledCall};
+use crate::gateway::http_pool::HttpPool;
+pub use crate::gateway::parent::ParentRun;
 
 pub struct Gateway {
-    edges: Edges,
+    edges: Rc<Edges>,
+    http_pool: Rc<HttpPool>,
+    edge_health: Rc<EdgeHealth>,
     body_budget: BodyBudget,
     /// In a cluster with credentials: the listeners' certificate, and the file of its authority.
     tls: Option<(LoopbackTls, PathBuf)>,
@@ -44,8 +54,12 @@ pub struct Gateway {
 impl Gateway {
     pub fn new(edges: Edges, tls: Option<(LoopbackTls, PathBuf)>) -> Rc<Self> {
         let runs = RefCell::default();
+        let edges = Rc::new(edges);
+        let http_pool = HttpPool::new(edges.clone());
         Rc::new(Self {
+            edge_health: EdgeHealth::new(edges.clone()),
             edges,
+            http_pool,
             body_budget: BodyBudget::new(),
             tls,
             runs,
@@ -59,14 +73,20 @@ impl Gateway {
     }
 
     /// Returns whether a call of the execution has advanced within the last `interval`.
-    pub(crate) fn has_call_progress(&self, execution_id: u64, interval: Duration) -> bool {
+    pub fn has_call_progress(&self, execution_id: u64, interval: Duration) -> bool {
         (self.runs.borrow().get(&execution_id)).is_some_and(|run| run.has_call_progress(interval))
+    }
+
+    pub(crate) fn record_liveness(&self, execution_id: u64) {
+        if let Some(run) = self.runs.borrow().get(&execution_id) {
+            run.record_liveness();
+        }
     }
 
     /// Lists the work of the execution's calls that have had no reply.
     pub fn list_awaited_children(&self, execution_id: u64) -> Vec<ChildRequest> {
         (self.runs.borrow().get(&execution_id))
-            .map_or_else(Vec::new, |run| run.list_awaited_children())
+            .map_or_else(Vec::new, |run| run.calls.list_awaited_children())
     }
 
     /// Returns a call that may have caused the execution's failure, and need not do so again.

@@ -1,14 +1,15 @@
 //! Relays one NDN connection. Only Interests and Nacks change on the way.
 
 use std::cell::RefCell;
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::rc::Rc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use nearfield_transport::{BoxedStream, YieldingStream, read_frame};
-use nearfield_wire::limits::{MAX_BLOB_BYTES, MAX_FRAME_BYTES};
+use nearfield_wire::binding::covers_version;
+use nearfield_wire::limits::{MAX_BLOB_BYTES, MAX_FRAME_BYTES, PROGRESS_TIMEOUT};
 use nearfield_wire::link::{
     InterestUpdate, LinkMessage, RangeRequest, TransferMessage, decode_token,
 };
@@ -25,23 +26,30 @@ use crate::gateway::parent::{CallRequest, ChildCall};
 
 const QUEUE_LENGTH: usize = 16;
 const REDIAL_INTERVAL: Duration = Duration::from_millis(200);
+/// A native client fails its calls after `PROGRESS_TIMEOUT` of silence, which it measures itself.
+const MAX_EDGE_SILENCE: Duration = PROGRESS_TIMEOUT.saturating_sub(Duration::from_secs(1));
 /// An unmodified NDN client gets the largest result in one Data.
 const MAX_RELAYED_FRAME_BYTES: usize = MAX_BLOB_BYTES + MAX_FRAME_BYTES;
 
 /// The calls that await their replies on one connection.
 #[derive(Default)]
 struct PendingCalls {
-    /// By PIT token and name.
-    interests: HashMap<(Vec<u8>, Vec<u8>), ChildCall>,
+    /// By PIT token, name and sequence number.
+    interests: BTreeMap<(Vec<u8>, Vec<u8>, u64), ChildCall>,
+    interest_count: u64,
     /// The calls whose large results the function has yet to pull, by PIT token.
     downloads: HashMap<u64, ChildCall>,
     /// The PIT token of each of the function's transfers.
     transfers: HashMap<u64, u64>,
+    /// Such a client matches replies by name, which has no version, and cannot abandon a call.
+    has_stock_client: bool,
+    last_edge_frame_at: Option<Instant>,
 }
 
 enum Destination {
     Edge,
     Function,
+    Discard,
 }
 
 pub(crate) async fn relay_connection(
@@ -53,12 +61,13 @@ pub(crate) async fn relay_connection(
         stream = tls.accept_device(stream, token).await?;
     }
     let (function_reader, function_writer) = split(YieldingStream::new(stream));
-    let (to_edge, edge_queue) = mpsc::channel(QUEUE_LENGTH);
-    let (to_function, function_queue) = mpsc::channel(QUEUE_LENGTH);
+    let (to_edge, mut edge_queue) = mpsc::channel(QUEUE_LENGTH);
+    let (to_function, mut function_queue) = mpsc::channel(QUEUE_LENGTH);
     let calls = RefCell::new(PendingCalls::default());
     let send_frames = async |(destination, frames)| match destination {
         Destination::Edge => to_edge.send(frames).await,
         Destination::Function => to_function.send(frames).await,
+        Destination::Discard => Ok(()),
     };
     let read_function = read_frames(function_reader, async |frame| {
         let output = calls.borrow_mut().handle_function_frame(&session, frame);
@@ -73,11 +82,12 @@ pub(crate) async fn relay_connection(
         }
     };
     // The function's connection stays open meanwhile, so that its run records the calls that wait.
-    let exchange_with_edge = async {
+    let exchange_with_edge = async |edge_queue: &mut _| {
         let stream = loop {
-            match session.gateway.edges.connect_ndn(edge_index).await {
-                Ok(stream) => break stream,
-                Err(_) => tokio::time::sleep(REDIAL_INTERVAL).await,
+            let indexes = session.gateway.edge_health.rank_edges(edge_index);
+            match session.gateway.edges.connect_ndn(indexes).await {
+                Some(stream) => break stream,
+                None => tokio::time::sleep(REDIAL_INTERVAL).await,
             }
         };
         let (edge_reader, edge_writer) = split(YieldingStream::new(stream));
@@ -90,11 +100,26 @@ pub(crate) async fn relay_connection(
             result = write_frames(edge_writer, edge_queue) => result,
         }
     };
+    // The next run would take the reply to an ended run's call for its own. A new connection to the
+    // edge router carries no such reply, and closing the old one abandons the call.
+    let reconnect_after_orphans = async {
+        let mut run_ends = session.run_ends.subscribe();
+        loop {
+            tokio::select! {
+                biased;
+                _ = run_ends.wait_for(|()| calls.borrow_mut().remove_stock_orphans()) => {}
+                result = exchange_with_edge(&mut edge_queue) => return result,
+            }
+            while edge_queue.try_recv().is_ok() {}
+        }
+    };
+    // The end of a run must be handled before the next run's first Interest.
     tokio::select! {
-        result = read_function => result,
+        biased;
+        result = reconnect_after_orphans => result,
         result = abandon_calls => result,
-        result = exchange_with_edge => result,
-        result = write_frames(function_writer, function_queue) => result,
+        result = read_function => result,
+        result = write_frames(function_writer, &mut function_queue) => result,
     }
 }
 
@@ -114,14 +139,21 @@ impl PendingCalls {
                     ),
                 };
             }
-            Ok(Packet::Message(Channel::Link, payload)) => {
-                if let Ok(LinkMessage::Transfer(TransferMessage::Request(request))) =
-                    LinkMessage::decode(payload)
-                    && self.downloads.contains_key(&request.token)
+            Ok(Packet::Message(Channel::Link, payload)) => match LinkMessage::decode(payload) {
+                Ok(LinkMessage::Transfer(TransferMessage::Request(request)))
+                    if self.downloads.contains_key(&request.token) =>
                 {
                     self.transfers.insert(request.transfer, request.token);
                 }
-            }
+                Ok(LinkMessage::Update(update))
+                    if update.flags.contains(InterestFlags::ABANDONED) =>
+                {
+                    (self.interests.iter_mut())
+                        .filter(|((token, ..), _)| decode_token(token) == Some(update.token))
+                        .for_each(|(_, call)| call.abandon());
+                }
+                _ => {}
+            },
             // The edge router has the same parser, and refuses a malformed frame.
             _ => {}
         }
@@ -130,8 +162,11 @@ impl PendingCalls {
 
     /// Returns the Interest as the edge router gets it.
     fn begin_call(&mut self, session: &Session, interest: &Interest) -> Result<Vec<u8>, Failure> {
+        let is_native = interest.flags.contains(InterestFlags::NATIVE);
+        self.has_stock_client |= !is_native;
         let mut call = session.begin_call(CallRequest {
-            key: interest.name.into(),
+            // A native client keeps a call's token when it fails over.
+            key: [interest.name, if is_native { interest.token } else { &[] }].concat(),
             function: interest.prefix,
             version: interest.options.version,
             references: Reference::decode_list(interest.options.references)?,
@@ -160,15 +195,39 @@ impl PendingCalls {
             ..Envelope::default()
         };
         let frame = interest.encode_with(&envelope, call.timeout.as_millis() as u64);
-        (self.interests).insert((interest.token.into(), interest.name.into()), call);
+        self.interest_count += 1;
+        let key = (
+            interest.token.into(),
+            interest.name.into(),
+            self.interest_count,
+        );
+        self.interests.insert(key, call);
         Ok(frame)
+    }
+
+    /// Returns whether a stock client had a pending call of a run that has ended.
+    fn remove_stock_orphans(&mut self) -> bool {
+        let is_orphan = |_: &_, call: &mut ChildCall| call.get_parent().is_none();
+        self.has_stock_client && self.interests.extract_if(.., is_orphan).count() > 0
+    }
+
+    /// Marks the calls that a native client may have failed while the edge router was silent.
+    fn record_edge_frame(&mut self) {
+        let previous_time = self.last_edge_frame_at.replace(Instant::now());
+        if !self.has_stock_client
+            && previous_time.is_none_or(|time| time.elapsed() > MAX_EDGE_SILENCE)
+        {
+            for call in (self.interests.values_mut()).chain(self.downloads.values_mut()) {
+                call.may_have_timed_out |= call.get_elapsed_time() > MAX_EDGE_SILENCE;
+            }
+        }
     }
 
     /// Withdraws from each call whose run has ended.
     fn encode_abandonments(&self) -> Vec<u8> {
         let mut frames = Vec::new();
         let orphans = (self.interests.iter()).filter(|(_, call)| call.get_parent().is_none());
-        for token in orphans.filter_map(|((token, _), _)| decode_token(token)) {
+        for token in orphans.filter_map(|((token, ..), _)| decode_token(token)) {
             let update = InterestUpdate {
                 token,
                 lifetime_ms: 0,
@@ -183,7 +242,7 @@ impl PendingCalls {
     /// Returns the segments for `request`, if it is for a blob of the call's parent.
     fn serve_parent_blob(&self, request: &RangeRequest) -> Option<Vec<u8>> {
         let (_, call) = (self.interests.iter())
-            .find(|((token, _), _)| decode_token(token) == Some(request.token))?;
+            .find(|((token, ..), _)| decode_token(token) == Some(request.token))?;
         let (parent, mut frames) = (call.get_parent()?, Vec::new());
         let (_, content) = (parent.blobs.iter()).find(|(digest, _)| *digest == request.digest)?;
         serve_range((), request, Some(content), &mut |(), message| {
@@ -192,25 +251,37 @@ impl PendingCalls {
         Some(frames)
     }
 
+    /// Removes the earliest call with `token` and `name` that `is_match` accepts.
+    fn take_call(
+        &mut self,
+        token: &[u8],
+        name: &[u8],
+        is_match: impl Fn(&ChildCall) -> bool,
+    ) -> Option<ChildCall> {
+        let keys = (token.into(), name.into(), 0)..=(token.into(), name.into(), u64::MAX);
+        let mut calls = self.interests.extract_if(keys, |_, call| is_match(call));
+        Some(calls.next()?.1)
+    }
+
     fn handle_edge_frame(&mut self, frame: Vec<u8>) -> (Destination, Vec<u8>) {
+        self.record_edge_frame();
         match Packet::parse(&frame) {
             Ok(Packet::Data(data)) => {
-                let call = self
-                    .interests
-                    .remove(&(data.token.into(), data.name.into()));
-                match (call, data.content, decode_token(data.token)) {
-                    (Some(call), Content::Reference(_), Some(token)) if !call.omits_content => {
+                let is_bound = |call: &ChildCall| {
+                    covers_version(call.version.as_bytes(), data.identity.version)
+                };
+                let Some(call) = self.take_call(data.token, data.name, is_bound) else {
+                    return (Destination::Discard, frame);
+                };
+                match (data.content, decode_token(data.token)) {
+                    (Content::Reference(_), Some(token)) if !call.omits_content => {
                         self.downloads.insert(token, call);
                     }
-                    (Some(call), ..) => call.settle(),
-                    (None, ..) => {}
+                    _ => call.settle(),
                 }
             }
             Ok(Packet::Nack(nack)) => {
-                if let Some(call) = self
-                    .interests
-                    .remove(&(nack.token.into(), nack.name.into()))
-                {
+                if let Some(call) = self.take_call(nack.token, nack.name, |_| true) {
                     let failure = call.fail(nack.parse_failure());
                     let frame = encode_nack(nack.token, nack.name, &failure);
                     return (Destination::Function, frame);
@@ -233,7 +304,7 @@ impl PendingCalls {
                 // The state of pending work is no outcome, so the call stays unsettled.
                 Ok(LinkMessage::Status(status)) => {
                     (self.interests)
-                        .retain(|(token, _), _| decode_token(token) != Some(status.token));
+                        .retain(|(token, ..), _| decode_token(token) != Some(status.token));
                 }
                 _ => {}
             },
@@ -268,7 +339,7 @@ async fn read_frames(
 
 async fn write_frames(
     mut writer: impl AsyncWrite + Unpin,
-    mut queue: mpsc::Receiver<Vec<u8>>,
+    queue: &mut mpsc::Receiver<Vec<u8>>,
 ) -> io::Result<()> {
     while let Some(frame) = queue.recv().await {
         writer.write_all(&frame).await?;

@@ -1,7 +1,6 @@
 //! A run as the parent of calls: what they inherit, and how they have ended.
 
-use std::cell::{Cell, OnceCell, RefCell};
-use std::collections::BTreeMap;
+use std::cell::{Cell, OnceCell};
 use std::rc::{Rc, Weak};
 use std::time::{Duration, Instant};
 
@@ -17,12 +16,18 @@ use nearfield_wire::{
 use tokio::sync::watch;
 
 use crate::gateway::ChildRequest;
+use crate::gateway::call_log::{CallId, CallLog, UnsettledCall};
 
 const BUSY_RETRY_AFTER_MS: u32 = 1000;
 
 /// A timeout is the function's own if its calls took at most this fraction of `max_runtime`. Saved
 /// results answer a rerun's calls at once, so a function that hangs gets its saved timeout then.
 const NEGLIGIBLE_WAIT_DIVISOR: u32 = 10;
+
+/// A run has been paused if its process was not observed running for this long. A client's timer
+/// may then have failed any call, even one that the gateway has not read.
+const MIN_PAUSE: Duration = Duration::from_secs(1);
+const _: () = assert!(4 * crate::run::REPORT_INTERVAL.as_nanos() < MIN_PAUSE.as_nanos());
 
 /// One execution, or one batch of them.
 pub struct ParentRun {
@@ -36,22 +41,13 @@ pub struct ParentRun {
     started_at: Cell<Instant>,
     /// The sum of the durations of the calls that have been answered.
     wait_duration: Cell<Duration>,
-    unsettled_calls: RefCell<BTreeMap<Vec<u8>, UnsettledCall>>,
+    pub(crate) calls: CallLog,
+    last_live_at: Cell<Instant>,
+    longest_pause: Cell<Duration>,
     pending_call_count: Cell<usize>,
     last_settled_at: Cell<Option<Instant>>,
     /// Of the process that has made its calls.
     run_ends: OnceCell<watch::Sender<()>>,
-}
-
-/// A call whose reply another run might not get.
-#[derive(Clone, Debug)]
-pub struct UnsettledCall {
-    /// Completes "the error is not saved, because".
-    pub description: String,
-    /// The function has been sent a failure. Otherwise it may still have been waiting.
-    pub has_failed: bool,
-    /// The work that the call waits for.
-    child: Option<ChildRequest>,
 }
 
 /// What a function asks for.
@@ -75,8 +71,12 @@ pub(crate) struct ChildCall {
     pub omits_content: bool,
     /// The parent's `max_runtime` has shortened `timeout`.
     is_shortened: bool,
-    key: Vec<u8>,
-    function: String,
+    /// The client may have stopped waiting, so no reply settles the call.
+    pub may_have_timed_out: bool,
+    /// The client's timer started before the gateway's, so a slower reply may lose against it.
+    max_reply_delay: Duration,
+    id: CallId,
+    pub function: String,
     encoded_function: Vec<u8>,
     started_at: Instant,
     /// The `Rc` lets a connection observe the call after it has moved into a response body.
@@ -106,7 +106,9 @@ impl ParentRun {
             max_runtime: config.max_runtime,
             started_at: Cell::new(Instant::now()),
             wait_duration: Cell::default(),
-            unsettled_calls: RefCell::default(),
+            calls: CallLog::default(),
+            last_live_at: Cell::new(Instant::now()),
+            longest_pause: Cell::default(),
             blobs: if config.calls.is_empty() {
                 Blobs::new()
             } else {
@@ -122,30 +124,40 @@ impl ParentRun {
         self.started_at.set(Instant::now());
     }
 
+    /// Records that a process has received the run.
+    pub(crate) fn record_start(&self) {
+        self.restart_clock();
+        self.last_live_at.set(Instant::now());
+        self.longest_pause.take();
+    }
+
+    pub(crate) fn record_liveness(&self) {
+        let pause = self.last_live_at.replace(Instant::now()).elapsed();
+        self.longest_pause.update(|longest| longest.max(pause));
+    }
+
     pub(crate) fn find_unsettled_call(&self) -> Option<UnsettledCall> {
-        let calls = self.unsettled_calls.borrow();
-        let call = calls.values().max_by_key(|call| call.has_failed);
-        call.cloned().or_else(|| {
-            let wait_duration = self.wait_duration.get();
-            let was_starved = wait_duration > self.max_runtime / NEGLIGIBLE_WAIT_DIVISOR
-                && self.get_remaining_time().is_zero();
-            was_starved.then(|| UnsettledCall {
-                description: format!("its calls took {wait_duration:.1?}"),
-                has_failed: false,
-                child: None,
-            })
-        })
+        (self.calls.find_unsettled_call())
+            .or_else(|| Some(UnsettledCall::new(self.describe_delay()?)))
+    }
+
+    /// Describes a delay that may have failed the run although its calls are settled.
+    fn describe_delay(&self) -> Option<String> {
+        let wait_duration = self.wait_duration.get();
+        if wait_duration > self.max_runtime / NEGLIGIBLE_WAIT_DIVISOR
+            && self.get_remaining_time().is_zero()
+        {
+            return Some(format!("its calls took {wait_duration:.1?}"));
+        }
+        let pause = (self.longest_pause.get()).max(self.last_live_at.get().elapsed());
+        (pause >= MIN_PAUSE && !self.callees.is_empty())
+            .then(|| format!("it was paused for {pause:.1?}, which can fail a call"))
     }
 
     /// A call fails once its work has stalled for 3 s, so a pending one stands for progress.
     pub(crate) fn has_call_progress(&self, interval: Duration) -> bool {
-        self.pending_call_count.get() > 0
+        self.calls.has_awaited_call()
             || (self.last_settled_at.get()).is_some_and(|time| time.elapsed() <= interval)
-    }
-
-    pub(crate) fn list_awaited_children(&self) -> Vec<ChildRequest> {
-        let calls = self.unsettled_calls.borrow();
-        Vec::from_iter(calls.values().filter_map(|call| call.child.clone()))
     }
 
     pub(crate) fn begin_call(
@@ -158,8 +170,9 @@ impl ParentRun {
             Ok(_) if remaining_time.is_zero() => Err(self.create_busy_failure(&function)),
             result => result,
         };
-        self.record_call(&request.key, &function, version.as_ref().err());
-        let version = version?;
+        let version =
+            version.inspect_err(|failure| self.calls.record_failure(&function, failure))?;
+        let (started_at, timeout) = (Instant::now(), request.timeout.min(remaining_time));
         self.pending_call_count.update(|count| count + 1);
         self.run_ends.get_or_init(|| run_ends.clone());
         Ok(ChildCall {
@@ -168,13 +181,15 @@ impl ParentRun {
                 depth: self.lineage.depth + 1,
                 ..self.lineage
             },
-            timeout: request.timeout.min(remaining_time),
+            timeout,
             omits_content: false,
             is_shortened: remaining_time < request.timeout,
-            key: request.key,
+            may_have_timed_out: false,
+            max_reply_delay: request.timeout - MIN_PAUSE.min(request.timeout / 2),
+            id: (self.calls).open_call(request.key, &function, started_at + timeout),
             encoded_function: request.function.into(),
             function,
-            started_at: Instant::now(),
+            started_at,
             parent: Rc::new(Rc::downgrade(self)),
         })
     }
@@ -215,28 +230,10 @@ impl ParentRun {
     /// Records a forbidden call that preceded the run's start, and that the run may have made.
     pub(crate) fn record_early_call(&self, failure: &Failure) {
         if self.callees.is_empty() {
-            let call = UnsettledCall {
-                description: format!("a call of its worker got {failure}"),
-                has_failed: false,
-                child: None,
-            };
-            self.unsettled_calls.borrow_mut().insert(Vec::new(), call);
+            let description = format!("a call of its worker got {failure}");
+            self.calls
+                .record_unsettled_call(UnsettledCall::new(description));
         }
-    }
-
-    fn record_call(&self, key: &[u8], callee: &str, failure: Option<&Failure>) {
-        let call = UnsettledCall {
-            description: match failure {
-                Some(failure) => format!(
-                    "its call of {callee:.200} got {:.1000}",
-                    failure.to_string()
-                ),
-                None => format!("its call of {callee:.200} had no outcome yet"),
-            },
-            has_failed: failure.is_some(),
-            child: None,
-        };
-        self.unsettled_calls.borrow_mut().insert(key.into(), call);
     }
 
     fn get_remaining_time(&self) -> Duration {
@@ -266,6 +263,7 @@ impl Drop for ChildCall {
     fn drop(&mut self) {
         if let Some(parent) = self.get_parent() {
             parent.pending_call_count.update(|count| count - 1);
+            parent.calls.abandon_call(&self.id);
         }
     }
 }
@@ -282,23 +280,42 @@ impl ChildCall {
 
     /// Records that the call is no query, but waits for the work of `params`.
     pub fn record_work(&self, params: Bytes) {
-        if let Some(parent) = self.get_parent()
-            && let Some(call) = parent.unsettled_calls.borrow_mut().get_mut(&self.key)
-        {
-            call.child = Some(ChildRequest {
+        if let Some(parent) = self.get_parent() {
+            let child = ChildRequest {
                 function: self.encoded_function.clone(),
                 version: self.version.clone(),
                 params,
-            });
+            };
+            parent.calls.set_child(&self.id, child);
         }
     }
 
-    /// Records a reply that every run of the parent would get.
-    pub fn settle(self) {
+    /// Records that the client no longer waits for the reply.
+    pub fn abandon(&mut self) {
+        self.may_have_timed_out = true;
         if let Some(parent) = self.get_parent() {
-            (parent.wait_duration).update(|duration| duration + self.started_at.elapsed());
-            parent.unsettled_calls.borrow_mut().remove(&self.key);
-            parent.last_settled_at.set(Some(Instant::now()));
+            parent.calls.abandon_call(&self.id);
+        }
+    }
+
+    pub fn get_elapsed_time(&self) -> Duration {
+        self.started_at.elapsed()
+    }
+
+    /// Records a reply that every run of the parent would get, unless it may be too late.
+    pub fn settle(self) {
+        let Some(parent) = self.get_parent() else {
+            return;
+        };
+        let elapsed = self.get_elapsed_time();
+        parent.wait_duration.update(|duration| duration + elapsed);
+        parent.last_settled_at.set(Some(Instant::now()));
+        parent.calls.close_repeated_calls(&self.id);
+        if self.may_have_timed_out || elapsed > self.max_reply_delay {
+            parent.calls.record_unsettled_call(UnsettledCall::new(format!(
+                "its call of {:.200} may have timed out before the reply, which took {elapsed:.1?}",
+                self.function
+            )));
         }
     }
 
@@ -312,7 +329,8 @@ impl ChildCall {
                 failure = parent.create_busy_failure(&self.function);
             }
             (parent.wait_duration).update(|duration| duration + self.started_at.elapsed());
-            parent.record_call(&self.key, &self.function, Some(&failure));
+            parent.calls.close_call(&self.id);
+            parent.calls.record_failure(&self.function, &failure);
         }
         failure
     }

@@ -135,6 +135,7 @@ impl Assignment for PendingBatch {
         self.runtime.update(|runtime| runtime + elapsed);
         let mut is_advancing = self.progress_mode == ProgressMode::Automatic;
         for (_, run) in self.runs.borrow().iter() {
+            run.record_liveness();
             is_advancing |= run.consume_heartbeat(elapsed) || run.has_call_progress(elapsed);
         }
         if is_advancing {

@@ -66,6 +66,7 @@ struct ProgramRun<'a> {
 impl Assignment for ProgramRun<'_> {
     fn handle_live_process(&self, elapsed: Duration) {
         self.runtime.update(|runtime| runtime + elapsed);
+        self.run.record_liveness();
         if self.progress_mode == ProgressMode::Automatic || self.run.has_call_progress(elapsed) {
             self.run.report_progress(None);
         }

@@ -1,0 +1,128 @@
+//! The calls of one run that lack a reply, or whose reply another run might not get.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::{Rc, Weak};
+use std::time::Instant;
+
+use nearfield_wire::Failure;
+
+use crate::gateway::ChildRequest;
+use crate::gateway::reply_receipt::ReplyReceipt;
+
+/// A call whose reply another run might not get.
+#[derive(Clone, Debug)]
+pub struct UnsettledCall {
+    /// Completes "the error is not saved, because".
+    pub description: String,
+    /// The function has been sent a failure. Otherwise it may still have been waiting.
+    pub has_failed: bool,
+}
+
+impl UnsettledCall {
+    pub(crate) fn new(description: String) -> Self {
+        Self {
+            description,
+            has_failed: false,
+        }
+    }
+}
+
+/// The key that a call shares with its repetitions, and a sequence number.
+pub(crate) type CallId = (Vec<u8>, u64);
+
+struct OpenCall {
+    callee: String,
+    /// The work that the call waits for.
+    child: Option<ChildRequest>,
+    /// `None` once the function no longer waits.
+    deadline: Option<Instant>,
+}
+
+#[derive(Default)]
+pub(crate) struct CallLog {
+    open_calls: RefCell<BTreeMap<CallId, OpenCall>>,
+    call_count: Cell<u64>,
+    /// No later reply clears it, since the function may already have acted on it.
+    unsettled_call: RefCell<Option<UnsettledCall>>,
+    receipts: RefCell<Vec<Weak<ReplyReceipt>>>,
+}
+
+impl CallLog {
+    pub fn open_call(&self, key: Vec<u8>, callee: &str, deadline: Instant) -> CallId {
+        self.call_count.update(|count| count + 1);
+        let id = (key, self.call_count.get());
+        let call = OpenCall {
+            callee: callee.into(),
+            child: None,
+            deadline: Some(deadline),
+        };
+        self.open_calls.borrow_mut().insert(id.clone(), call);
+        id
+    }
+
+    pub fn set_child(&self, id: &CallId, child: ChildRequest) {
+        if let Some(call) = self.open_calls.borrow_mut().get_mut(id) {
+            call.child = Some(child);
+        }
+    }
+
+    /// The call stays open, but no longer counts as progress.
+    pub fn abandon_call(&self, id: &CallId) {
+        if let Some(call) = self.open_calls.borrow_mut().get_mut(id) {
+            call.deadline = None;
+        }
+    }
+
+    pub fn close_call(&self, id: &CallId) {
+        self.open_calls.borrow_mut().remove(id);
+    }
+
+    /// Closes the call, and its copies from a retransmission or a failover.
+    pub fn close_repeated_calls(&self, (key, _): &CallId) {
+        let ids = (key.clone(), 0)..=(key.clone(), u64::MAX);
+        let mut calls = self.open_calls.borrow_mut();
+        calls.extract_if(ids, |_, _| true).for_each(drop);
+    }
+
+    pub fn record_failure(&self, callee: &str, failure: &Failure) {
+        let failure = failure.to_string();
+        self.record_unsettled_call(UnsettledCall {
+            description: format!("its call of {callee:.200} got {failure:.1000}"),
+            has_failed: true,
+        });
+    }
+
+    /// Keeps the latest failure, or else the latest call.
+    pub fn record_unsettled_call(&self, call: UnsettledCall) {
+        let calls = self.unsettled_call.take().into_iter().chain([call]);
+        (self.unsettled_call).replace(calls.max_by_key(|call| call.has_failed));
+    }
+
+    pub fn add_receipt(&self, receipt: &Rc<ReplyReceipt>) {
+        let mut receipts = self.receipts.borrow_mut();
+        receipts.retain(|receipt| receipt.strong_count() > 0);
+        receipts.push(Rc::downgrade(receipt));
+    }
+
+    pub fn find_unsettled_call(&self) -> Option<UnsettledCall> {
+        if let Some(call) = &*self.unsettled_call.borrow() {
+            return Some(call.clone());
+        }
+        if let Some(OpenCall { callee, .. }) = self.open_calls.borrow().values().next() {
+            let description = format!("its call of {callee:.200} had no outcome yet");
+            return Some(UnsettledCall::new(description));
+        }
+        (self.receipts.borrow().iter()).find_map(|receipt| receipt.upgrade()?.find_unread_reply())
+    }
+
+    pub fn has_awaited_call(&self) -> bool {
+        let now = Some(Instant::now());
+        (self.open_calls.borrow().values()).any(|call| call.deadline > now)
+    }
+
+    pub fn list_awaited_children(&self) -> Vec<ChildRequest> {
+        let calls = self.open_calls.borrow();
+        Vec::from_iter(calls.values().filter_map(|call| call.child.clone()))
+    }
+}

@@ -1,0 +1,163 @@
+//! How HTTP calls use the edge routers, and which replies settle them.
+
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+
+use crate::support::*;
+
+const RESULT: &[u8] = b"HTTP/1.1 200 OK\r\ncontent-length: 4\r\n\r\ndone";
+const EVENT_STREAM_START: &[u8] = b"HTTP/1.1 200 OK\r\ncontent-type: text/event-stream\r\n\
+    transfer-encoding: chunked\r\n\r\n1a\r\nevent: progress\ndata: {}\n\n\r\n";
+const LAST_CHUNK: &str = "\r\n0\r\n\r\n";
+
+async fn send_call(fixture: &Fixture, query: &str) -> TcpStream {
+    let mut stream = fixture.connect_function("NEARFIELD_HTTP_EDGES", 0).await;
+    let request =
+        format!("POST /v1/call{CALLEE}?{query} HTTP/1.1\r\ncontent-length: 2\r\n\r\n{{}}");
+    stream.write_all(request.as_bytes()).await.unwrap();
+    stream
+}
+
+/// Reads up to the end of `delimiter` or of the stream.
+async fn read_until(stream: &mut TcpStream, delimiter: &str) -> String {
+    let mut text = String::new();
+    while !text.ends_with(delimiter)
+        && let Ok(byte) = stream.read_u8().await
+    {
+        text.push(byte.into());
+    }
+    text
+}
+
+/// Answers probes, and returns `stream` once it has delivered a call.
+async fn read_call(mut stream: TcpStream) -> Option<TcpStream> {
+    while read_until(&mut stream, "\r\n\r\n").await.starts_with("GET") {
+        stream.write_all(RESULT).await.ok()?;
+    }
+    (read_until(&mut stream, "{}").await == "{}").then_some(stream)
+}
+
+/// Gives each call's connection to `handle_call`, and returns the first for which that returns false.
+async fn serve_edge(
+    edge: &TcpListener,
+    handle_call: impl AsyncFn(&mut TcpStream) -> bool,
+) -> TcpStream {
+    let mut connections = FuturesUnordered::new();
+    loop {
+        tokio::select! {
+            accepted = edge.accept() => connections.push(read_call(accepted.unwrap().0)),
+            Some(stream) = connections.next() => if let Some(mut stream) = stream {
+                if !handle_call(&mut stream).await {
+                    return stream;
+                }
+                connections.push(read_call(stream));
+            },
+        }
+    }
+}
+
+async fn accept_call(edge: &TcpListener) -> TcpStream {
+    serve_edge(edge, async |_| false).await
+}
+
+#[test]
+fn a_reply_settles_its_call_only_if_the_function_reads_it() {
+    for (is_read, is_closed) in [(true, true), (true, false), (false, true), (false, false)] {
+        run_test(async |fixture| {
+            let mut function = send_call(fixture, "").await;
+            let mut edge = accept_call(&fixture.edges[0]).await;
+            edge.write_all(RESULT).await.unwrap();
+            function.peek(&mut [0]).await.unwrap();
+            if is_read {
+                read_until(&mut function, "done").await;
+            }
+            if is_closed {
+                drop(function);
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+            if is_read {
+                fixture.assert_calls_settled();
+            } else {
+                fixture.assert_unsettled("did not read");
+            }
+        });
+    }
+}
+
+#[test]
+fn an_interrupted_event_stream_does_not_end_like_a_complete_one() {
+    for is_closed in [true, false] {
+        run_test(async |fixture| {
+            let mut function = send_call(fixture, "").await;
+            let mut edge = accept_call(&fixture.edges[0]).await;
+            edge.write_all(EVENT_STREAM_START).await.unwrap();
+            read_until(&mut function, "data: {}").await;
+            if is_closed {
+                drop(edge);
+            }
+            assert!(
+                !read_until(&mut function, LAST_CHUNK)
+                    .await
+                    .ends_with(LAST_CHUNK)
+            );
+            fixture.assert_unsettled("no outcome");
+        });
+    }
+}
+
+#[test]
+fn a_call_leaves_a_silent_edge_router() {
+    run_test(async |fixture| {
+        let mut function = send_call(fixture, "").await;
+        let mut edge = accept_call(&fixture.edges[1]).await;
+        edge.write_all(RESULT).await.unwrap();
+        assert!(
+            read_until(&mut function, "done")
+                .await
+                .starts_with("HTTP/1.1 200")
+        );
+        fixture.assert_calls_settled();
+    });
+}
+
+#[test]
+fn a_call_fails_if_every_edge_router_is_silent() {
+    for (query, expected_text) in [
+        ("deadline_ms=50", "got deadline-exceeded"),
+        ("", "got unavailable"),
+    ] {
+        run_test(async |fixture| {
+            read_until(&mut send_call(fixture, query).await, "}}").await;
+            fixture.assert_unsettled(expected_text);
+        });
+    }
+}
+
+#[test]
+fn idle_connections_of_a_function_hold_none_to_an_edge_router() {
+    run_test(async |fixture| {
+        let ports = std::cell::RefCell::new(std::collections::HashSet::new());
+        let serving = serve_edge(&fixture.edges[0], async |stream| {
+            ports
+                .borrow_mut()
+                .insert(stream.peer_addr().unwrap().port());
+            stream.write_all(RESULT).await.is_ok()
+        });
+        let calling = async {
+            let mut idle_connections = Vec::new();
+            for _ in 0..40 {
+                let mut function = send_call(fixture, "").await;
+                read_until(&mut function, "done").await;
+                idle_connections.push(function);
+            }
+        };
+        tokio::select! {
+            _ = serving => panic!("the gateway has closed a pending call's connection"),
+            () = calling => assert!(ports.borrow().len() < 20, "{ports:?}"),
+        }
+    });
+}

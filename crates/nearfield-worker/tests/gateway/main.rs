@@ -1,0 +1,5 @@
+//! The gateway between scripted edge routers and a scripted function.
+
+mod http;
+mod ndn;
+mod support;

@@ -1,0 +1,238 @@
+//! Which NDN replies reach a function, and which settle their calls.
+
+use std::time::Duration;
+
+use nearfield_transport::read_frame;
+use nearfield_wire::link::{InterestUpdate, LinkMessage};
+use nearfield_wire::{
+    Content, Data, Failure, FunctionName, IdentityRef, InterestFlags, Nack, OutgoingInterest,
+    Packet, Priority, Signature, compute_parameters_digest,
+};
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+use tokio::time::sleep;
+
+use crate::support::*;
+
+const LIFETIME_MS: u64 = 100_000;
+const MAX_FRAME_BYTES: usize = 1 << 16;
+
+/// Encodes a stock client's Interest, or with a `token` a native client's.
+fn encode_interest(token: Option<u64>, lifetime_ms: u64) -> Vec<u8> {
+    let function: FunctionName = CALLEE.parse().unwrap();
+    let token_bytes = token.map_or(Vec::new(), |token| token.to_be_bytes().into());
+    let interest = OutgoingInterest {
+        token: &token_bytes,
+        flags: token.map_or(InterestFlags::empty(), |_| {
+            InterestFlags::NATIVE | InterestFlags::PROGRESS
+        }),
+        options: Default::default(),
+        identity: IdentityRef {
+            function: function.as_bytes(),
+            version: b"",
+            params: b"{}",
+        },
+        digest: &compute_parameters_digest(b"{}"),
+        lifetime_ms: Some(lifetime_ms),
+    };
+    let mut frame = Vec::new();
+    interest.encode(&mut frame);
+    frame
+}
+
+/// Encodes `failure`, or else a result of the version that `interest_frame` names.
+fn encode_reply(interest_frame: &[u8], failure: Option<Failure>) -> Vec<u8> {
+    let Ok(Packet::Interest(interest)) = Packet::parse(interest_frame) else {
+        panic!("the frame is no Interest");
+    };
+    let (token, name, version) = (interest.token, interest.name, interest.options.version);
+    let mut frame = Vec::new();
+    if let Some(failure) = failure {
+        let body = &failure.to_json();
+        Nack {
+            token,
+            load: None,
+            name,
+            body,
+        }
+        .encode(&mut frame, Signature::Null);
+    } else {
+        let identity = IdentityRef {
+            function: interest.prefix,
+            version,
+            params: interest.params,
+        };
+        let content = Content::Inline(version);
+        let data = Data {
+            token,
+            load: None,
+            trace: None,
+            name,
+            identity,
+            content,
+        };
+        data.encode(&mut frame, Signature::Null);
+    }
+    frame
+}
+
+/// Both ends of one relayed connection.
+struct Relay {
+    function: TcpStream,
+    edge: TcpStream,
+}
+
+impl Relay {
+    async fn connect(fixture: &Fixture, edge_index: usize) -> Self {
+        let function = fixture
+            .connect_function("NEARFIELD_EDGES", edge_index)
+            .await;
+        let (edge, _) = fixture.edges[edge_index].accept().await.unwrap();
+        Self { function, edge }
+    }
+
+    async fn send_to_edge(&mut self, frame: Vec<u8>) -> Vec<u8> {
+        self.function.write_all(&frame).await.unwrap();
+        read_frame(&mut self.edge, MAX_FRAME_BYTES).await.unwrap()
+    }
+
+    async fn send_to_function(&mut self, frame: Vec<u8>) -> Vec<u8> {
+        self.edge.write_all(&frame).await.unwrap();
+        read_frame(&mut self.function, MAX_FRAME_BYTES)
+            .await
+            .unwrap()
+    }
+}
+
+#[test]
+fn a_stock_client_gets_no_reply_to_an_earlier_runs_call() {
+    run_test(async |fixture| {
+        let mut relay = Relay::connect(fixture, 0).await;
+        let frame = encode_interest(None, LIFETIME_MS);
+        let stale_interest = relay.send_to_edge(frame.clone()).await;
+        fixture.end_run();
+        fixture.begin_run("2");
+        relay.function.write_all(&frame).await.unwrap();
+        let interest = read_frame(&mut relay.edge, MAX_FRAME_BYTES).await;
+        _ = relay
+            .edge
+            .write_all(&encode_reply(&stale_interest, None))
+            .await;
+        let interest = match interest {
+            Ok(interest) => interest,
+            Err(_) => {
+                (relay.edge, _) = fixture.edges[0].accept().await.unwrap();
+                read_frame(&mut relay.edge, MAX_FRAME_BYTES).await.unwrap()
+            }
+        };
+        let reply = relay.send_to_function(encode_reply(&interest, None)).await;
+        let Ok(Packet::Data(data)) = Packet::parse(&reply) else {
+            panic!("the reply is no result");
+        };
+        assert_eq!(data.content, Content::Inline(b"2"));
+        fixture.assert_calls_settled();
+    });
+}
+
+#[test]
+fn a_result_does_not_erase_an_identical_calls_failure() {
+    run_test(async |fixture| {
+        let mut relay = Relay::connect(fixture, 0).await;
+        let first = relay
+            .send_to_edge(encode_interest(Some(1), LIFETIME_MS))
+            .await;
+        let second = relay
+            .send_to_edge(encode_interest(Some(2), LIFETIME_MS))
+            .await;
+        relay
+            .send_to_function(encode_reply(&first, Some(Failure::new_busy("no slot", 1))))
+            .await;
+        relay.send_to_function(encode_reply(&second, None)).await;
+        fixture.assert_unsettled("got busy");
+    });
+}
+
+#[test]
+fn a_result_near_the_calls_deadline_does_not_settle_it() {
+    run_test(async |fixture| {
+        let mut relay = Relay::connect(fixture, 0).await;
+        let interest = relay.send_to_edge(encode_interest(Some(1), 100)).await;
+        sleep(Duration::from_millis(90)).await;
+        relay.send_to_function(encode_reply(&interest, None)).await;
+        fixture.assert_unsettled("may have timed out");
+    });
+}
+
+#[test]
+fn a_result_near_the_clients_progress_timeout_does_not_settle_its_call() {
+    run_test(async |fixture| {
+        let mut relay = Relay::connect(fixture, 0).await;
+        let interest = relay
+            .send_to_edge(encode_interest(Some(1), LIFETIME_MS))
+            .await;
+        sleep(Duration::from_millis(2900)).await;
+        relay.send_to_function(encode_reply(&interest, None)).await;
+        fixture.assert_unsettled("may have timed out");
+    });
+}
+
+#[test]
+fn a_call_that_its_client_has_abandoned_is_no_progress_and_stays_unsettled() {
+    run_test(async |fixture| {
+        let mut relay = Relay::connect(fixture, 0).await;
+        let interest = relay
+            .send_to_edge(encode_interest(Some(1), LIFETIME_MS))
+            .await;
+        let update = InterestUpdate {
+            token: 1,
+            lifetime_ms: 0,
+            priority: Priority::Low,
+            flags: InterestFlags::ABANDONED,
+        };
+        let mut frame = Vec::new();
+        LinkMessage::Update(update).encode(&mut frame);
+        relay.send_to_edge(frame).await;
+        assert!(
+            !fixture
+                .gateway
+                .has_call_progress(EXECUTION_ID, Duration::ZERO)
+        );
+        relay.send_to_function(encode_reply(&interest, None)).await;
+        fixture.assert_unsettled("may have timed out");
+    });
+}
+
+#[test]
+fn a_call_is_no_progress_after_its_failover_or_its_deadline() {
+    run_test(async |fixture| {
+        let has_progress = || {
+            fixture
+                .gateway
+                .has_call_progress(EXECUTION_ID, Duration::ZERO)
+        };
+        let mut silent_relay = Relay::connect(fixture, 0).await;
+        let mut relay = Relay::connect(fixture, 1).await;
+        silent_relay
+            .send_to_edge(encode_interest(None, LIFETIME_MS))
+            .await;
+        let interest = relay.send_to_edge(encode_interest(None, LIFETIME_MS)).await;
+        assert!(has_progress());
+        relay.send_to_function(encode_reply(&interest, None)).await;
+        sleep(Duration::from_millis(2)).await;
+        assert!(!has_progress());
+        fixture.assert_calls_settled();
+
+        fixture.begin_run("1");
+        relay.send_to_edge(encode_interest(None, 1)).await;
+        sleep(Duration::from_millis(2)).await;
+        assert!(!has_progress());
+    });
+}
+
+#[test]
+fn an_error_after_a_pause_is_not_saved_although_no_call_has_arrived() {
+    run_test(async |fixture| {
+        std::thread::sleep(Duration::from_millis(1100));
+        fixture.assert_unsettled("paused");
+    });
+}
