@@ -182,6 +182,11 @@ impl<S: Storage> ComputeNode<S> {
             (self.agent.is_draining(), "the node is draining"),
             (!self.agent.may_claim(now), "the node has no valid lease"),
             (
+                executor.engine.has_overdue_sync()
+                    && executor.engine.get_storage().get_free_bytes() > 0,
+                "a write to the node's disk hangs",
+            ),
+            (
                 // The shards do not wait for a full disk, which the node's status reports.
                 !executor.engine.is_ready() && !executor.engine.is_copy_stalled(),
                 "the node is catching up on its shards",

@@ -100,7 +100,7 @@ pub struct Heartbeat {
     pub refusals: Vec<Incarnation>,
     /// The completed steps of reconfigurations that are still pending.
     pub steps: Vec<Step>,
-    /// The sender's disk is too full to receive shards. Releases up to 0.5.0 omit this.
+    /// The sender's disk is too full or too slow to receive shards. Releases up to 0.5.0 omit this.
     #[serde(deserialize_with = "deserialize_appended_flag")]
     pub is_copy_stalled: bool,
 }

@@ -105,6 +105,8 @@ pub const MAX_RECENT_WRITES: usize = if cfg!(test) { 1 << 12 } else { 114_688 };
 pub const FETCH_BYTES: usize = 128 << 10;
 /// A full disk still copies this much from its reserve, so that it can rejoin and serve reads.
 pub const FULL_DISK_COPY_BYTES: usize = 8 << 20;
+/// A node whose sync has been pending for this long is not ready, and no reconfiguration waits for it.
+pub const SYNC_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The number of nodes that record the gaps of one replica.
 pub const OBSERVER_COUNT: usize = 6;

@@ -292,10 +292,6 @@ impl Storage for DiskStorage {
         let log_bytes = self.log.get_unused_bytes(!self.maintenance.is_flushing());
         self.maintenance.space.get_available_bytes() + log_bytes
     }
-
-    fn is_sync_blocked(&self) -> bool {
-        self.syncer.is_blocked()
-    }
 }
 
 /// Writes nothing, so that every start takes the same path as a start after a crash.

@@ -208,7 +208,7 @@ impl Agent {
         }
     }
 
-    /// Records whether the node's disk is too full to receive shards.
+    /// Records whether the node's disk is too full or too slow to receive shards.
     pub fn set_copy_stalled(&mut self, is_copy_stalled: bool) {
         self.is_copy_stalled = is_copy_stalled;
     }

@@ -7,7 +7,7 @@ use crate::map::*;
 
 /// Returns the members that `copyset` needs after restarts, losses, drains and removals.
 ///
-/// A node whose disk is too full to receive shards gets a placeholder, like one that is down, unless
+/// A node whose disk cannot receive shards gets a placeholder, like one that is down, unless
 /// it is in `kept_members`.
 pub(super) fn choose_members(
     context: &Context,

@@ -90,7 +90,7 @@ impl Observations {
             .map_or(Intent::Serve, |node| node.intent)
     }
 
-    /// Returns whether the disk of `incarnation` is too full to complete a reconfiguration.
+    /// Returns whether the disk of `incarnation` is too full or too slow to complete a reconfiguration.
     pub fn is_copy_stalled(&self, incarnation: Incarnation) -> bool {
         self.get_observation(incarnation)
             .is_some_and(|node| node.is_copy_stalled)

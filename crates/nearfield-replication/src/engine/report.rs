@@ -90,9 +90,14 @@ impl<S: Storage> Engine<S> {
         self.storage_error.is_none() && self.count_joining_shards() == 0
     }
 
-    /// Returns whether the disk is too full for this node to complete a reconfiguration.
+    /// Returns whether the disk is too full or too slow for this node to complete a reconfiguration.
     pub fn is_copy_stalled(&self) -> bool {
-        self.repair.has_stalled_pulls() || self.get_storage().is_sync_blocked()
+        self.repair.has_stalled_pulls() || self.has_overdue_sync()
+    }
+
+    /// Returns whether the disk hangs, or its log waits for space.
+    pub fn has_overdue_sync(&self) -> bool {
+        self.acceptor.has_overdue_sync(self.shared.now)
     }
 
     /// Lists the nodes other than this one that replicate `key`, unless they are dead.

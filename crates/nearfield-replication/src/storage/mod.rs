@@ -122,11 +122,6 @@ pub trait Storage {
         u64::MAX
     }
 
-    /// Returns whether syncs wait for disk space.
-    fn is_sync_blocked(&self) -> bool {
-        false
-    }
-
     /// Returns whether writes arrive faster than the store can absorb them, so that further bulk
     /// writes would soon delay syncs.
     fn is_write_backlogged(&self) -> bool {

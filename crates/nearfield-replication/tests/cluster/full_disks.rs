@@ -1,4 +1,4 @@
-//! Reconfigurations while a disk is too full to copy the outcomes that it lacks.
+//! Reconfigurations while a disk hangs, or is too full to copy the outcomes that it lacks.
 
 use nearfield_membership::{NodeId, Operation};
 use nearfield_replication::{Event, Table};
@@ -118,4 +118,23 @@ fn result_beyond_the_reserve_is_not_written_until_space_returns() {
     cluster.wait_until(5, |cluster| {
         count_segments(cluster, 2) == count_segments(cluster, 0)
     });
+}
+
+#[test]
+fn restarted_replica_rejoins_beside_a_hung_disk() {
+    for node_count in [3, 6] {
+        let mut cluster = Cluster::start(node_count);
+        cluster.nodes[0].is_sync_stalled = true;
+        cluster.expect_outcomes(Call::Claim, 1, 0..REQUEST_COUNT);
+        cluster.restart_node(2);
+        cluster.run_for_millis(5000);
+        assert!(!cluster.get_engine(0).has_overdue_sync());
+        expect_stable_map(&mut cluster);
+        assert!(cluster.get_engine(0).has_overdue_sync());
+        cluster.expect_outcomes(Call::Claim, 1, 0..2 * REQUEST_COUNT);
+
+        cluster.nodes[0].is_sync_stalled = false;
+        cluster.wait_until_replicated();
+        cluster.expect_outcomes(Call::Lookup, 0, 0..2 * REQUEST_COUNT);
+    }
 }

@@ -14,7 +14,7 @@ use super::gaps::Reports;
 use super::shared::Shared;
 use crate::ballot::Reassertion;
 use crate::database::{Database, StorageResult};
-use crate::limits::{MAX_SYNC_DELAY, TIMER_GRANULARITY};
+use crate::limits::{MAX_SYNC_DELAY, SYNC_TIMEOUT, TIMER_GRANULARITY};
 use crate::message::{ClaimMessage, Gap, GapMessage, Message, Reply, Request, StepMessage, Vote};
 use crate::operation::LocatedOutcome;
 use crate::replica::Replica;
@@ -29,6 +29,8 @@ pub(super) struct Acceptor<S> {
     unsynced_messages: Vec<(SyncId, NodeId, Message)>,
     /// When to sync the writes that nothing waits for.
     sync_deadline: Time,
+    /// A requested sync, and the time at which it is overdue.
+    monitored_sync: (SyncId, Time),
 }
 
 impl<S: Storage> Acceptor<S> {
@@ -39,6 +41,7 @@ impl<S: Storage> Acceptor<S> {
             transient_errors: TransientErrors::default(),
             unsynced_messages: Vec::new(),
             sync_deadline: Time::MAX,
+            monitored_sync: (SyncId::default(), Time::MAX),
         })
     }
 
@@ -175,7 +178,12 @@ impl<S: Storage> Acceptor<S> {
     pub fn run_maintenance(&mut self, shared: &mut Shared) {
         let map = &shared.topology.map;
         self.transient_errors.remove_expired(shared.now);
-        self.replica.database.rotate_recent_writes();
+        let database = &mut self.replica.database;
+        database.rotate_recent_writes();
+        if database.is_synced(self.monitored_sync.0) {
+            let latest_sync = SyncId(database.get_next_sync().0 - 1);
+            self.monitored_sync = (latest_sync, shared.now + SYNC_TIMEOUT);
+        }
         // The reporters of these gaps may have died.
         for (gap, number) in self.gap_reports.iter_expired_reports(shared.now, map) {
             shared.links.send(
@@ -190,6 +198,11 @@ impl<S: Storage> Acceptor<S> {
                 Message::Claim(key, ClaimMessage::QueryHolder(ballot)),
             );
         }
+    }
+
+    pub fn has_overdue_sync(&self, now: Time) -> bool {
+        let (sync, deadline) = self.monitored_sync;
+        now >= deadline && !self.replica.database.is_synced(sync)
     }
 
     /// Asks `node` about its grants. Their withdrawals may have been lost while it had no link, and
