@@ -101,6 +101,29 @@ fn job_keeps_a_referenced_input_through_its_deletion_and_a_crash() -> Result<()>
 }
 
 #[test]
+fn version_is_not_retired_until_its_jobs_have_finished() -> Result<()> {
+    let project = Project::start(&[])?;
+    project.deploy_program("/job", "1", "", "wait_for_file released; printf one")?;
+    project.deploy_program("/job", "2", "", "printf two")?;
+    project.run_command("submit /job --params {}")?;
+    project.run_command("function activate /job 2")?;
+    let error = project.run_command("function retire /job 1").unwrap_err();
+    assert!(error.to_string().contains("1 accepted jobs"), "{error}");
+    assert_eq!(
+        project
+            .send_request("submit/job?version=1", r#"{"n":1}"#)?
+            .status,
+        202
+    );
+
+    fs::write(project.get_shared_path("released"), "")?;
+    for params in ["{}", r#"{"n":1}"#] {
+        assert_eq!(wait_for_result(&project, "/job?version=1", params)?, "one");
+    }
+    project.run_command("function retire /job 1").map(drop)
+}
+
+#[test]
 fn job_whose_callee_is_retired_ends_with_an_error_that_is_not_retryable() -> Result<()> {
     let project = Project::start(&[])?;
     project.deploy_program("/child", "1", "", "printf one")?;
@@ -110,7 +133,9 @@ fn job_whose_callee_is_retired_ends_with_an_error_that_is_not_retryable() -> Res
     project.run_command("submit /parent --params {}")?;
     project.wait_for_file("runs")?;
     project.run_command("function activate /child 2")?;
-    project.run_command("function retire /child 1")?;
+    let error = project.run_command("function retire /child 1").unwrap_err();
+    assert!(error.to_string().contains("1 accepted jobs"), "{error}");
+    project.run_command("function retire /child 1 --force")?;
     fs::write(project.get_shared_path("released"), "")?;
     wait_for_value("the job ends", TIMEOUT, || {
         Ok((project.send_request("lookup/parent", "{}")?.status == 404).then_some(()))

@@ -130,18 +130,27 @@ impl ControllerClient {
         Ok(())
     }
 
-    /// Retires `version` of `name`, and waits until its workers have stopped.
+    /// Retires `version` of `name`, and waits until its workers have stopped. With `force` it may be
+    /// the active version. With `keeps_jobs`, it fails if an accepted job needs the version.
     pub async fn retire_function(
         &self,
         name: &FunctionName,
         version: &str,
         force: bool,
+        keeps_jobs: bool,
     ) -> anyhow::Result<()> {
         let function = name.to_string();
         let map = self.read_map().await?;
         let pinned = (map.get_functions().get(&function))
             .and_then(|function| function.find_version(version))
             .with_context(|| format!("{name} has no version {version:?}"))?;
+        // The controllers refuse to retire the active version.
+        let checks_jobs = keeps_jobs
+            && pinned.state == VersionState::Published
+            && (map.find_active_version(&function)).is_none_or(|active| active.version != version);
+        if checks_jobs {
+            self.require_no_jobs(&function, version).await?;
+        }
         // Routers stop choosing a canary before its nodes stop serving it.
         if map.get_functions()[&function]
             .canary
@@ -160,7 +169,11 @@ impl ControllerClient {
                 force,
             },
         };
-        self.change_function(&function, change).await?;
+        if checks_jobs {
+            self.retire_without_jobs(&function, version, change).await?;
+        } else {
+            self.change_function(&function, change).await?;
+        }
         self.wait_for_propagation(name).await?;
         loop {
             let map = self.read_map().await?;

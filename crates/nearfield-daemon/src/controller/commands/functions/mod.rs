@@ -7,6 +7,7 @@ mod deploy;
 mod development;
 mod download;
 mod list;
+mod pending_jobs;
 mod propagation;
 mod restore_history;
 mod retention;
@@ -77,7 +78,8 @@ pub enum FunctionCommand {
         name: FunctionName,
         /// A version that `function list` shows
         version: String,
-        /// Retire the active version, which removes the function
+        /// End the accepted jobs that need the version, and retire even the active one, which removes
+        /// the function
         #[arg(long)]
         force: bool,
         #[command(flatten)]
@@ -140,7 +142,9 @@ impl FunctionCommand {
                 force,
                 cluster,
             } => run_with_client(&cluster, async |client| {
-                client.retire_function(&name, &version, force).await?;
+                client
+                    .retire_function(&name, &version, force, !force)
+                    .await?;
                 Ok(format!("version {version} of {name} is retired"))
             }),
         }

@@ -1,0 +1,134 @@
+//! Keeps `function retire` from ending accepted jobs.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use futures_util::{StreamExt, stream};
+use nearfield_executor::RetirementLease;
+use nearfield_membership::{ClusterMap, FunctionChange};
+use nearfield_transport::AdminError;
+use nearfield_wire::ErrorCode;
+use tokio::time::{Instant, timeout_at};
+
+use super::ControllerClient;
+use crate::monitor::functions::RETIREMENT_LEASE_PATH;
+
+/// After an interrupted command, the nodes accept jobs again within this time.
+const LEASE_DURATION: Duration = Duration::from_secs(60);
+/// Leaves the rest of the lease for the new map to reach the nodes.
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(30);
+/// The copies of a job that has just finished end within this time.
+const JOB_END_TIMEOUT: Duration = Duration::from_secs(4);
+/// Covers the eviction of a node that does not answer.
+const NODE_TIMEOUT: Duration = Duration::from_secs(20);
+const MAX_CONCURRENT_REQUESTS: usize = 256;
+
+impl ControllerClient {
+    /// Commits `change`, which retires `version` of `function`, unless an accepted job runs or calls
+    /// that version. The nodes accept no such job between the check and the commit.
+    pub(super) async fn retire_without_jobs(
+        &self,
+        function: &str,
+        version: &str,
+        change: FunctionChange,
+    ) -> anyhow::Result<()> {
+        let mut lease = create_lease(function, version, LEASE_DURATION);
+        let retire = async {
+            self.check_jobs(&lease).await?;
+            self.change_function(function, change).await.map(drop)
+        };
+        let result = timeout_at(Instant::now() + COMMIT_TIMEOUT, retire).await;
+        let result =
+            result.context("the controllers have not confirmed the change; repeat the command")?;
+        if result.is_err()
+            && let Ok(map) = self.read_map().await
+        {
+            lease.duration_ms = 0;
+            // The lease of a node that does not answer expires.
+            let _ = self.send_lease(&map, &lease).await;
+        }
+        result
+    }
+
+    /// Fails if an accepted job runs or calls `version` of `function`. It changes nothing.
+    pub(super) async fn require_no_jobs(
+        &self,
+        function: &str,
+        version: &str,
+    ) -> anyhow::Result<()> {
+        self.check_jobs(&create_lease(function, version, Duration::ZERO))
+            .await
+    }
+
+    async fn check_jobs(&self, lease: &RetirementLease) -> anyhow::Result<()> {
+        let RetirementLease {
+            function, version, ..
+        } = lease;
+        let start = Instant::now();
+        loop {
+            let (problem, timeout) = match self.send_lease(&self.read_map().await?, lease).await {
+                Ok(0) => return Ok(()),
+                Ok(count) => (
+                    format!(
+                        "{count} accepted jobs that need version {version:?} of {function} have neither finished nor been cancelled"
+                    ),
+                    JOB_END_TIMEOUT,
+                ),
+                Err(error) => (
+                    format!(
+                        "cannot count the accepted jobs of version {version:?} of {function}: {error:#}"
+                    ),
+                    NODE_TIMEOUT,
+                ),
+            };
+            ensure!(
+                start.elapsed() < timeout,
+                "{problem}; --force retires it and ends them"
+            );
+            self.report_and_wait(problem).await;
+        }
+    }
+
+    /// Sends `lease` to each live compute node, and returns the number of jobs that it covers.
+    async fn send_lease(&self, map: &ClusterMap, lease: &RetirementLease) -> anyhow::Result<usize> {
+        let nodes = (map.get_nodes().iter()).filter(|node| node.get_live_incarnation().is_some());
+        let requests = stream::iter(nodes).map(async |node| {
+            let config = (self.config.find_node(&node.name))
+                .with_context(|| format!("the cluster file lacks {}", node.name))?;
+            match self
+                .admin
+                .post_json(config, RETIREMENT_LEASE_PATH, lease)
+                .await
+            {
+                Err(AdminError::Refused { node, failure, .. })
+                    if failure.code == ErrorCode::UnknownFunction =>
+                {
+                    bail!("{node} runs a release before 0.6.0")
+                }
+                response => Ok(response?),
+            }
+        });
+        let responses: Vec<anyhow::Result<Vec<String>>> = requests
+            .buffer_unordered(MAX_CONCURRENT_REQUESTS)
+            .collect()
+            .await;
+        let mut keys = BTreeSet::new();
+        for response in responses {
+            keys.extend(response?);
+        }
+        // The two replicas that accepted a job may both be down.
+        let shard_count = map.count_unavailable_shards();
+        ensure!(shard_count == 0, "{shard_count} shards are unavailable");
+        Ok(keys.len())
+    }
+}
+
+fn create_lease(function: &str, version: &str, duration: Duration) -> RetirementLease {
+    RetirementLease {
+        command_id: rand::random(),
+        function: function.into(),
+        version: version.into(),
+        duration_ms: duration.as_millis() as u32,
+    }
+}
