@@ -1,7 +1,7 @@
 //! Moves a corrupt store aside, and copies its readable outcomes into the store that replaces it.
 //!
-//! Only outcomes and their segments are copied. The new store has no disk header, claims or cursors,
-//! so the protocol treats it as an empty disk, which is never evidence that an outcome is absent.
+//! Only outcomes, their segments and submitted jobs are copied. The new store has no disk header, claims
+//! or cursors, so the protocol treats it as an empty disk, which is never evidence that an outcome is absent.
 
 use std::fs::{self};
 use std::path::{Path, PathBuf};

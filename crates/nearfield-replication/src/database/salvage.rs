@@ -6,6 +6,7 @@ use nearfield_wire::Key;
 
 use super::segments::encode_segment_key;
 use super::{StorageResult, read_value};
+use crate::engine::submissions::is_submission_key;
 use crate::outcome::OutcomeRecord;
 use crate::{Storage, Table};
 
@@ -29,7 +30,8 @@ pub fn repair_salvaged_outcomes<S: Storage>(
         Ok(())
     })?;
     visit_keys(storage, Table::Segments, &mut sync, |storage, key| {
-        if is_segment_referenced(storage, key)? {
+        // The executor deletes the chunks of an incomplete submission when it loads them.
+        if is_submission_key(key) || is_segment_referenced(storage, key)? {
             return Ok(());
         }
         storage.delete(Table::Segments, key)
@@ -121,6 +123,17 @@ mod tests {
             let segment_key = encode_segment_key(key, record.get_segmented_body().unwrap(), index);
             storage.put(Table::Segments, &segment_key, b"x").unwrap();
         }
+    }
+
+    #[test]
+    fn chunks_of_submissions_remain() {
+        let mut storage = MemoryStorage::new();
+        for index in [0, 1, u32::MAX] {
+            let key = [&[0xf0][..], &[7; 8], &index.to_be_bytes()].concat();
+            storage.put(Table::Segments, &key, b"x").unwrap();
+        }
+        assert_eq!(repair_salvaged_outcomes(&mut storage, |_| Ok(())), Ok(0));
+        assert_eq!(storage.get_entry_count(Table::Segments), 3);
     }
 
     #[test]

@@ -21,7 +21,7 @@ mod repair;
 mod report;
 mod search;
 mod shared;
-mod submissions;
+pub(crate) mod submissions;
 mod uploads;
 mod wakeup;
 

@@ -13,6 +13,11 @@ const KEY_BYTES: usize = 13;
 /// A submission, and the index of one of its chunks.
 pub type ChunkId = (u64, u32);
 
+/// Returns whether `key`, of the table of segments, belongs to a submission.
+pub(crate) fn is_submission_key(key: &[u8]) -> bool {
+    key.len() == KEY_BYTES && key[0] == TAG
+}
+
 fn encode_key((id, index): ChunkId) -> Vec<u8> {
     [&[TAG][..], &id.to_be_bytes(), &index.to_be_bytes()].concat()
 }
