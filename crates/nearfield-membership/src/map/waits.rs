@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{ClusterMap, Copyset, NodeId, NodeState, QUORUM};
+use super::{ClusterMap, Copyset, NodeId, NodeState, QUORUM, REPLICA_COUNT};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Cause {
@@ -22,6 +22,8 @@ enum Cause {
     MissingDisks,
     /// The shards need the disks that the nodes had before their current ones.
     ReplacedDisks,
+    /// The shards serve, but only the nodes could replace their removed member.
+    NoReplacement,
 }
 
 impl ClusterMap {
@@ -32,7 +34,12 @@ impl ClusterMap {
             let replaced_disks = self.list_awaited_disks(copyset);
             let disk_wait = (!replaced_disks.is_empty())
                 .then(|| (Cause::ReplacedDisks, Vec::from_iter(replaced_disks)));
-            for (cause, nodes) in self.find_wait(copyset).into_iter().chain(disk_wait) {
+            let causes = [
+                self.find_wait(copyset),
+                disk_wait,
+                self.find_replacement_wait(copyset),
+            ];
+            for (cause, nodes) in causes.into_iter().flatten() {
                 let (shard_count, names) = waits.entry(cause).or_default();
                 *shard_count += copyset.shards.len();
                 names.extend(nodes.into_iter().map(|id| self[id].name.as_str()));
@@ -70,12 +77,27 @@ impl ClusterMap {
                 Cause::MissingDisks => format!(
                     "{shard_count} shards refuse the requests whose results or attempts may be on missing disks only. {removal_hint}"
                 ),
+                Cause::NoReplacement => format!(
+                    "{shard_count} shards cannot leave a removed node, because no running node can take them. Start {list}, add a compute node, or run `nearfield node remove {node}`."
+                ),
                 Cause::ReplacedDisks => format!(
                     "{shard_count} shards wait for the previous disks of {list}, which started with an empty or old data directory. Restart each with its disk, or give that up with `nearfield node accept-disk {node}`, which keeps the node, or `nearfield node remove --force {node}`; results saved only there are then computed again."
                 ),
             }
         };
         waits.into_iter().map(describe_wait).collect()
+    }
+
+    fn find_replacement_wait(&self, copyset: &Copyset) -> Option<(Cause, Vec<NodeId>)> {
+        let members = copyset.get_target_members();
+        members
+            .iter()
+            .find(|member| self[member.node].state != NodeState::Member)?;
+        let remaining = (self.nodes.iter()).filter(|node| node.state == NodeState::Member);
+        let (active, inactive): (Vec<_>, Vec<_>) =
+            (remaining.map(|node| node.id)).partition(|id| self[*id].is_active());
+        (active.len() < REPLICA_COUNT && active.len() + inactive.len() >= REPLICA_COUNT)
+            .then_some((Cause::NoReplacement, inactive))
     }
 
     fn find_wait(&self, copyset: &Copyset) -> Option<(Cause, Vec<NodeId>)> {
@@ -127,4 +149,21 @@ impl ClusterMap {
         };
         (!nodes.is_empty()).then_some((cause, nodes))
     }
+}
+
+#[test]
+fn removal_names_the_stopped_member_that_its_shards_wait_for() {
+    use std::sync::Arc;
+
+    let descriptors = (0..4).map(|index| super::NodeDescriptor {
+        name: format!("compute-{index}"),
+        zone: "quay".into(),
+        address: format!("compute-{index}:1"),
+    });
+    let mut map = ClusterMap::new_running(descriptors.collect(), 2).unwrap();
+    Arc::make_mut(&mut map.nodes[0]).state = NodeState::Removed;
+    assert!(map.describe_shard_waits().is_empty());
+    Arc::make_mut(&mut map.nodes[3]).records.clear();
+    let waits = map.describe_shard_waits().concat();
+    assert!(waits.contains("node remove compute-3"), "{waits}");
 }

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::bail;
-use nearfield_membership::{ClusterMap, Node, NodeState, QUORUM, REPLICA_COUNT};
+use nearfield_membership::{ClusterMap, Liveness, Node, QUORUM};
 use nearfield_wire::Role;
 
 use super::{ControllerClient, count_dependent_shards};
@@ -37,11 +37,11 @@ impl ControllerClient {
             ),
             shard_count => (
                 format!("{shard_count} shards left to move from {name}"),
-                list_shard_waits(map, node),
+                map.describe_shard_waits(),
             ),
         };
         let mut lines = [vec![progress], causes].concat();
-        if node.get_liveness() == Some(nearfield_membership::Liveness::Drained) {
+        if node.get_liveness() == Some(Liveness::Drained) {
             lines.extend(self.poll_missing_copies(map, 0, Duration::ZERO).await.waits);
         }
         lines.join("\n  ")
@@ -104,46 +104,4 @@ impl ControllerClient {
             lost_version,
         }
     }
-}
-
-fn list_shard_waits(map: &ClusterMap, node: &Node) -> Vec<String> {
-    let others = (map.get_nodes().iter())
-        .filter(|other| other.id != node.id && other.state == NodeState::Member);
-    let (active, inactive): (Vec<_>, Vec<_>) = others.partition(|other| other.is_active());
-    let mut waits = map.describe_shard_waits();
-    if active.len() < REPLICA_COUNT {
-        waits.extend(inactive.iter().map(|other| {
-            format!(
-                "They wait for {0}, because only {1} other nodes are active. Start it, or run `nearfield node remove {0}`.",
-                other.name,
-                active.len()
-            )
-        }));
-    }
-    waits
-}
-
-#[test]
-fn removal_names_the_stopped_member_that_its_shards_wait_for() {
-    use nearfield_membership::{MapDelta, NodeDescriptor, NodeId};
-
-    let descriptors = (0..4).map(|index| NodeDescriptor {
-        name: format!("compute-{index}"),
-        zone: "quay".into(),
-        address: format!("compute-{index}:1"),
-    });
-    let mut map = ClusterMap::new_running(descriptors.collect(), 2).unwrap();
-    assert!(list_shard_waits(&map, &map[NodeId(0)]).is_empty());
-    let dead_node = Node {
-        records: Vec::new(),
-        ..map[NodeId(3)].clone()
-    };
-    let delta = MapDelta {
-        version: 2,
-        nodes: vec![dead_node.into()],
-        ..MapDelta::default()
-    };
-    map.apply_delta(&delta).unwrap();
-    let waits = list_shard_waits(&map, &map[NodeId(0)]).concat();
-    assert!(waits.contains("node remove compute-3"), "{waits}");
 }
