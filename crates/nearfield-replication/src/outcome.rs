@@ -58,7 +58,7 @@ pub(crate) struct OutcomeHeader {
     pub is_committed: bool,
 }
 
-/// When an outcome was produced. Times are Unix seconds on the executor's clock.
+/// When an outcome was produced. Times are Unix seconds in the executor's cluster time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Stamp {
     /// Release 0.3.0 stored none.
