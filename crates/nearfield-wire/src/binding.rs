@@ -64,6 +64,15 @@ pub fn is_in_share(params_sha256: &Sha256Digest, share_ppm: u32) -> bool {
     (u64::from(u32::from_be_bytes([a, b, c, d])) * FULL_SHARE_PPM) >> 32 < u64::from(share_ppm)
 }
 
+impl FunctionRoute {
+    /// Returns the version for a request that names none.
+    pub fn select_version(&self, params_sha256: &Sha256Digest) -> &str {
+        let mut others = self.other_versions.iter();
+        let canary = others.find(|other| is_in_share(params_sha256, other.share_ppm));
+        canary.map_or(&self.version, |canary| &canary.version)
+    }
+}
+
 /// Finds the announced versions of a function.
 pub trait RouteTable {
     /// Returns `None` if `function` has no active version.
@@ -78,11 +87,8 @@ pub trait RouteTable {
         params_sha256: &Sha256Digest,
     ) -> Result<String, Failure> {
         let bound = bind_closure(self, function, get_own_version(version), |callee| {
-            find_callee(version, &callee.function).or_else(|| {
-                let mut others = callee.other_versions.iter();
-                let canary = others.find(|other| is_in_share(params_sha256, other.share_ppm));
-                Some(canary.map_or(&callee.version, |canary| &canary.version))
-            })
+            find_callee(version, &callee.function)
+                .or_else(|| Some(callee.select_version(params_sha256)))
         })?;
         if covers_version(version.as_bytes(), bound.as_bytes()) {
             return Ok(bound);

@@ -6,11 +6,13 @@ use serde::{Deserialize, Serialize};
 pub const INSPECT_PATH: &str = "/v1/admin/inspect";
 /// Clears the saved failure of the identity in an [`InspectRequest`].
 pub const RESET_PATH: &str = "/v1/admin/reset";
+/// The only refusal of a reset that leaves no failure. Every release sends this text.
+pub const HAS_RESULT_MESSAGE: &str = "the request has a saved result, which is never cleared";
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct InspectRequest {
     pub function: String,
-    /// Defaults to the function's active version.
+    /// Defaults to the version that a call gets: the active one, or a canary.
     pub version: Option<String>,
     /// The identity's parameter bytes (canonical CBOR, or the reference to them), in hex.
     pub params_hex: String,

@@ -3,16 +3,21 @@
 use std::process::Command;
 use std::time::UNIX_EPOCH;
 
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
 use nearfield_daemon::controller::RestoreLog;
 use nearfield_testkit::local::FaultAction::{Heal, Isolate, Kill, Restart};
-use nearfield_testkit::local::harness::{LocalCluster, compute_params_sha256};
+use nearfield_testkit::local::harness::{
+    LocalCluster, compute_params_sha256, wait_for_value, wait_until,
+};
 use serde_json::Value;
 use tempfile::NamedTempFile;
 
 use crate::BINARY;
 
 const FUNCTION: &str = "/test/fault";
+const PROGRAM: &str = "/test/program";
 const EDGES: [&str; 2] = ["edge-0", "edge-1"];
 
 fn start_cluster() -> Result<(NamedTempFile, LocalCluster)> {
@@ -207,5 +212,76 @@ fn commands_use_the_cluster_time_instead_of_their_own_clock() -> Result<()> {
             "{logged:?}"
         );
     }
+    Ok(())
+}
+
+/// Deploys a version of `PROGRAM` that runs `script`.
+fn deploy_script(cluster: &LocalCluster, version: &str, script: &str) -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let path = directory.path().join("functions.toml");
+    let keys =
+        format!("version = '{version}'\nkind = 'program'\ncommand = ['sh', '-c', '{script}']");
+    std::fs::write(&path, format!("[[function]]\nname = '{PROGRAM}'\n{keys}"))?;
+    let arguments = ["function", "deploy", path.to_str().unwrap()];
+    cluster.run_command(&arguments).map(drop)
+}
+
+#[test]
+fn reset_fails_if_a_node_refuses_to_clear_a_request() -> Result<()> {
+    let (_file, cluster) = start_cluster()?;
+    let markers = tempfile::tempdir()?;
+    let script = format!(
+        "cd {}; mkdir crashed && kill -9 $$; mkdir running; sleep 600",
+        markers.path().display()
+    );
+    deploy_script(&cluster, "1", &script)?;
+    cluster.run_command(&["submit", PROGRAM, "--params={}"])?;
+    wait_until("the second attempt runs", Duration::from_secs(60), || {
+        Ok(markers.path().join("running").exists())
+    })?;
+    let error = (cluster.run_command(&["reset", PROGRAM, "--all"])).unwrap_err();
+    assert!(error.to_string().contains("but not 1 other"), "{error}");
+    Ok(())
+}
+
+#[test]
+fn reset_fails_and_names_a_node_that_did_not_answer() -> Result<()> {
+    let (_file, cluster) = start_cluster()?;
+    cluster.call(EDGES[0], FUNCTION, &format_params(0, "error"))?;
+    cluster.apply_fault(Kill, "compute-2")?;
+    let error = (cluster.run_command(&["reset", FUNCTION, "--all"])).unwrap_err();
+    let message = error.to_string();
+    assert!(message.contains("no answer from compute-2"), "{message}");
+    Ok(())
+}
+
+#[test]
+fn inspect_and_reset_find_the_error_of_a_canary() -> Result<()> {
+    let (_file, cluster) = start_cluster()?;
+    deploy_script(&cluster, "1", "true")?;
+    deploy_script(&cluster, "2", "false")?;
+    cluster.run_command(&["function", "activate", PROGRAM, "2", "--share=99%"])?;
+    assert_eq!(cluster.call(EDGES[0], PROGRAM, "{}")?.status, 422);
+
+    let report = cluster.run_command(&["inspect", PROGRAM, "--params={}"])?;
+    assert!(report.contains("Outcome: saved function-error"), "{report}");
+    let output = cluster.run_command(&["reset", PROGRAM, "--params={}"])?;
+    assert!(output.starts_with("cleared"), "{output}");
+    Ok(())
+}
+
+#[test]
+fn failures_prints_the_digest_that_reset_takes() -> Result<()> {
+    let (_file, cluster) = start_cluster()?;
+    cluster.call(EDGES[0], FUNCTION, &format_params(0, "error"))?;
+    let digest = wait_for_value("the failure is logged", Duration::from_secs(60), || {
+        let table = cluster.run_command(&["failures"])?;
+        let mut cells = table
+            .split_whitespace()
+            .skip_while(|cell| *cell != FUNCTION);
+        Ok(cells.nth(2).map(String::from))
+    })?;
+    let output = cluster.run_command(&["reset", FUNCTION, "--params-sha256", &digest])?;
+    assert_eq!(output.trim(), "cleared 1 request");
     Ok(())
 }

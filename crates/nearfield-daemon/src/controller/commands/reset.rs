@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 
-use anstream::eprintln;
 use anyhow::{bail, ensure};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
@@ -12,7 +11,7 @@ use nearfield_wire::config::NodeConfig;
 use nearfield_wire::{ErrorCode, Failure, Role, Selector};
 
 use super::ControllerClient;
-use crate::monitor::inspection::{InspectRequest, RESET_PATH};
+use crate::monitor::inspection::{HAS_RESULT_MESSAGE, InspectRequest, RESET_PATH};
 use crate::monitor::parse_time;
 use crate::monitor::search::{SearchKind, TargetArguments, search_node};
 
@@ -29,7 +28,7 @@ pub struct Arguments {
     /// Every failure of the function
     #[arg(long, group = "target")]
     all: bool,
-    /// Version of the function [default: with --params the active one, otherwise all]
+    /// Version of the function [default: with --params the one that a call gets, otherwise all]
     #[arg(long, value_name = "VERSION")]
     function_version: Option<String>,
 }
@@ -75,7 +74,7 @@ impl Arguments {
 
 impl ControllerClient {
     /// Clears the saved failure or the exhausted attempts of `request` under `version`, or else the
-    /// active version. Returns whether there was anything to clear.
+    /// version that a call gets. Returns whether there was anything to clear.
     pub async fn reset_request(
         &self,
         request: &nearfield_client::Request,
@@ -86,7 +85,8 @@ impl ControllerClient {
             .or_else(|failure| bail!(failure.message))
     }
 
-    /// Clears the failures that `selector` selects, and returns how many there were.
+    /// Clears the failures that `selector` selects, and returns how many there were. If any may
+    /// remain, it clears the others and then fails.
     pub async fn reset_failures(&self, selector: &Selector) -> anyhow::Result<usize> {
         let searches = self.config.list_nodes(Role::Compute).map(async |node| {
             let mut found = Vec::new();
@@ -117,27 +117,30 @@ impl ControllerClient {
             "no compute node answered:\n  {}",
             errors.join("\n  ")
         );
-        for error in errors {
-            eprintln!("warning: failures that only this node knows of remain: {error}");
-        }
 
         let mut resets = stream::iter(&identities)
             .map(|(identity, node)| self.reset_identity(identity, Some(node)))
             .buffer_unordered(RESET_CONCURRENCY);
-        let (mut cleared_count, mut errors) = (0, Vec::new());
+        let (mut cleared_count, mut refusals) = (0, Vec::new());
         while let Some(result) = resets.next().await {
             match result {
-                // A refused request is running again, or has a result by now.
-                Ok(result) => cleared_count += usize::from(result == Ok(true)),
-                Err(error) => errors.push(error),
+                Ok(Ok(was_cleared)) => cleared_count += usize::from(was_cleared),
+                Ok(Err(failure)) if failure.message == HAS_RESULT_MESSAGE => {}
+                Ok(Err(failure)) => refusals.push(failure.message),
+                Err(error) => refusals.push(error.to_string()),
             }
         }
-        if let Some(error) = errors.first() {
+        if let Some(refusal) = refusals.first() {
             bail!(
-                "cleared {cleared_count} requests, but not {} others: {error}",
-                errors.len()
+                "cleared {cleared_count} requests, but not {} others, so repeat the command: {refusal}",
+                refusals.len()
             );
         }
+        ensure!(
+            errors.is_empty(),
+            "cleared {cleared_count} requests, but failures that only these nodes know of remain:\n  {}",
+            errors.join("\n  ")
+        );
         Ok(cleared_count)
     }
 

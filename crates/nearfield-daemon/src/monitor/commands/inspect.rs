@@ -23,7 +23,7 @@ const LOCATE_CONCURRENCY: usize = 64;
 pub struct Arguments {
     #[command(flatten)]
     target: TargetArguments,
-    /// Version of the function [default: the active one]
+    /// Version of the function [default: the one that a call gets]
     #[arg(long, value_name = "VERSION")]
     function_version: Option<String>,
     #[command(flatten)]

@@ -41,7 +41,7 @@ pub struct Arguments {
     #[arg(long, value_parser = PossibleValuesParser::new(ErrorCode::ALL.map(ErrorCode::as_str).into_iter().chain([RESULT_CODE, "queued", "running"])))]
     code: Option<String>,
     /// Select replies within two minutes of this time
-    #[arg(long, value_name = "TIME", value_parser = parse_time_argument, conflicts_with_all = ["since", "until"])]
+    #[arg(long, value_name = "TIME", value_parser = parse_at_argument, conflicts_with_all = ["since", "until"])]
     at: Option<Timestamp>,
     /// Earliest time
     #[arg(long, value_name = "TIME", value_parser = parse_time_argument)]
@@ -159,7 +159,7 @@ fn format_records(records: &[RequestRecord]) -> String {
             record.device.clone(),
             record.edge.clone(),
             format!("{} {}", record.function, record.version),
-            format!("{:.16}", record.params_sha256.as_deref().unwrap_or("-")),
+            record.params_sha256.as_deref().unwrap_or("-").into(),
             record.code.clone(),
             record.node.clone(),
             format_milliseconds(record.latency_us),
@@ -182,25 +182,39 @@ fn format_records(records: &[RequestRecord]) -> String {
 
 /// Parses a timestamp, a local time or an age.
 pub fn parse_time(text: &str, now: Timestamp) -> anyhow::Result<Timestamp> {
-    resolve_time(text, &now.to_zoned(TimeZone::system()))
+    resolve_time(
+        text,
+        &now.to_zoned(TimeZone::system()),
+        SignedDuration::ZERO,
+    )
 }
 
 fn parse_time_argument(text: &str) -> anyhow::Result<Timestamp> {
     parse_time(text, Timestamp::now())
 }
 
-fn resolve_time(text: &str, now: &Zoned) -> anyhow::Result<Timestamp> {
+fn parse_at_argument(text: &str) -> anyhow::Result<Timestamp> {
+    resolve_time(text, &Zoned::now(), AT_MARGIN)
+}
+
+/// A time without a date is its last occurrence up to `future_margin` after `now`.
+fn resolve_time(
+    text: &str,
+    now: &Zoned,
+    future_margin: SignedDuration,
+) -> anyhow::Result<Timestamp> {
     if let Ok(timestamp) = text.parse() {
         return Ok(timestamp);
     }
     if let Ok(age) = humantime::parse_duration(text) {
         return Ok(now.timestamp().checked_sub(age)?);
     }
+    let latest = now.checked_add(future_margin)?;
     let local_time = match civil::Time::strptime("%H:%M", text)
         .or_else(|_| civil::Time::strptime("%H:%M:%S%.f", text))
     {
-        Ok(time) if time <= now.time() => now.date().to_datetime(time),
-        Ok(time) => now.date().yesterday()?.to_datetime(time),
+        Ok(time) if time <= latest.time() => latest.date().to_datetime(time),
+        Ok(time) => latest.date().yesterday()?.to_datetime(time),
         Err(_) => text.parse().context(
             "expected a time such as 03:12, \"2027-01-08 03:12\", 2027-01-08T03:12Z or 10m",
         )?,
@@ -228,11 +242,21 @@ mod tests {
             ("10m", "2027-01-08T06:50:00Z"),
         ] {
             assert_eq!(
-                resolve_time(text, &now).unwrap().to_string(),
+                resolve_time(text, &now, SignedDuration::ZERO)
+                    .unwrap()
+                    .to_string(),
                 expected,
                 "{text}"
             );
         }
-        assert!(resolve_time("01/02/2027", &now).is_err());
+        assert!(resolve_time("01/02/2027", &now, SignedDuration::ZERO).is_err());
+    }
+
+    #[test]
+    fn a_time_within_the_future_margin_is_not_yesterday() {
+        let now: Zoned = "2027-01-08T23:59+00:00[UTC]".parse().unwrap();
+        let resolve = |text| resolve_time(text, &now, AT_MARGIN).unwrap().to_string();
+        assert_eq!(resolve("00:01"), "2027-01-09T00:01:00Z");
+        assert_eq!(resolve("00:02"), "2027-01-08T00:02:00Z");
     }
 }

@@ -24,8 +24,8 @@ use crate::monitor::functions::{
     CHUNKS_PATH, FUNCTIONS_PATH, PACKAGES_PATH, RETIREMENT_LEASE_PATH, START_WORKERS_PATH,
 };
 use crate::monitor::inspection::{
-    GrantSummary, INSPECT_PATH, InspectRequest, Inspection, OutcomeSummary, RESET_PATH,
-    ReplicaRecord,
+    GrantSummary, HAS_RESULT_MESSAGE, INSPECT_PATH, InspectRequest, Inspection, OutcomeSummary,
+    RESET_PATH, ReplicaRecord,
 };
 use crate::monitor::saved_results::RESULT_SAMPLE_PATH;
 use crate::monitor::search::{MAP_VERSION_PATH, SEARCH_PATH};
@@ -106,7 +106,7 @@ async fn handle_reset(reactor: &Reactor<Driver>, request: Request) -> Result<Res
     match reset_identity(reactor, &identity).await? {
         ResetResult::Cleared => Ok(create_json_response(StatusCode::OK, &true)),
         ResetResult::NothingToClear => Ok(create_json_response(StatusCode::OK, &false)),
-        ResetResult::HasResult => refuse("the request has a saved result, which is never cleared"),
+        ResetResult::HasResult => refuse(HAS_RESULT_MESSAGE),
         ResetResult::Running => refuse("the request is running"),
     }
 }
@@ -131,7 +131,10 @@ async fn reset_identity(
             Err(_) => tokio::time::sleep(RESET_RETRY_INTERVAL).await,
         }
     }
-    Ok(ResetResult::Running)
+    Err(Failure::new(
+        ErrorCode::Busy,
+        "the request is pending on this node",
+    ))
 }
 
 async fn read_identity(reactor: &Reactor<Driver>, request: Request) -> Result<Identity, Failure> {
@@ -143,18 +146,23 @@ async fn read_identity(reactor: &Reactor<Driver>, request: Request) -> Result<Id
         .map_err(|error| refuse(format!("function: {error}")))?;
     let params =
         hex::decode(&request.params_hex).map_err(|error| refuse(format!("params_hex: {error}")))?;
-    let active_version = reactor
+    let identity = IdentityRef {
+        function: function.as_bytes(),
+        version: &[],
+        params: &params,
+    };
+    let params_sha256 = identity.compute_params_sha256();
+    let default_version = reactor
         .inspect(|driver| {
-            Some(
-                driver
-                    .node
-                    .get_executor()?
-                    .get_active_version(&function)
-                    .map(String::from),
-            )
+            let route = driver
+                .node
+                .get_executor()?
+                .get_routes()
+                .find_route(&function);
+            Some(route.map(|route| route.select_version(&params_sha256).to_owned()))
         })
         .ok_or_else(create_unregistered_error)?;
-    let version = request.version.or(active_version).ok_or_else(|| {
+    let version = request.version.or(default_version).ok_or_else(|| {
         Failure::new(
             ErrorCode::UnknownFunction,
             format!("no function is named {function}"),
@@ -165,15 +173,10 @@ async fn read_identity(reactor: &Reactor<Driver>, request: Request) -> Result<Id
             "params_hex may encode at most {MAX_INLINE_PARAMS_BYTES} bytes, and version may have at most {MAX_BOUND_VERSION_BYTES}"
         )));
     }
-    let identity = IdentityRef {
-        function: function.as_bytes(),
-        version: version.as_bytes(),
-        params: &params,
-    };
     // A binding that cannot be served, such as one with a retired version, may still have an outcome.
     let bound_version = reactor.inspect(|driver| {
         let routes = driver.node.get_executor()?.get_routes();
-        (routes.bind_request(&function, &version, &identity.compute_params_sha256())).ok()
+        (routes.bind_request(&function, &version, &params_sha256)).ok()
     });
     let version = bound_version.as_ref().unwrap_or(&version).as_bytes();
     Ok(IdentityRef {
