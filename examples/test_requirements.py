@@ -122,3 +122,27 @@ def test_a_damaged_installation_is_replaced(tmp_path: Path, has_manifest: bool) 
             (directory / ".nearfield-manifest.json").unlink(missing_ok=True)
         restart_node(cluster, "restart")
         assert {call_function(cluster, "/tare", {"index": index}) for index in range(20)} == {"1.0"}
+
+
+def test_a_rebuilt_wheel_gives_a_new_version(tmp_path: Path) -> None:
+    index = tmp_path / "index"
+    path = write_function(tmp_path, index, "tare==1.0", [sys.executable, "-c", PROGRAM])
+    with start_cluster() as cluster:
+        for build in ("-1", "-2"):
+            write_wheel(index, "1.0", build)
+            (index / f"tare-1.0{build}-py3-none-any.whl").replace(
+                index / "tare-1.0-py3-none-any.whl"
+            )
+            run_function_command(cluster, "deploy", "--activate", path).check_returncode()
+            assert call_function(cluster, "/tare", {}) == f"1.0{build}"
+
+
+def test_a_new_node_ignores_a_later_build_beside_several_pinned_ones(tmp_path: Path) -> None:
+    index = tmp_path / "index"
+    write_wheel(index, "1.0", "-1")
+    write_wheel(index, "1.0", "-2")
+    path = write_function(tmp_path, index, "tare==1.0", [sys.executable, "-c", PROGRAM])
+    with start_cluster("--set", f"functions_file={json.dumps(str(path))}") as cluster:
+        write_wheel(index, "1.0", "-3")
+        restart_node(cluster, "restart-empty")
+        assert {call_function(cluster, "/tare", {"key": key}) for key in range(20)} == {"1.0-2"}

@@ -1,6 +1,7 @@
 //! Compares a node's own declarations with the versions in the cluster map.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 
 use nearfield_membership::function::FunctionConfig;
 use nearfield_membership::{
@@ -10,6 +11,10 @@ use nearfield_wire::Sha256Digest;
 use nearfield_wire::config::NodeConfig;
 use nearfield_wire::limits::MAX_VERSION_BYTES;
 
+use crate::package::originals::check_original_references;
+use crate::package::relocation::align_directory;
+use crate::package::requirements::check_search_path;
+use crate::package::selection::CommandFiles;
 use crate::package::{FileScanner, Manifest, Requirements, format_short_digest};
 
 /// The most files of one version whose own digests are in the map.
@@ -22,6 +27,9 @@ pub struct LocalDeclaration {
     pub manifest: Result<Manifest, String>,
     /// A requirement without a hash. Only a version that release 0.4.0 pinned may have one.
     pub unpinned_requirement: Option<String>,
+    /// Why no new version may have this declaration. One that an earlier release pinned keeps running.
+    pub refusal: Option<String>,
+    command_files: CommandFiles,
 }
 
 /// Where the files of an [`Assignment`] come from.
@@ -70,10 +78,31 @@ impl LocalDeclaration {
     /// Reads the files of `config`. It blocks.
     pub fn scan(config: FunctionConfig, scanner: &FileScanner) -> Self {
         let requirements = Requirements::load(&config).ok().flatten();
+        let manifest = scanner.scan_function(&config);
+        let refusal = manifest.as_ref().ok().and_then(|manifest| {
+            let mut aligned = config.clone();
+            align_directory(&mut aligned, manifest);
+            check_original_references(&aligned, manifest)
+                .and_then(|()| check_search_path(&config))
+                .err()
+        });
         Self {
-            manifest: (scanner.scan_function(&config)).map_err(|error| error.to_string()),
+            manifest: manifest.map_err(|error| error.to_string()),
+            refusal: refusal.map(|error| error.to_string()),
             unpinned_requirement: requirements.and_then(|found| found.find_unpinned_line()),
+            command_files: CommandFiles::scan(&config),
             config,
+        }
+    }
+
+    /// Returns the declaration of a function that is placed on other nodes, without reading its files.
+    pub fn without_files(config: FunctionConfig) -> Self {
+        Self {
+            config,
+            manifest: Err("the node does not run the function".into()),
+            unpinned_requirement: None,
+            refusal: None,
+            command_files: CommandFiles::default(),
         }
     }
 
@@ -99,6 +128,11 @@ impl LocalDeclaration {
             },
             state: VersionState::Published,
         })
+    }
+
+    /// Returns whether nodes run the installed version `pinned` from this declaration.
+    pub fn is_installed_as(&self, pinned: &FunctionVersion) -> bool {
+        self.match_files(pinned).is_ok() || self.match_direct_files(pinned).is_ok()
     }
 
     /// Returns the declaration as a package that `function deploy` stages.
@@ -141,6 +175,21 @@ impl LocalDeclaration {
         }
     }
 
+    /// Like `match_files`, for a version that a release up to 0.5.0 pinned without the files that
+    /// `command` names through a link or `..`.
+    fn match_direct_files(&self, pinned: &FunctionVersion) -> Result<Manifest, String> {
+        let mut direct = self.clone();
+        if let (Ok(manifest), CodeSource::Installed { file_digests }) =
+            (&mut direct.manifest, &pinned.source)
+        {
+            manifest.files.retain(|path, _| {
+                file_digests.contains_key(path)
+                    || !self.command_files.indirect_paths.contains(Path::new(path))
+            });
+        }
+        direct.match_files(pinned)
+    }
+
     /// Returns this node's files of `pinned`, or how the declaration or the files differ.
     fn match_files(&self, pinned: &FunctionVersion) -> Result<Manifest, String> {
         let CodeSource::Installed { file_digests } = &pinned.source else {
@@ -156,9 +205,10 @@ impl LocalDeclaration {
         let mut manifest = self.manifest.clone()?;
         // A file that `command` names and that did not exist at first is an output, such as a log.
         if self.config.files.is_none() && (1..MAX_LISTED_FILES).contains(&file_digests.len()) {
-            manifest
-                .files
-                .retain(|path, _| file_digests.contains_key(path));
+            let executable = &self.command_files.executable;
+            manifest.files.retain(|path, _| {
+                file_digests.contains_key(path) || executable.as_deref() == Some(Path::new(path))
+            });
         }
         match manifest.compute_digest() == pinned.files_digest {
             true => Ok(manifest),
@@ -240,13 +290,18 @@ impl FunctionPlan {
             .get_functions()
             .get(&name)
             .map_or(&[][..], |function| &function.versions);
-        let matched = versions.iter().find_map(|pinned| {
-            Some((
-                pinned,
-                decode_declaration(pinned).ok()?,
-                local.match_files(pinned).ok()?,
-            ))
-        });
+        let find_match =
+            |match_files: fn(&LocalDeclaration, &FunctionVersion) -> Result<Manifest, String>| {
+                versions.iter().find_map(|pinned| {
+                    Some((
+                        pinned,
+                        decode_declaration(pinned).ok()?,
+                        match_files(local, pinned).ok()?,
+                    ))
+                })
+            };
+        let matched = find_match(LocalDeclaration::match_files)
+            .or_else(|| find_match(LocalDeclaration::match_direct_files));
         if let Some((pinned, settings, manifest)) = matched {
             let config = local.config.with_cluster_settings(&settings);
             return self.add_assignment(config, pinned, Origin::Installed(manifest));
@@ -273,9 +328,10 @@ impl FunctionPlan {
                     .expect_err("no version has matched");
                 self.add_difference(&name, &own_name, &problem);
             }
-            (None, Ok(own)) => match &local.unpinned_requirement {
-                None => self.add_proposal(name, own, is_default),
-                Some(line) => self.differences.push(format!(
+            (None, Ok(own)) => match (&local.refusal, &local.unpinned_requirement) {
+                (None, None) => self.add_proposal(name, own, is_default),
+                (Some(refusal), _) => self.differences.push(format!("cannot pin {name}: {refusal}")),
+                (None, Some(line)) => self.differences.push(format!(
                     "cannot pin {name}: the requirement {line:?} needs a `--hash`, which `uv pip compile --generate-hashes` adds"
                 )),
             },

@@ -4,55 +4,113 @@ use std::path::{Path, PathBuf};
 
 use nearfield_membership::function::FunctionConfig;
 
-use crate::package::Manifest;
-use crate::package::selection::{has_own_executable, make_relative};
+use crate::package::path_references::{
+    find_directory_alias, find_paths, make_relative, strip_directory,
+};
+use crate::package::selection::has_own_executable;
+use crate::package::{Manifest, PackageError};
+
+const SHELL_METACHARACTERS: &str = "\"'`\\$;|&<>()";
 
 /// Makes `config` run in `directory`, which holds the files of `manifest`. An absolute path to one of
-/// them, in `command` or `environment`, then names the copy.
-pub fn relocate_function(config: &mut FunctionConfig, directory: PathBuf, manifest: &Manifest) {
+/// them, anywhere in `command` or `environment`, then names the copy.
+pub fn relocate_function(
+    config: &mut FunctionConfig,
+    directory: PathBuf,
+    manifest: &Manifest,
+) -> Result<(), PackageError> {
     let host_executable = find_host_executable(config, manifest);
-    let source = std::mem::replace(&mut config.directory, directory);
-    // The directory itself may be meant for output, unless it is on a search path.
-    let relocate_path = |text: &str, is_search_path: bool| {
-        let relative = make_relative(&source, Path::new(text)).filter(|relative| {
-            Path::new(text).is_absolute()
-                && match relative == Path::new("") {
-                    true => is_search_path,
-                    false => contains_path(manifest, relative),
-                }
-        });
-        relative.map_or(text.to_owned(), |relative| {
-            config.directory.join(relative).to_string_lossy().into()
-        })
-    };
-    for argument in &mut config.command {
-        let start = argument.find("=/").map_or(0, |position| position + 1);
-        argument.replace_range(start.., &relocate_path(&argument[start..], false));
-    }
-    for (name, value) in &mut config.environment {
-        let paths = value.split(':');
-        *value =
-            Vec::from_iter(paths.map(|path| relocate_path(path, name.ends_with("PATH")))).join(":");
-    }
+    align_directory(config, manifest);
+    relocate_paths(config, &directory, manifest)?;
+    config.directory = directory;
     if let Some(path) = host_executable {
         config.command[0] = path.to_string_lossy().into();
     }
+    Ok(())
+}
+
+/// Gives `config.directory` the name under which the declaration refers to the files of `manifest`. A
+/// node can then relocate them by their text, even if it lacks the links or they have changed.
+pub fn align_directory(config: &mut FunctionConfig, manifest: &Manifest) {
+    let texts = || config.command.iter().chain(config.environment.values());
+    let references = texts().flat_map(|text| {
+        find_paths(text, |_, path| {
+            let relative = make_relative(&config.directory, path)?;
+            contains_path(manifest, &relative).then_some(path)
+        })
+    });
+    let aliases = references.map(|(_, path)| {
+        find_directory_alias(&config.directory, path)
+            .filter(|_| strip_directory(&config.directory, path).is_none())
+    });
+    if let Some([alias, ..]) = aliases.collect::<Option<Vec<_>>>().as_deref() {
+        config.directory = alias.into();
+    }
+}
+
+/// Replaces `config.directory` with `directory` in each path to a file of `manifest`.
+pub(crate) fn relocate_paths(
+    config: &mut FunctionConfig,
+    directory: &Path,
+    manifest: &Manifest,
+) -> Result<(), PackageError> {
+    let source = &config.directory;
+    // The directory itself may be meant for output, unless it is on a search path.
+    let relocate_text = |text: &mut String, is_search_path: bool| {
+        let references = find_paths(text, |_, path| {
+            strip_directory(source, path).filter(|relative| {
+                contains_path(manifest, relative) || (is_search_path && relative == Path::new(""))
+            })
+        });
+        for (range, relative) in references.iter().rev() {
+            let mut path = directory.join(relative);
+            if text[range.clone()].ends_with('/') {
+                path.push("");
+            }
+            text.replace_range(range.clone(), &path.to_string_lossy());
+        }
+        !references.is_empty()
+    };
+    // A script quotes only the characters that its own path has.
+    let needs_quoting = directory.to_string_lossy().contains(|character: char| {
+        (character.is_whitespace() || SHELL_METACHARACTERS.contains(character))
+            && !source.to_string_lossy().contains(character)
+    });
+    for argument in &mut config.command {
+        let is_script = argument.contains(char::is_whitespace);
+        if relocate_text(argument, false) && is_script && needs_quoting {
+            return Err(PackageError::Invalid(format!(
+                "a script in `command` has an absolute path to a pinned file, and the path of its copy in {} \
+                 would need quoting; use a relative path",
+                directory.display()
+            )));
+        }
+    }
+    for (name, value) in &mut config.environment {
+        relocate_text(value, name.ends_with("PATH"));
+    }
+    Ok(())
 }
 
 /// An interpreter such as `.venv/bin/python` works only where it is installed. Any other executable
-/// in the function's directory must be pinned.
+/// in the function's directory must be pinned, unless it is a link that the manifest omits.
 fn find_host_executable(config: &FunctionConfig, manifest: &Manifest) -> Option<PathBuf> {
     let executable = config.command.first().filter(|text| text.contains('/'))?;
     let path = config.directory.join(executable);
     let is_pinned = make_relative(&config.directory, &path)
         .is_some_and(|relative| contains_path(manifest, &relative));
     let is_virtual_python = path.file_name()?.to_string_lossy().starts_with("python")
-        && path.parent()?.with_file_name("pyvenv.cfg").exists();
+        && is_in_virtual_environment(&path);
     (is_virtual_python || (!is_pinned && path.exists() && !has_own_executable(config)))
         .then_some(path)
 }
 
-/// Returns whether `relative` is a file of `manifest`, or a directory that has one.
-fn contains_path(manifest: &Manifest, relative: &Path) -> bool {
-    (manifest.files.keys()).any(|file| Path::new(file).starts_with(relative))
+pub(crate) fn is_in_virtual_environment(executable: &Path) -> bool {
+    (executable.parent()).is_some_and(|parent| parent.with_file_name("pyvenv.cfg").exists())
+}
+
+/// Returns whether `relative` is a file of `manifest`, or a subdirectory that has one.
+pub(crate) fn contains_path(manifest: &Manifest, relative: &Path) -> bool {
+    relative != Path::new("")
+        && (manifest.files.keys()).any(|file| Path::new(file).starts_with(relative))
 }

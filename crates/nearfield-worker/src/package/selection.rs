@@ -3,17 +3,36 @@
 use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::io::ErrorKind;
-use std::path::{Component, Path, PathBuf};
+use std::path::{Path, PathBuf};
 
 use glob::Pattern;
 use nearfield_membership::function::FunctionConfig;
 use walkdir::{DirEntry, WalkDir};
 
+use crate::package::path_references::{make_relative, strip_directory};
 use crate::package::privacy::PrivatePaths;
+use crate::package::requirements::is_interpreter;
 use crate::package::{PackageError, Requirements};
 
 /// Python writes these directories, and their content differs between machines.
 pub(crate) const BYTECODE_DIRECTORY: &str = "__pycache__";
+
+/// The files that `command` names which matter when a declaration is compared with a pinned version.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct CommandFiles {
+    pub executable: Option<PathBuf>,
+    /// The files that it names through a link or `..`. Releases up to 0.5.0 did not pin them.
+    pub indirect_paths: BTreeSet<PathBuf>,
+}
+
+impl CommandFiles {
+    pub fn scan(config: &FunctionConfig) -> Self {
+        Self {
+            executable: find_pinned_executable(config),
+            indirect_paths: list_indirect_paths(config),
+        }
+    }
+}
 
 /// Returns paths relative to `config.directory`.
 pub(crate) fn list_pinned_paths(config: &FunctionConfig) -> Result<BTreeSet<String>, PackageError> {
@@ -54,8 +73,7 @@ pub(crate) fn list_pinned_paths(config: &FunctionConfig) -> Result<BTreeSet<Stri
     paths.into_iter().map(check_path).collect()
 }
 
-/// Returns whether the executable of `config` is a file of its directory. An interpreter on the
-/// search path, or linked from a virtual environment, is not.
+/// Returns whether the executable of `config`, with its links resolved, is in the function's directory.
 pub(crate) fn has_own_executable(config: &FunctionConfig) -> bool {
     config.command.first().is_some_and(|executable| {
         let path = config.directory.join(executable).canonicalize().ok();
@@ -65,27 +83,40 @@ pub(crate) fn has_own_executable(config: &FunctionConfig) -> bool {
     })
 }
 
-/// Lists the files in the function's directory that are an argument, or the value of `--key=value`.
-fn list_command_paths(config: &FunctionConfig) -> impl Iterator<Item = PathBuf> {
-    let directory = &config.directory;
-    (config.command.iter())
-        .skip(usize::from(!has_own_executable(config)))
-        .flat_map(|argument| {
-            [
-                Some(argument.as_str()),
-                argument.split_once('=').map(|pair| pair.1),
-            ]
-        })
-        .filter_map(|text| make_relative(directory, Path::new(text?)))
-        .filter(|path| directory.join(path).is_file())
+/// Returns the executable if it is in the function's directory, even as a link. A name on the search
+/// path is not, and neither is a link to the host's Python.
+fn find_pinned_executable(config: &FunctionConfig) -> Option<PathBuf> {
+    let executable = config.command.first().filter(|text| text.contains('/'))?;
+    make_relative(&config.directory, Path::new(executable))
+        .filter(|_| has_own_executable(config) || !is_interpreter(config, executable))
 }
 
-/// Returns `None` if `path` is outside `directory`.
-pub(crate) fn make_relative(directory: &Path, path: &Path) -> Option<PathBuf> {
-    (path.strip_prefix(directory).unwrap_or(path).components())
-        .filter(|part| *part != Component::CurDir)
-        .map(|part| matches!(part, Component::Normal(_)).then_some(part))
-        .collect()
+/// Lists the files in the function's directory that are an argument, or the value of `--key=value`.
+fn list_command_paths(config: &FunctionConfig) -> impl Iterator<Item = PathBuf> {
+    list_argument_values(config, 1)
+        .filter_map(|path| make_relative(&config.directory, path))
+        .chain(find_pinned_executable(config))
+        .filter(|path| config.directory.join(path).is_file())
+}
+
+fn list_indirect_paths(config: &FunctionConfig) -> BTreeSet<PathBuf> {
+    let direct_paths = list_argument_values(config, usize::from(!has_own_executable(config)))
+        .filter_map(|path| strip_directory(&config.directory, path));
+    &BTreeSet::from_iter(list_command_paths(config)) - &BTreeSet::from_iter(direct_paths)
+}
+
+fn list_argument_values(
+    config: &FunctionConfig,
+    start_index: usize,
+) -> impl Iterator<Item = &Path> {
+    config
+        .command
+        .iter()
+        .skip(start_index)
+        .flat_map(|argument| {
+            let value = argument.split_once('=').map(|pair| pair.1);
+            [argument.as_str()].into_iter().chain(value).map(Path::new)
+        })
 }
 
 /// A directory stands for the files below it. Only a literal name matches a hidden file.

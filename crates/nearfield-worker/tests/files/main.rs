@@ -10,7 +10,7 @@ use std::fs;
 use std::path::Path;
 
 use nearfield_membership::function::{FunctionConfig, FunctionKind};
-use nearfield_worker::package::{FileScanner, Manifest};
+use nearfield_worker::package::{FileScanner, LocalDeclaration, Manifest};
 use tempfile::TempDir;
 
 fn create_directory(paths: &[&str]) -> TempDir {
@@ -31,6 +31,10 @@ fn declare_function(directory: &Path, command: &[&str], files: Option<&[&str]>) 
         files: files.map(to_strings),
         ..FunctionConfig::new("/f".parse().unwrap(), "1", FunctionKind::Worker)
     }
+}
+
+fn scan_declaration(config: &FunctionConfig) -> LocalDeclaration {
+    LocalDeclaration::scan(config.clone(), &FileScanner::default())
 }
 
 fn scan_directory(directory: &Path) -> Manifest {

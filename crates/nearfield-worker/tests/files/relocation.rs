@@ -2,7 +2,7 @@
 
 use std::os::unix::fs::symlink;
 
-use nearfield_worker::package::relocate_function;
+use nearfield_worker::package::{align_directory, check_redeployment, relocate_function};
 
 use super::*;
 
@@ -10,6 +10,7 @@ use super::*;
 fn only_an_interpreter_and_unpinned_absolute_paths_stay_outside_the_copy() {
     let directory = create_directory(&["run", "lib/a.py", "venv/bin/python3", "venv/pyvenv.cfg"]);
     symlink("/bin/sh", directory.path().join("shell")).unwrap();
+    symlink("/bin/sh", directory.path().join("python3")).unwrap();
     let source = directory.path().to_string_lossy();
     for (command, files, expected) in [
         (
@@ -23,14 +24,15 @@ fn only_an_interpreter_and_unpinned_absolute_paths_stay_outside_the_copy() {
             "/copy/run SRC SRC/out.log",
         ),
         ("./run", &[], "./run"),
-        ("./shell run", &["lib"], "SRC/./shell run"),
+        ("./shell run", &["lib"], "./shell run"),
+        ("./python3 run", &["lib"], "SRC/./python3 run"),
         ("venv/bin/python3 run", &["lib"], "SRC/venv/bin/python3 run"),
     ] {
         let command = command.replace("SRC", &source);
         let command = Vec::from_iter(command.split(' '));
         let mut config = declare_function(directory.path(), &command, Some(files));
         let manifest = FileScanner::default().scan_function(&config).unwrap();
-        relocate_function(&mut config, "/copy".into(), &manifest);
+        relocate_function(&mut config, "/copy".into(), &manifest).unwrap();
         assert_eq!(config.command.join(" "), expected.replace("SRC", &source));
     }
 
@@ -44,9 +46,117 @@ fn only_an_interpreter_and_unpinned_absolute_paths_stay_outside_the_copy() {
         &mut config,
         "/copy".into(),
         &scan_directory(directory.path()),
-    );
+    )
+    .unwrap();
     assert_eq!(
         Vec::from_iter(config.environment.values()),
         [&source, "/copy/:/copy/lib:/opt"]
     );
+}
+
+#[test]
+fn a_script_is_pinned_under_any_name_of_its_directory() {
+    for (directory, script_path) in [
+        ("other/../code", "code/run.sh"),
+        ("code", "current/run.sh"),
+        ("current", "code/run.sh"),
+    ] {
+        let root = create_directory(&["code/run.sh", "other/file"]);
+        symlink("code", root.path().join("current")).unwrap();
+        let script_path = root.path().join(script_path);
+        let command = ["sh", script_path.to_str().unwrap()];
+        let mut config = declare_function(&root.path().join(directory), &command, None);
+        let local = scan_declaration(&config);
+        assert_eq!(local.refusal, None);
+        let manifest = local.manifest.unwrap();
+        align_directory(&mut config, &manifest);
+        // A node has neither the directory nor its links.
+        drop(root);
+        relocate_function(&mut config, "/copy".into(), &manifest).unwrap();
+        assert_eq!(config.command, ["sh", "/copy/run.sh"], "{directory}");
+    }
+}
+
+#[test]
+fn a_linked_executable_is_pinned_and_its_earlier_version_still_matches() {
+    let root = create_directory(&["build/tool", "code/settings"]);
+    let directory = root.path().join("code");
+    for command in [&["target/tool"][..], &["target/tool", "settings"]] {
+        let mut config = declare_function(&directory, command, None);
+        // Without the link, the scan gives the version that release 0.5.0 pinned.
+        let earlier_version = scan_declaration(&config).to_version().unwrap();
+        symlink("../build", directory.join("target")).unwrap();
+        let local = scan_declaration(&config);
+        assert!(local.is_installed_as(&earlier_version));
+        let version = local.to_version().unwrap();
+        let manifest = local.manifest.unwrap();
+        assert!(manifest.files.contains_key("target/tool"));
+
+        fs::write(directory.join("target/tool"), command.concat()).unwrap();
+        assert!(!scan_declaration(&config).is_installed_as(&version));
+        relocate_function(&mut config, "/copy".into(), &manifest).unwrap();
+        assert_eq!(config.command, command);
+        fs::remove_file(directory.join("target")).unwrap();
+    }
+}
+
+#[test]
+fn a_path_inside_an_argument_is_relocated_or_refused() {
+    let root = create_directory(&["code/run.sh", "code/lib/a", "code/other.sh", "code/out.log"]);
+    let directory = root.path().join("code");
+    symlink("code/run.sh", root.path().join("code-link")).unwrap();
+    let source = directory.to_str().unwrap();
+    for (script, expected) in [
+        (
+            "sh SRC/run.sh >>SRC/out.log",
+            Ok("sh /copy/run.sh >>SRC/out.log"),
+        ),
+        (
+            "x -mSRC/lib/a 'SRC/lib/'a;y",
+            Ok("x -m/copy/lib/a '/copy/lib/'a;y"),
+        ),
+        (
+            "x /mntSRC/lib SRC/lib2 $APP/out.log SRC",
+            Ok("x /mntSRC/lib SRC/lib2 $APP/out.log SRC"),
+        ),
+        ("sh SRC/other.sh", Err("not pinned")),
+        ("sh SRC-link", Err("original of a pinned file")),
+        ("sh \"$APP\"/run.sh", Err("original of a pinned file")),
+        ("cd SRC && sh run.sh", Err("original directory")),
+        (
+            "PYTHONPATH=/opt:SRC python3 -m lib",
+            Err("original directory"),
+        ),
+    ] {
+        let command = ["sh", "-c", &script.replace("SRC", source)];
+        let mut config = declare_function(&directory, &command, Some(&["run.sh", "lib"]));
+        config.environment.insert("APP".into(), source.into());
+        let local = scan_declaration(&config);
+        match expected {
+            Ok(expected) => {
+                assert_eq!(local.refusal, None, "{script}");
+                relocate_function(&mut config, "/copy".into(), &local.manifest.unwrap()).unwrap();
+                assert_eq!(config.command[2], expected.replace("SRC", source));
+            }
+            Err(expected) => assert!(
+                local.refusal.unwrap_or_default().contains(expected),
+                "{script}"
+            ),
+        }
+    }
+}
+
+#[test]
+fn a_version_cannot_move_away_from_the_directory_that_its_command_names() {
+    let (first, second) = (create_directory(&["run.sh"]), create_directory(&["run.sh"]));
+    let (manifest, script_path) = (scan_directory(first.path()), first.path().join("run.sh"));
+    for (script, is_movable) in [("run.sh", true), (script_path.to_str().unwrap(), false)] {
+        let [deployed, moved] = [&first, &second]
+            .map(|directory| declare_function(directory.path(), &["sh", script], None));
+        check_redeployment(&deployed, &deployed, &manifest).unwrap();
+        assert_eq!(
+            check_redeployment(&moved, &deployed, &manifest).is_ok(),
+            is_movable
+        );
+    }
 }

@@ -150,3 +150,42 @@ fn an_installation_without_a_manifest_is_adopted_only_if_its_records_match() {
     assert!(installation.adopt_files().unwrap() && installation.is_intact());
     assert!(!installation.directory.join("__pycache__/a.pyc").exists());
 }
+
+#[test]
+fn a_command_that_hides_its_requirements_is_refused() {
+    let directory = create_directory(&[]);
+    for (name, content) in [
+        ("r.txt", "a==1 --hash=sha256:00"),
+        ("main.py", "#!/usr/bin/python3 -I\n"),
+        ("set.sh", "export PYTHONPATH=lib\nexec python3 main.py"),
+        (
+            "extend.sh",
+            "# No python3 -I.\nPYTHONPATH=\"$(dirname $0):$PYTHONPATH\" python3 main.py",
+        ),
+    ] {
+        fs::write(directory.path().join(name), content).unwrap();
+    }
+    for (command, is_refused) in [
+        (&["python3", "-I", "main.py"][..], true),
+        (&["nice", "python3", "-W", "ignore", "-uE", "main.py"], true),
+        (&["sh", "-c", "exec python3 -Im main"], true),
+        (&["env", "-i", "python3", "main.py"], true),
+        (&["./main.py"], true),
+        (&["sh", "set.sh"], true),
+        (&["sh", "extend.sh"], false),
+        (
+            &["python3", "-Wignore::ImportWarning", "main.py", "-I"],
+            false,
+        ),
+        (&["python3", "-m", "main", "-E"], false),
+    ] {
+        let mut config = declare_function(directory.path(), command, None);
+        assert_eq!(scan_declaration(&config).refusal, None);
+        config.requirements = Some("r.txt".into());
+        assert_eq!(
+            scan_declaration(&config).refusal.is_some(),
+            is_refused,
+            "{command:?}"
+        );
+    }
+}

@@ -56,7 +56,7 @@ impl FunctionHost {
                 &mut config,
                 package.get_files_directory(),
                 &package.manifest,
-            );
+            )?;
             (self.reactor).with(|driver, _, _| {
                 driver.functions.edit_entry(id).package = Some(package.clone())
             });

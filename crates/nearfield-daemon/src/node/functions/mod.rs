@@ -111,11 +111,7 @@ impl FunctionHost {
                 .is_placed_on(&node)
             {
                 true => LocalDeclaration::scan(config, &scanner),
-                false => LocalDeclaration {
-                    config,
-                    manifest: Err("the node does not run the function".into()),
-                    unpinned_requirement: None,
-                },
+                false => LocalDeclaration::without_files(config),
             };
             functions.into_iter().map(scan).collect()
         })

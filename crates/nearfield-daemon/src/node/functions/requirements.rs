@@ -119,15 +119,31 @@ impl FunctionHost {
         if is_intact(&installation).await {
             return Ok(());
         }
-        let staged = installation.clone();
-        let staging = run_blocking(move || staged.reset_staging()).await?;
+        let (staged, requirements_copy, directory) = (
+            installation.clone(),
+            requirements.clone(),
+            config.directory.clone(),
+        );
+        let (staging, input_path) = run_blocking(move || {
+            let staging = staged.reset_staging()?;
+            let input_path = requirements_copy.prepare_installer_input(&directory, &staging)?;
+            anyhow::Ok((staging, input_path))
+        })
+        .await?;
         let target = staging.join("site-packages");
         let mut options = self.create_tool_options()?;
         options.homes_directory.clone_from(&staging);
         if let Some(sandbox) = &mut options.sandbox {
             sandbox.writable_directories.push(staging.clone());
         }
-        let installer = declare_installer(config, requirements, interpreter, &staging, &target);
+        let installer = declare_installer(
+            config,
+            requirements,
+            &input_path,
+            interpreter,
+            &staging,
+            &target,
+        );
         let abort = async {
             tokio::select! {
                 () = abandoned => anyhow!("the version is no longer deployed"),
@@ -197,6 +213,7 @@ fn find_unshared_installation(config: &FunctionConfig) -> Option<PathBuf> {
 fn declare_installer(
     config: &FunctionConfig,
     requirements: &Requirements,
+    input_path: &Path,
     interpreter: &str,
     staging: &Path,
     target: &Path,
@@ -211,7 +228,7 @@ fn declare_installer(
     command.extend([
         requirements.get_settings_option(),
         format!("--python={interpreter}"),
-        format!("--requirements={}", requirements.path),
+        format!("--requirements={}", input_path.display()),
         format!("--target={}", target.display()),
     ]);
     let environment = [

@@ -1,15 +1,13 @@
 //! Writes the lock file that gives each requirement the hashes of its wheels.
 
-use std::collections::BTreeSet;
 use std::io::Write;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::Command;
 
 use nearfield_membership::function::FunctionConfig;
 
+use super::local_wheels::hash_wheel;
 use super::{Requirements, find_interpreter};
-use crate::package::disk::list_directory;
-use crate::package::scanner::compute_file_sha256;
 use crate::package::{PackageError, describe_io};
 
 /// Resolves the unpinned lines of `source` with uv, and returns the path of the new file.
@@ -131,9 +129,7 @@ fn pin_local_wheels(
     mut line: String,
 ) -> Result<String, PackageError> {
     let requirement = line.split(' ').next().unwrap_or_default().to_owned();
-    let locations = source.list_wheel_locations().into_iter();
-    let paths = locations.flat_map(|location| list_directory(&config.directory.join(location)));
-    let paths = BTreeSet::from_iter(paths.filter(|path| is_wheel_of(path, &requirement)));
+    let paths = source.list_local_wheels(&config.directory, &requirement);
     // uv would prefer a later wheel with a build tag, and then fail on its hash.
     if let Some(path) = paths.first().filter(|_| paths.len() == 1) {
         let is_absolute =
@@ -146,23 +142,7 @@ fn pin_local_wheels(
         line = line.replacen(&requirement, &path.to_string_lossy(), 1);
     }
     for path in &paths {
-        line += &format!(
-            " --hash=sha256:{}",
-            hex::encode(compute_file_sha256(path).map_err(describe_io(path))?)
-        );
+        line += &format!(" --hash=sha256:{}", hash_wheel(path)?);
     }
     Ok(line)
-}
-
-/// `requirement` is the normalized `NAME==VERSION`.
-fn is_wheel_of(path: &Path, requirement: &str) -> bool {
-    let file_name = path
-        .file_name()
-        .unwrap_or_default()
-        .to_string_lossy()
-        .to_lowercase();
-    let mut parts = file_name.split('-');
-    let name = parts.next().unwrap_or_default().replace(['_', '.'], "-");
-    file_name.ends_with(".whl")
-        && requirement == format!("{name}=={}", parts.next().unwrap_or_default())
 }

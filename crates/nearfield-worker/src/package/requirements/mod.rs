@@ -1,6 +1,8 @@
 //! A function's Python requirements: which wheels they pin, and for which interpreter.
 
+mod local_wheels;
 mod lock;
+mod search_path;
 
 use std::io::{BufRead, BufReader, Read};
 use std::path::{Component, Path};
@@ -9,6 +11,7 @@ use nearfield_membership::function::FunctionConfig;
 use nearfield_wire::{Sha256Digest, compute_sha256};
 
 pub use self::lock::write_lock_file;
+pub(crate) use self::search_path::check_search_path;
 use crate::package::{Manifest, PackageError, describe_io};
 
 /// uv would otherwise look for settings in directories that functions can write.
@@ -16,6 +19,7 @@ const SYSTEM_SETTINGS_PATH: &str = "/etc/uv/uv.toml";
 const MAX_SHEBANG_BYTES: u64 = 256;
 
 /// A pip requirements file, or the lock file that is current for it.
+#[derive(Clone)]
 pub struct Requirements {
     /// Relative to the function's directory.
     pub path: String,
@@ -25,18 +29,25 @@ pub struct Requirements {
 impl Requirements {
     /// Returns `None` if `config` has no `requirements`.
     pub fn load(config: &FunctionConfig) -> Result<Option<Self>, PackageError> {
-        let read = |path: String| {
-            let full_path = config.directory.join(&path);
-            let text = std::fs::read_to_string(&full_path).map_err(describe_io(&full_path))?;
-            Ok(Self { path, text })
-        };
-        let Some(source) = config.requirements.clone().map(read).transpose()? else {
+        let Some(source) = Self::load_source(config)? else {
             return Ok(None);
         };
         source.check_versions()?;
-        let lock = read(source.get_lock_path()).ok();
+        let lock = Self::read_file(config, source.get_lock_path()).ok();
         let lock = lock.filter(|lock| lock.text.starts_with(&source.format_lock_header()));
         Ok(Some(lock.unwrap_or(source)))
+    }
+
+    /// Reads the file that `requirements` names, whether or not it has a lock file.
+    pub fn load_source(config: &FunctionConfig) -> Result<Option<Self>, PackageError> {
+        let path = config.requirements.clone();
+        path.map(|path| Self::read_file(config, path)).transpose()
+    }
+
+    fn read_file(config: &FunctionConfig, path: String) -> Result<Self, PackageError> {
+        let full_path = config.directory.join(&path);
+        let text = std::fs::read_to_string(&full_path).map_err(describe_io(&full_path))?;
+        Ok(Self { path, text })
     }
 
     /// Returns a line that could install other bytes on another node or on another day.
@@ -106,10 +117,8 @@ impl Requirements {
     }
 
     fn list_wheel_locations(&self) -> Vec<String> {
-        let locations = self.list_lines().into_iter().filter_map(|(_, line)| {
-            let value = line.strip_prefix("--find-links")?;
-            Some(value.trim_matches([' ', '=', '"', '\'']).to_owned())
-        });
+        let lines = self.list_lines().into_iter();
+        let locations = lines.filter_map(|(_, line)| parse_wheel_location(&line).map(String::from));
         locations.collect()
     }
 
@@ -143,6 +152,13 @@ impl Requirements {
             !requirement.contains('@') && self.is_self_contained()
         }
     }
+}
+
+fn parse_wheel_location(line: &str) -> Option<&str> {
+    Some(
+        line.strip_prefix("--find-links")?
+            .trim_matches([' ', '=', '"', '\'']),
+    )
 }
 
 fn remove_marker(line: &str) -> &str {
@@ -184,7 +200,7 @@ pub fn find_interpreter(config: &FunctionConfig) -> String {
 }
 
 /// Accepts names such as `python`, `pypy3` and `/opt/bin/python3.13t`.
-fn is_interpreter(config: &FunctionConfig, word: &str) -> bool {
+pub(crate) fn is_interpreter(config: &FunctionConfig, word: &str) -> bool {
     let name = word.rsplit('/').next().unwrap_or_default();
     let version = name.strip_prefix("python").or(name.strip_prefix("pypy"));
     version.is_some_and(|version| version.chars().all(|c| "0123456789.t".contains(c)))

@@ -19,7 +19,7 @@ use nearfield_wire::config::NodeConfig;
 use nearfield_worker::package::{ChunkLocation, FileScanner, Manifest};
 
 use super::retention::RetentionChange;
-use super::scanning::scan_declaration;
+use super::scanning::scan_package;
 use super::{ControllerClient, FULL_SHARE_PPM};
 use crate::config::load_functions_file;
 use crate::monitor::functions::{FunctionsStatus, VersionPhase};
@@ -88,7 +88,7 @@ impl Deployment {
         map: &ClusterMap,
     ) -> anyhow::Result<Self> {
         let name = config.name.to_string();
-        let local = scan_declaration(config, scanner, map)?;
+        let local = scan_package(config, scanner, map)?;
         let manifest = local.manifest.clone().map_err(anyhow::Error::msg)?;
         let mut version = local.to_package_version().map_err(anyhow::Error::msg)?;
         (FunctionChange::Deploy(version.clone().into()).apply_to(map, &name))

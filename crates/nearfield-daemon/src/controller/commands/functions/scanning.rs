@@ -1,13 +1,17 @@
 //! Reads the files of a declaration that a command is about to pin.
 
 use anstream::eprintln;
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, bail};
 use nearfield_membership::ClusterMap;
 use nearfield_membership::function::FunctionConfig;
-use nearfield_worker::package::{FileScanner, LocalDeclaration, Requirements, write_lock_file};
+use nearfield_worker::package::{
+    FileScanner, LocalDeclaration, Requirements, align_directory, check_redeployment,
+    write_lock_file,
+};
 
 /// Returns a declaration whose manifest is `Ok`. If a requirement lacks a hash, this first writes a
-/// lock file, unless `map` has the version already, whose digest must not change.
+/// lock file, unless `map` has the version already, whose digest must not change. It also rewrites a
+/// lock file whose local wheels have been rebuilt.
 pub(super) fn scan_declaration(
     config: FunctionConfig,
     scanner: &FileScanner,
@@ -21,22 +25,49 @@ pub(super) fn scan_declaration(
             .map_err(|error| anyhow!("{name}: {error}"))?;
         anyhow::Ok((local, version.digest))
     };
-    let (local, digest) = scan(config)?;
-    let mut versions = map
-        .get_functions()
-        .get(&name)
-        .into_iter()
-        .flat_map(|function| &function.versions);
-    if local.unpinned_requirement.is_some()
-        && versions.all(|pinned| pinned.digest != digest)
-        && let Some(requirements) = Requirements::load(&local.config)?
-    {
-        let path = write_lock_file(&local.config, &requirements).with_context(|| name.clone())?;
+    let (mut local, digest) = scan(config)?;
+    let versions = (map.get_functions().get(&name)).map_or(&[][..], |function| &function.versions);
+    let needs_lock = match Requirements::load(&local.config)? {
+        Some(requirements) if requirements.is_stale_lock(&local.config)? => true,
+        _ => {
+            local.unpinned_requirement.is_some()
+                && versions.iter().all(|pinned| pinned.digest != digest)
+        }
+    };
+    if needs_lock && let Some(source) = Requirements::load_source(&local.config)? {
+        let path = write_lock_file(&local.config, &source).with_context(|| name.clone())?;
         eprintln!(
             "wrote the hashes of the wheels to {}; keep it with the code",
             path.display()
         );
-        return Ok(scan(local.config)?.0);
+        local = scan(local.config)?.0;
+    }
+    if let Some(refusal) = &local.refusal {
+        if !versions.iter().any(|pinned| local.is_installed_as(pinned)) {
+            bail!("{name}: {refusal}");
+        }
+        eprintln!("warning: {name}: {refusal}");
+    }
+    Ok(local)
+}
+
+/// Like [`scan_declaration`], with the `directory` that nodes need to relocate a package.
+pub(super) fn scan_package(
+    config: FunctionConfig,
+    scanner: &FileScanner,
+    map: &ClusterMap,
+) -> anyhow::Result<LocalDeclaration> {
+    let name = config.name.to_string();
+    let mut local = scan_declaration(config, scanner, map)?;
+    let version = local.to_version().map_err(anyhow::Error::msg)?;
+    let manifest = local.manifest.as_ref().expect("the scan has succeeded");
+    align_directory(&mut local.config, manifest);
+    if let Some(deployed) = map.find_version(&name, &version.version)
+        && deployed.is_package()
+        && deployed.digest == version.digest
+        && let Ok(deployed) = FunctionConfig::from_declaration(&deployed.declaration)
+    {
+        check_redeployment(&local.config, &deployed, manifest).context(name)?;
     }
     Ok(local)
 }

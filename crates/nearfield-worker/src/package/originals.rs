@@ -1,0 +1,118 @@
+//! Finds the ways in which a relocated declaration would still run its original files.
+
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use nearfield_membership::function::FunctionConfig;
+
+use crate::package::path_references::{find_paths, make_relative};
+use crate::package::relocation::{contains_path, is_in_virtual_environment, relocate_paths};
+use crate::package::requirements::is_interpreter;
+use crate::package::{Manifest, PackageError};
+
+/// Stands for a node's copy. No file can be below it.
+const PLACEHOLDER_DIRECTORY: &str = "/dev/null";
+const DIRECTORY_CHANGE_WORDS: [&str; 5] = ["cd", "pushd", "-C", "--chdir", "--directory"];
+const SCRIPT_EXTENSIONS: [&str; 2] = ["py", "sh"];
+
+/// Fails if an edit in the function's directory could change what the version of `manifest` runs.
+pub(crate) fn check_original_references(
+    config: &FunctionConfig,
+    manifest: &Manifest,
+) -> Result<(), PackageError> {
+    if config.files.as_ref().is_some_and(Vec::is_empty) {
+        return Ok(());
+    }
+    let relocated = relocate_to_placeholder(config, manifest)?;
+    let arguments = (relocated.command.iter())
+        .map(|argument| ("command", expand_directory_variables(&relocated, argument)));
+    let variables = (relocated.environment.iter())
+        .map(|(name, value)| ("environment", format!("{name}={value}")));
+    for (key, text) in arguments.chain(variables) {
+        let problems = find_paths(&text, |prefix, path| {
+            let relative = make_relative(&config.directory, path)
+                .or_else(|| make_relative(&config.directory, &path.canonicalize().ok()?))?;
+            if is_interpreter(config, &path.to_string_lossy()) || is_in_virtual_environment(path) {
+                None
+            } else if contains_path(manifest, &relative) {
+                Some(format!(
+                    "the original of a pinned file; use the relative path {relative:?}"
+                ))
+            } else if relative == Path::new("") && loads_code_from_directory(prefix) {
+                Some("the original directory, as a source of code; use \".\", and list the code in `files`".into())
+            } else if key == "command" && Path::new(&text) != path && is_code(path) {
+                Some(format!("which is not pinned; add {relative:?} to `files`"))
+            } else {
+                None
+            }
+        });
+        if let Some((range, problem)) = problems.into_iter().next() {
+            return Err(PackageError::Invalid(format!(
+                "`{key}` names {}, {problem}",
+                &text[range]
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// Fails if `config` would stop relocating a path that `deployed`, the same version, relocates.
+pub fn check_redeployment(
+    config: &FunctionConfig,
+    deployed: &FunctionConfig,
+    manifest: &Manifest,
+) -> Result<(), PackageError> {
+    let mut relocated = relocate_to_placeholder(config, manifest)?;
+    relocated.directory.clone_from(&deployed.directory);
+    match relocate_to_placeholder(&relocated, manifest)? == relocated {
+        true => Ok(()),
+        false => Err(PackageError::Invalid(format!(
+            "`command` or `environment` names pinned files in {}, but the function's directory is now {}",
+            deployed.directory.display(),
+            config.directory.display()
+        ))),
+    }
+}
+
+fn relocate_to_placeholder(
+    config: &FunctionConfig,
+    manifest: &Manifest,
+) -> Result<FunctionConfig, PackageError> {
+    let mut config = config.clone();
+    relocate_paths(&mut config, Path::new(PLACEHOLDER_DIRECTORY), manifest)?;
+    Ok(config)
+}
+
+/// Expands the variables of `environment` whose value is the function's directory.
+fn expand_directory_variables(config: &FunctionConfig, argument: &str) -> String {
+    let mut text = argument.to_owned();
+    for (name, value) in &config.environment {
+        let relative = make_relative(&config.directory, Path::new(value));
+        if value.starts_with('/') && relative.is_some_and(|path| path == Path::new("")) {
+            for reference in [format!("${{{name}}}"), format!("${name}")] {
+                text = text
+                    .replace(&format!("\"{reference}\""), value)
+                    .replace(&reference, value);
+            }
+        }
+    }
+    text
+}
+
+/// Returns whether a directory that follows `prefix` becomes the working directory, or is on a search path.
+fn loads_code_from_directory(prefix: &str) -> bool {
+    let prefix = prefix.trim_end_matches([' ', '"', '\'', '=']);
+    let word = prefix
+        .rsplit([' ', '\t', '\n', ';', '&', '('])
+        .next()
+        .unwrap_or_default();
+    let name = word.split('=').next().unwrap_or_default();
+    DIRECTORY_CHANGE_WORDS.contains(&word)
+        || matches!(name, "PATH" | "PYTHONPATH" | "LD_LIBRARY_PATH")
+}
+
+fn is_code(path: &Path) -> bool {
+    let is_script = (SCRIPT_EXTENSIONS.iter()).any(|name| path.extension() == Some(name.as_ref()));
+    (path.metadata())
+        .is_ok_and(|metadata| metadata.is_file() && (is_script || metadata.mode() & 0o111 != 0))
+}
