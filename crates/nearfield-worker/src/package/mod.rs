@@ -12,6 +12,7 @@
 //! The module reads and writes files and runs uv to write a lock file, but has no runtime and opens no socket.
 
 mod content;
+mod credential_search;
 mod disk;
 mod installations;
 mod manifest;

@@ -78,16 +78,19 @@ impl LocalDeclaration {
     /// Reads the files of `config`. It blocks.
     pub fn scan(config: FunctionConfig, scanner: &FileScanner) -> Self {
         let requirements = Requirements::load(&config).ok().flatten();
-        let manifest = scanner.scan_function(&config);
-        let refusal = manifest.as_ref().ok().and_then(|manifest| {
-            let mut aligned = config.clone();
-            align_directory(&mut aligned, manifest);
-            check_original_references(&aligned, manifest)
-                .and_then(|()| check_search_path(&config))
-                .err()
-        });
+        let (manifest, refusal) = match scanner.scan_files(&config) {
+            Ok((manifest, refusal)) => {
+                let mut aligned = config.clone();
+                align_directory(&mut aligned, &manifest);
+                let refusal = refusal
+                    .or_else(|| check_original_references(&aligned, &manifest).err())
+                    .or_else(|| check_search_path(&config).err());
+                (Ok(manifest), refusal)
+            }
+            Err(error) => (Err(error.to_string()), None),
+        };
         Self {
-            manifest: manifest.map_err(|error| error.to_string()),
+            manifest,
             refusal: refusal.map(|error| error.to_string()),
             unpinned_requirement: requirements.and_then(|found| found.find_unpinned_line()),
             command_files: CommandFiles::scan(&config),
@@ -146,10 +149,15 @@ impl LocalDeclaration {
     }
 
     /// Returns the version that `nearfield up` gives the declaration in `map`. Edited code under an
-    /// unchanged `version` becomes `VERSION+DIGEST`.
+    /// unchanged `version` becomes `VERSION+DIGEST`. A refused declaration keeps the version that it has.
     pub fn to_development_version(&self, map: &ClusterMap) -> Result<FunctionVersion, String> {
         let mut new = self.to_version()?;
         let function = map.get_functions().get(&self.config.name.to_string());
+        if let Some(refusal) = &self.refusal {
+            let mut versions = function.into_iter().flat_map(|function| &function.versions);
+            let pinned = versions.find(|pinned| self.is_installed_as(pinned));
+            return Ok(self.apply_settings(pinned.ok_or(refusal)?));
+        }
         let Some(pinned) = function.and_then(|function| function.find_version(&new.version)) else {
             return Ok(new);
         };
@@ -320,7 +328,7 @@ impl FunctionPlan {
             (Some(pinned), Ok(own))
                 if pinned.files_digest.is_none() && pinned.declaration == own.declaration =>
             {
-                self.add_proposal(name, own, is_default);
+                self.add_proposal(local, own, is_default);
             }
             (Some(pinned), _) => {
                 let problem = local
@@ -328,10 +336,9 @@ impl FunctionPlan {
                     .expect_err("no version has matched");
                 self.add_difference(&name, &own_name, &problem);
             }
-            (None, Ok(own)) => match (&local.refusal, &local.unpinned_requirement) {
-                (None, None) => self.add_proposal(name, own, is_default),
-                (Some(refusal), _) => self.differences.push(format!("cannot pin {name}: {refusal}")),
-                (None, Some(line)) => self.differences.push(format!(
+            (None, Ok(own)) => match &local.unpinned_requirement {
+                None => self.add_proposal(local, own, is_default),
+                Some(line) => self.differences.push(format!(
                     "cannot pin {name}: the requirement {line:?} needs a `--hash`, which `uv pip compile --generate-hashes` adds"
                 )),
             },
@@ -422,7 +429,18 @@ impl FunctionPlan {
         });
     }
 
-    fn add_proposal(&mut self, function: String, version: FunctionVersion, is_default: bool) {
+    fn add_proposal(
+        &mut self,
+        local: &LocalDeclaration,
+        version: FunctionVersion,
+        is_default: bool,
+    ) {
+        let function = local.config.name.to_string();
+        if let Some(refusal) = &local.refusal {
+            return self
+                .differences
+                .push(format!("cannot pin {function}: {refusal}"));
+        }
         self.awaits_pinning = true;
         self.proposals.push(VersionProposal {
             function,

@@ -1,23 +1,11 @@
-//! Recognizes the credentials and the data of any cluster, which no package may contain.
+//! Recognizes the directories with any cluster's credentials and data, which no package may contain.
 //!
-//! Directories are recognized by what they hold, and keys and tokens by their bytes, so neither a
-//! new name nor a link hides them.
+//! They are recognized by what they hold, so neither a new name nor a link hides them.
 
 use std::collections::HashMap;
-use std::io::Write;
 use std::path::{Path, PathBuf};
-use std::sync::LazyLock;
 
-use base64::Engine;
-use base64::prelude::BASE64_URL_SAFE_NO_PAD;
-use flate2::write::MultiGzDecoder;
 use nearfield_wire::config::CLUSTER_FILE_NAME;
-use regex::bytes::Regex;
-
-/// Exceeds the length of a key's header and of a token.
-const MAX_CREDENTIAL_BYTES: usize = 32 << 10;
-const ELF_MAGIC: &[u8] = b"\x7fELF";
-const GZIP_MAGIC: &[u8] = b"\x1f\x8b\x08";
 
 /// A directory that has all the entries of one row is private, with everything below it.
 const PRIVATE_DIRECTORY_MARKERS: [&[&str]; 8] = [
@@ -42,93 +30,6 @@ const CLUSTER_ENTRY_NAMES: [&str; 7] = [
     "logs",
     "nodes",
 ];
-
-/// Matches a P-256 or Ed25519 key in PKCS #8, which are the kinds that a cluster has, or a JSON Web
-/// Token with an Ed25519 signature, whose claims it captures. The key may be in a string literal.
-static CREDENTIAL_PATTERN: LazyLock<Regex> = LazyLock::new(|| {
-    let key = r"BEGIN PRIVATE KEY-----(?:\s|\\[nr])*(?:M...AgEAMBMGByqGSM49AgEGCCqGSM49AwEH|M..CAQ[AE]wBQYDK2VwBCIEI)";
-    let token = r"\.(eyJ[\w-]+)\.[\w-]{86}";
-    Regex::new(&format!("(?-u){key}|{token}")).expect("the pattern is valid")
-});
-
-/// Returns whether `content` has a cluster's private key or one of its tokens.
-fn contains_credential(content: &[u8]) -> bool {
-    CREDENTIAL_PATTERN.captures_iter(content).any(|captures| {
-        captures.get(1).is_none_or(|claims| {
-            let claims = BASE64_URL_SAFE_NO_PAD.decode(claims.as_bytes());
-            String::from_utf8_lossy(&claims.unwrap_or_default()).contains("\"issued_unix_us\"")
-        })
-    })
-}
-
-/// Searches one file, chunk by chunk. The first chunk decides how.
-#[derive(Default)]
-pub(crate) enum CredentialSearch {
-    #[default]
-    Empty,
-    /// Cryptographic libraries embed the keys of their self-tests.
-    Elf,
-    Plain(SearchWindow),
-    Gzip(Box<MultiGzDecoder<SearchWindow>>),
-}
-
-impl CredentialSearch {
-    pub fn inspect_chunk(&mut self, chunk: &[u8]) {
-        if matches!(self, Self::Empty) {
-            *self = if chunk.starts_with(ELF_MAGIC) {
-                Self::Elf
-            } else if chunk.starts_with(GZIP_MAGIC) {
-                Self::Gzip(MultiGzDecoder::new(SearchWindow::default()).into())
-            } else {
-                Self::Plain(SearchWindow::default())
-            };
-        }
-        match self {
-            Self::Empty | Self::Elf => {}
-            Self::Plain(window) => window.search_bytes(chunk),
-            // A damaged archive is searched up to the damage.
-            Self::Gzip(decoder) => drop(decoder.write_all(chunk)),
-        }
-    }
-
-    /// Returns whether the file has a credential.
-    pub fn finish(self) -> bool {
-        match self {
-            Self::Empty | Self::Elf => false,
-            Self::Plain(window) => window.has_credential,
-            Self::Gzip(mut decoder) => {
-                drop(decoder.try_finish());
-                decoder.get_ref().has_credential
-            }
-        }
-    }
-}
-
-/// Keeps enough of the previous bytes to find a credential that spans two writes.
-#[derive(Default)]
-pub(crate) struct SearchWindow {
-    bytes: Vec<u8>,
-    has_credential: bool,
-}
-
-impl SearchWindow {
-    fn search_bytes(&mut self, bytes: &[u8]) {
-        (self.bytes).drain(..self.bytes.len().saturating_sub(MAX_CREDENTIAL_BYTES));
-        self.bytes.extend_from_slice(bytes);
-        self.has_credential |= contains_credential(&self.bytes);
-    }
-}
-
-impl Write for SearchWindow {
-    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
-        self.search_bytes(bytes);
-        Ok(bytes.len())
-    }
-
-    fn flush(&mut self) -> std::io::Result<()> {
-        Ok(())
-    }
-}
 
 #[derive(Clone, Copy, PartialEq)]
 enum DirectoryKind {

@@ -12,8 +12,8 @@ use nearfield_membership::function::FunctionConfig;
 use nearfield_wire::{Sha256Digest, compute_sha256};
 use sha2::{Digest, Sha256};
 
+use crate::package::credential_search::CredentialSearch;
 use crate::package::manifest::HexDigest;
-use crate::package::privacy::CredentialSearch;
 use crate::package::selection::list_pinned_paths;
 use crate::package::{
     CHUNK_BYTES, FileEntry, MAX_MANIFEST_BYTES, Manifest, PackageError, describe_io,
@@ -44,19 +44,47 @@ impl Stamp {
     }
 }
 
+#[derive(Clone)]
+struct ScannedFile {
+    entry: FileEntry,
+    has_credential: bool,
+}
+
 /// Hashes a file again only if it has changed. Every method blocks.
 #[derive(Default)]
 pub struct FileScanner {
-    entries: Mutex<HashMap<PathBuf, (Stamp, FileEntry)>>,
+    entries: Mutex<HashMap<PathBuf, (Stamp, ScannedFile)>>,
+    search: CredentialSearch,
 }
 
 impl FileScanner {
-    /// Returns the manifest of the files that `config` pins in its directory.
+    /// The keys in `credentials_directory` are recognized even in ELF files and wheels.
+    pub fn new(credentials_directory: Option<&Path>) -> Self {
+        Self {
+            entries: Mutex::default(),
+            search: CredentialSearch::new(credentials_directory),
+        }
+    }
+
+    /// Returns the manifest of the files that `config` pins in its directory, unless one has a credential.
     pub fn scan_function(&self, config: &FunctionConfig) -> Result<Manifest, PackageError> {
-        let mut manifest = Manifest::default();
+        let (manifest, refusal) = self.scan_files(config)?;
+        refusal.map_or(Ok(manifest), Err)
+    }
+
+    /// Returns the manifest, and the error for its first file that has a credential.
+    pub(crate) fn scan_files(
+        &self,
+        config: &FunctionConfig,
+    ) -> Result<(Manifest, Option<PackageError>), PackageError> {
+        let (mut manifest, mut refusal) = (Manifest::default(), None);
         for path in list_pinned_paths(config)? {
-            let entry = self.scan_file(&config.directory.join(&path))?;
-            manifest.files.insert(path, entry);
+            let full_path = config.directory.join(&path);
+            let file = self.scan_file(&full_path)?;
+            if file.has_credential {
+                refusal.get_or_insert(PackageError::Private(full_path));
+            }
+            manifest.files.insert(path, file.entry);
         }
         if manifest.encode().len() as u64 > MAX_MANIFEST_BYTES {
             return Err(PackageError::Invalid(format!(
@@ -65,10 +93,10 @@ impl FileScanner {
                 manifest.get_total_length()
             )));
         }
-        Ok(manifest)
+        Ok((manifest, refusal))
     }
 
-    fn scan_file(&self, path: &Path) -> Result<FileEntry, PackageError> {
+    fn scan_file(&self, path: &Path) -> Result<ScannedFile, PackageError> {
         let mut entries = self.entries.lock().expect("hashing does not panic");
         let scanned_at = UNIX_EPOCH.elapsed().unwrap_or_default();
         let metadata = path.metadata().map_err(describe_io(path))?;
@@ -76,21 +104,19 @@ impl FileScanner {
         if let Some((_, entry)) = entries.get(path).filter(|(cached, _)| *cached == stamp) {
             return Ok(entry.clone());
         }
-        let entry = hash_public_file(path)?;
+        let entry = self.hash_and_search(path).map_err(describe_io(path))?;
         if stamp.get_ambiguity_end() < scanned_at {
             entries.insert(path.into(), (stamp, entry.clone()));
         }
         Ok(entry)
     }
-}
 
-/// Searches the bytes that it hashes, so a manifest never pins a credential.
-fn hash_public_file(path: &Path) -> Result<FileEntry, PackageError> {
-    let mut search = CredentialSearch::default();
-    let entry = hash_file(path, |chunk| search.inspect_chunk(chunk));
-    match search.finish() {
-        true => Err(PackageError::Private(path.into())),
-        false => entry.map_err(describe_io(path)),
+    fn hash_and_search(&self, path: &Path) -> std::io::Result<ScannedFile> {
+        let mut window = self.search.create_window(false);
+        Ok(ScannedFile {
+            entry: hash_file(path, |chunk| window.search_bytes(chunk))?,
+            has_credential: window.has_credential || self.search.search_archive(path)?,
+        })
     }
 }
 

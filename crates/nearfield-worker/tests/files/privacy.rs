@@ -106,3 +106,78 @@ fn a_key_or_token_is_refused_under_any_name_and_at_any_offset() {
         }
     }
 }
+
+fn wrap_content(content: &[u8], format: &str) -> Vec<u8> {
+    match format {
+        "zip" => {
+            let mut writer = zip::ZipWriter::new(std::io::Cursor::new(Vec::new()));
+            writer
+                .start_file("member", zip::write::SimpleFileOptions::default())
+                .unwrap();
+            writer.write_all(content).unwrap();
+            writer.finish().unwrap().into_inner()
+        }
+        "tar" => {
+            let (mut builder, mut header) = (tar::Builder::new(Vec::new()), tar::Header::new_gnu());
+            header.set_size(content.len() as u64);
+            builder.append_data(&mut header, "member", content).unwrap();
+            builder.into_inner().unwrap()
+        }
+        "xz" => {
+            let mut writer =
+                lzma_rust2::XzWriter::new(Vec::new(), lzma_rust2::XzOptions::with_preset(0))
+                    .unwrap();
+            writer.write_all(content).unwrap();
+            writer.finish().unwrap()
+        }
+        "bz2" => {
+            let mut writer = bzip2::write::BzEncoder::new(Vec::new(), bzip2::Compression::fast());
+            writer.write_all(content).unwrap();
+            writer.finish().unwrap()
+        }
+        "zst" => zstd::encode_all(content, 0).unwrap(),
+        "pyz" => [b"#!/usr/bin/env python3\n", content].concat(),
+        "elf" => [b"\x7fELF", content].concat(),
+        _ => panic!("unknown format {format}"),
+    }
+}
+
+#[test]
+fn a_credential_is_refused_in_archives_and_executables_but_a_library_may_have_other_keys() {
+    let (own, other) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    for directory in [&own, &other] {
+        CredentialsDirectory::new(directory.path())
+            .create(&[], false)
+            .unwrap();
+    }
+    for (name, formats, is_library) in [
+        ("saved", "zip", false),
+        ("saved", "tar.xz", false),
+        ("saved", "tar.bz2", false),
+        ("saved", "tar.zst", false),
+        ("saved", "zip.pyz", false),
+        ("saved", "zip.tar.xz.zip", false),
+        ("tool", "elf", true),
+        ("saved", "elf.tar.xz", true),
+        ("a-1-py3-none-any.whl", "zip", true),
+    ] {
+        for (path, is_refused) in [
+            (own.path().join("authority.key"), true),
+            (own.path().join("token.key"), true),
+            (own.path().join("authority.pem"), false),
+            (other.path().join("call.token"), true),
+            (other.path().join("authority.key"), !is_library),
+        ] {
+            let directory = TempDir::new().unwrap();
+            // A compressor stores a short random text unchanged.
+            let text = fs::read(&path).unwrap().repeat(10);
+            let content = formats
+                .split('.')
+                .fold(text, |content, format| wrap_content(&content, format));
+            fs::write(directory.path().join(name), content).unwrap();
+            let config = declare_function(directory.path(), &[], Some(&["*"]));
+            let result = FileScanner::new(Some(own.path())).scan_function(&config);
+            assert_eq!(result.is_err(), is_refused, "{path:?} in {formats}");
+        }
+    }
+}

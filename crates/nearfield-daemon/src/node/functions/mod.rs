@@ -55,7 +55,7 @@ impl FunctionHost {
     pub fn start(context: Rc<NodeContext>, reactor: Reactor<Driver>) -> Rc<Self> {
         let host = Rc::new(Self {
             packages: Packages::new(storage::create_store(&context)),
-            scanner: Arc::default(),
+            scanner: Arc::new(FileScanner::new(context.config.credentials.as_deref())),
             context,
             reactor,
         });

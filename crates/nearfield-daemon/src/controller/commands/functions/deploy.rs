@@ -204,7 +204,10 @@ impl ControllerClient {
             "--activate needs a file with one version of each function"
         );
         self.check_support_for_calls(&configs).await?;
-        let (map, scanner) = (self.read_map().await?, FileScanner::default());
+        let (map, scanner) = (
+            self.read_map().await?,
+            FileScanner::new(self.config.credentials.as_deref()),
+        );
         let deployments = configs
             .into_iter()
             .map(|config| Deployment::prepare(config, &scanner, &map));

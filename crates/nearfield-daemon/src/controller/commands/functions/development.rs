@@ -20,7 +20,7 @@ impl ControllerClient {
     pub async fn apply_functions_file(&self, timeout: Duration) -> anyhow::Result<Vec<String>> {
         let deadline = Instant::now() + timeout;
         let map = retry_until(deadline, || self.read_map()).await?;
-        let scanner = FileScanner::default();
+        let scanner = FileScanner::new(self.config.credentials.as_deref());
         let configs = self.config.functions.iter().cloned();
         let declarations = configs.map(|config| scan_declaration(config, &scanner, &map));
         let declarations = declarations.collect::<anyhow::Result<Vec<_>>>()?;

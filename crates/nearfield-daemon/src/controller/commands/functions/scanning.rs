@@ -59,6 +59,9 @@ pub(super) fn scan_package(
 ) -> anyhow::Result<LocalDeclaration> {
     let name = config.name.to_string();
     let mut local = scan_declaration(config, scanner, map)?;
+    if let Some(refusal) = &local.refusal {
+        bail!("{name}: {refusal}");
+    }
     let version = local.to_version().map_err(anyhow::Error::msg)?;
     let manifest = local.manifest.as_ref().expect("the scan has succeeded");
     align_directory(&mut local.config, manifest);
