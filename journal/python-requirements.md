@@ -20,8 +20,8 @@ Two wrong guesses:
 - That `uv pip compile --generate-hashes` hashes everything. It gives no hash for a `--find-links` directory, so those
   wheels are hashed here.
 - That hashes suffice. uv chose the later wheel with the build tag and then failed on its hash, so the new node never
-  became ready. A single local wheel is now pinned by its path, and other lines use `===`. A directory that has several
-  wheels of one version and later gains a build tag still makes a new node fail, without running other code.
+  became ready. A single local wheel is now pinned by its path, and other lines use `===`. For a directory with several
+wheels of one version, see [wheel-build-tag.md](wheel-build-tag.md).
 
 ## Installing
 

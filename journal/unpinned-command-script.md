@@ -11,7 +11,8 @@ a symbolic link. After a rollback, 20 of 20 replies of version 1 came from versi
 **Fix.** A path is inside the directory if one of its ancestors resolves to it. A deployment records the directory as
 the declaration spells it, so nodes relocate by text, whatever becomes of the links. Paths are relocated anywhere in an
 argument or variable. A new version is refused if it would still reach its originals: through a second spelling, `cd`,
-a variable that holds the directory, or a script in shell text that `files` omits.
+a variable that holds the directory, or a script in shell text that `files` omits. `PWD`, which functions inherited from
+their node, now names the copy.
 
 **Rejected.** Resolving whole paths puts linked files outside. Pinning every file that shell text names would make logs
 read-only.

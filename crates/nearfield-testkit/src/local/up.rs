@@ -49,7 +49,7 @@ pub fn run_cluster(arguments: &UpArguments) -> Result<()> {
 }
 
 fn lock_directory(path: &Path) -> Result<File> {
-    let directory = std::fs::create_dir_all(path)
+    let directory = nearfield_transport::create_durable_directory(path, 0o777)
         .and_then(|()| File::open(path))
         .with_context(|| format!("cannot create {}", path.display()))?;
     match directory.try_lock() {

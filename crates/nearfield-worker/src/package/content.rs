@@ -172,7 +172,7 @@ impl Package {
     }
 
     /// Syncs and evicts every file and directory, even after one has failed.
-    pub fn sync_files(&self) -> Result<(), PackageError> {
+    fn sync_files(&self) -> Result<(), PackageError> {
         let files = self
             .manifest
             .files

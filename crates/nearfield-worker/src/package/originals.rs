@@ -5,7 +5,7 @@ use std::path::Path;
 
 use nearfield_membership::function::FunctionConfig;
 
-use crate::package::path_references::{find_paths, make_relative};
+use crate::package::path_references::{find_paths, is_delimiter, make_relative};
 use crate::package::relocation::{contains_path, is_in_virtual_environment, relocate_paths};
 use crate::package::requirements::is_interpreter;
 use crate::package::{Manifest, PackageError};
@@ -28,6 +28,15 @@ pub(crate) fn check_original_references(
         .map(|argument| ("command", expand_directory_variables(&relocated, argument)));
     let variables = (relocated.environment.iter())
         .map(|(name, value)| ("environment", format!("{name}={value}")));
+    // A function without files may enter the directory for its output.
+    let mut words = config
+        .command
+        .iter()
+        .flat_map(|argument| argument.split(is_delimiter));
+    let has_code = !manifest.files.is_empty()
+        || words.any(|word| {
+            word == "-m" || (!word.starts_with('/') && is_code(&config.directory.join(word)))
+        });
     for (key, text) in arguments.chain(variables) {
         let problems = find_paths(&text, |prefix, path| {
             let relative = make_relative(&config.directory, path)
@@ -38,7 +47,7 @@ pub(crate) fn check_original_references(
                 Some(format!(
                     "the original of a pinned file; use the relative path {relative:?}"
                 ))
-            } else if relative == Path::new("") && loads_code_from_directory(prefix) {
+            } else if relative == Path::new("") && loads_code_from_directory(prefix, has_code) {
                 Some("the original directory, as a source of code; use \".\", and list the code in `files`".into())
             } else if key == "command" && Path::new(&text) != path && is_code(path) {
                 Some(format!("which is not pinned; add {relative:?} to `files`"))
@@ -99,15 +108,16 @@ fn expand_directory_variables(config: &FunctionConfig, argument: &str) -> String
     text
 }
 
-/// Returns whether a directory that follows `prefix` becomes the working directory, or is on a search path.
-fn loads_code_from_directory(prefix: &str) -> bool {
+/// Returns whether a directory that follows `prefix` is on a search path, or becomes the working directory
+/// of a function that `has_code` there.
+fn loads_code_from_directory(prefix: &str, has_code: bool) -> bool {
     let prefix = prefix.trim_end_matches([' ', '"', '\'', '=']);
     let word = prefix
         .rsplit([' ', '\t', '\n', ';', '&', '('])
         .next()
         .unwrap_or_default();
     let name = word.split('=').next().unwrap_or_default();
-    DIRECTORY_CHANGE_WORDS.contains(&word)
+    (has_code && DIRECTORY_CHANGE_WORDS.contains(&word))
         || matches!(name, "PATH" | "PYTHONPATH" | "LD_LIBRARY_PATH")
 }
 

@@ -6,7 +6,7 @@ use std::path::{Component, Path, PathBuf};
 /// The most delimiters, such as spaces, that a path inside longer text may contain.
 const MAX_DELIMITERS_PER_PATH: usize = 16;
 
-fn is_delimiter(character: char) -> bool {
+pub(crate) fn is_delimiter(character: char) -> bool {
     character.is_whitespace() || "\"'`;:,=|&<>()[]{}@".contains(character)
 }
 

@@ -47,6 +47,8 @@ static PARENT_THREADS: LazyLock<Runtime> = LazyLock::new(|| {
 /// it reach only the function.
 pub(super) fn build_command(function: &FunctionContext) -> Command {
     let (config, options) = (&function.config, &function.runner.options);
+    let directory =
+        std::path::absolute(&config.directory).unwrap_or_else(|_| config.directory.clone());
     let mut command = Command::new(&options.reaper_executable);
     command
         .arg0("nearfield")
@@ -54,13 +56,14 @@ pub(super) fn build_command(function: &FunctionContext) -> Command {
         .arg(format!("--node-pid={}", std::process::id()))
         .arg(format!("--process-group={}", getpgrp()))
         .arg("--directory")
-        .arg(std::path::absolute(&config.directory).unwrap_or_else(|_| config.directory.clone()))
+        .arg(&directory)
         .args((config.kind == FunctionKind::Program).then_some("--wait-for-stdout"))
         .arg("--")
         .args(&config.command)
         // A relative entry in the node's `LD_LIBRARY_PATH` must not find the function's files.
         .current_dir("/")
         .envs(list_thread_counts(config, options.slot_count))
+        .env("PWD", &directory)
         .env("HOME", home::get_directory(function))
         .envs(options.environment.iter().cloned())
         .env(FUNCTION_VARIABLE, config.name.to_string())

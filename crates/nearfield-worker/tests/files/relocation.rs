@@ -160,3 +160,17 @@ fn a_version_cannot_move_away_from_the_directory_that_its_command_names() {
         );
     }
 }
+
+#[test]
+fn a_function_without_files_may_enter_its_directory_only_for_output() {
+    let directory = create_directory(&["run.sh", "out.log"]);
+    for (script, is_refused) in [("date >> out.log", false), ("sh run.sh", true)] {
+        let script = format!("cd {:?}; {script}", directory.path());
+        let config = declare_function(directory.path(), &["sh", "-c", &script], None);
+        assert_eq!(
+            scan_declaration(&config).refusal.is_some(),
+            is_refused,
+            "{script}"
+        );
+    }
+}

@@ -76,7 +76,6 @@ fn a_package_resumes_after_a_crash_and_shares_chunks_with_the_next() {
     assert_eq!(package.list_missing_chunks().len(), 3);
     package.copy_files(source.path()).unwrap();
     package.seal_files().unwrap();
-    package.sync_files().unwrap();
     assert_eq!(scan_directory(&package.get_files_directory()), manifest);
 
     fs::write(source.path().join("bin/run"), "edited").unwrap();

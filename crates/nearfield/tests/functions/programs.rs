@@ -192,3 +192,13 @@ fn a_function_is_the_first_choice_of_the_oom_killer() {
         "1000\n"
     );
 }
+
+#[test]
+fn the_pwd_variable_names_the_working_directory() {
+    // A shell would correct the variable, so `env` copies it first.
+    let script = r#"VALUE=${PWD} sh -c 'test "$VALUE" -ef .'"#;
+    let mut runner = TestRunner::new(Program, "", |config| {
+        config.command = ["env", "-S", script].map(String::from).into();
+    });
+    assert_eq!(runner.run_execution("{}").unwrap(), "");
+}

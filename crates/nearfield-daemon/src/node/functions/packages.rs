@@ -137,10 +137,8 @@ impl FunctionHost {
                 let package = self.fetch_package(digest).await;
                 self.reactor
                     .with(|driver, _, _| driver.packages.set_expected(&digest, false));
-                let package = package?;
-                sender.send_replace(Some(Ok(package.clone())));
-                // Workers need not wait for the disk, since a restart verifies the files.
-                anyhow::Ok(run_blocking(move || package.sync_files()).await?)
+                sender.send_replace(Some(Ok(package?)));
+                anyhow::Ok(())
             };
             let Err(error) = download.await else { break };
             let message = format!("package {}: {error:#}", format_short_digest(&digest));
