@@ -109,10 +109,8 @@ impl ControllerClient {
                 response => Ok(response?),
             }
         });
-        let responses: Vec<anyhow::Result<Vec<String>>> = requests
-            .buffer_unordered(MAX_CONCURRENT_REQUESTS)
-            .collect()
-            .await;
+        let responses: Vec<anyhow::Result<Vec<String>>> =
+            requests.buffered(MAX_CONCURRENT_REQUESTS).collect().await;
         let mut keys = BTreeSet::new();
         for response in responses {
             keys.extend(response?);
