@@ -50,6 +50,15 @@ _MAX_MESSAGE_LENGTH = 2048
 _READ_BUFFER_BYTES = 128 << 10
 _STEP_REPORT_INTERVAL = 0.1
 _UNREACHABLE_ERRNOS = {errno.EHOSTDOWN, errno.EHOSTUNREACH, errno.ENETDOWN, errno.ENETUNREACH}
+# A full or failing disk, or a lack of descriptors, is a fault of the host and not of the request.
+_HOST_FAULT_ERRNOS = {
+    errno.EDQUOT,
+    errno.EIO,
+    errno.EMFILE,
+    errno.ENFILE,
+    errno.ENOSPC,
+    errno.ESTALE,
+}
 # Matches the built-in classes, and those that libraries define without deriving from them.
 _TRANSIENT_CLASS_NAME = re.compile("Connect(ion)?Error|Timeout")
 _SCALAR_TYPES = (str, bytes, int, bool, float, Decimal, type(None))
@@ -382,7 +391,7 @@ def _is_transient(error: BaseException) -> bool:
     replies = sys.modules.get("nearfield._replies")
     return any(
         isinstance(cause, (TransientError, socket.gaierror))
-        or (isinstance(cause, OSError) and cause.errno in _UNREACHABLE_ERRNOS)
+        or (isinstance(cause, OSError) and cause.errno in _UNREACHABLE_ERRNOS | _HOST_FAULT_ERRNOS)
         or (replies is not None and isinstance(cause, replies.CallError) and cause.retryable)
         or any(_TRANSIENT_CLASS_NAME.search(base.__name__) for base in type(cause).__mro__)
         for cause in _list_causes(error)
