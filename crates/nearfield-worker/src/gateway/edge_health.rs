@@ -35,12 +35,16 @@ impl EdgeHealth {
         })
     }
 
+    pub fn is_suspected(&self, index: usize) -> bool {
+        self.silences[index].get() >= Some(SUSPICION_TIMEOUT)
+    }
+
     /// Lists every edge index, starting at `first_index`, with those of suspected routers last.
     pub fn rank_edges(&self, first_index: usize) -> Vec<usize> {
         let edge_count = self.silences.len();
         let mut indexes =
             Vec::from_iter((0..edge_count).map(|index| (first_index + index) % edge_count));
-        indexes.sort_by_key(|&index| self.silences[index].get() >= Some(SUSPICION_TIMEOUT));
+        indexes.sort_by_key(|&index| self.is_suspected(index));
         indexes
     }
 

@@ -23,7 +23,14 @@ pub(crate) async fn send_with_failover(
 ) -> Result<EdgeResponse, Failure> {
     let (health, mut attempts) = (&gateway.edge_health, FuturesUnordered::new());
     let mut outcome = Err(refuse_unreachable("the cluster file has none"));
-    for edge_index in health.rank_edges(0) {
+    let mut indexes = Vec::from_iter(0..gateway.edges.nodes.len());
+    indexes.sort_by_key(|&index| {
+        (
+            health.is_suspected(index),
+            gateway.http_pool.is_near_limit(index),
+        )
+    });
+    for edge_index in indexes {
         let sending = (gateway.http_pool).send_request(edge_index, create_request()?);
         attempts.push(health.fail_on_silence(edge_index, sending));
         let has_selected_edge = tokio::select! {

@@ -20,6 +20,8 @@ use crate::gateway::http_body::{BufferedBody, BufferedRequest, create_body};
 
 /// For each edge router. Idle connections count against the limit of the node's token.
 const MAX_IDLE_CONNECTIONS: usize = MAX_CONNECTIONS_PER_CREDENTIAL / 8;
+/// For each edge router, while another has room. The rest of the limit is left for NDN connections.
+const MAX_PREFERRED_CONNECTIONS: usize = MAX_CONNECTIONS_PER_CREDENTIAL / 2;
 /// An older idle connection is not reused, since the edge router's host may have restarted.
 const MAX_IDLE_DURATION: Duration = Duration::from_secs(5);
 
@@ -29,6 +31,8 @@ pub(crate) struct HttpPool {
     edges: Rc<Edges>,
     /// By edge index. Each has the time at which it became idle, the latest last.
     idle_connections: Vec<RefCell<Vec<(Upstream, Instant)>>>,
+    /// By edge index. Each pending request holds a reference.
+    request_counters: Vec<Rc<()>>,
 }
 
 struct Upstream {
@@ -42,15 +46,21 @@ pub(crate) struct EdgeBody {
     body: Incoming,
     upstream: Option<Upstream>,
     pool: Rc<HttpPool>,
+    _request_counter: Rc<()>,
 }
 
 impl HttpPool {
     pub fn new(edges: Rc<Edges>) -> Rc<Self> {
         let idle_connections = edges.nodes.iter().map(|_| RefCell::default()).collect();
         Rc::new(Self {
+            request_counters: edges.nodes.iter().map(|_| Rc::default()).collect(),
             edges,
             idle_connections,
         })
+    }
+
+    pub fn is_near_limit(&self, edge_index: usize) -> bool {
+        Rc::strong_count(&self.request_counters[edge_index]) > MAX_PREFERRED_CONNECTIONS
     }
 
     pub async fn send_request(
@@ -70,6 +80,7 @@ impl HttpPool {
                 authorization.map_err(refuse_unreachable)?,
             );
         }
+        let _request_counter = self.request_counters[edge_index].clone();
         let mut upstream = self.take_upstream(edge_index).await?;
         let response = upstream.sender.send_request(request.map(create_body)).await;
         Ok(response.map_err(refuse_unreachable)?.map(|body| EdgeBody {
@@ -77,6 +88,7 @@ impl HttpPool {
             body,
             upstream: Some(upstream),
             pool: self.clone(),
+            _request_counter,
         }))
     }
 

@@ -22,6 +22,7 @@ mod ndn;
 mod parent;
 mod reply_receipt;
 mod session;
+mod websocket;
 
 use std::cell::RefCell;
 use std::collections::HashMap;

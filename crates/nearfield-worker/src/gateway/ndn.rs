@@ -29,7 +29,7 @@ const REDIAL_INTERVAL: Duration = Duration::from_millis(200);
 /// A native client fails its calls after `PROGRESS_TIMEOUT` of silence, which it measures itself.
 const MAX_EDGE_SILENCE: Duration = PROGRESS_TIMEOUT.saturating_sub(Duration::from_secs(1));
 /// An unmodified NDN client gets the largest result in one Data.
-const MAX_RELAYED_FRAME_BYTES: usize = MAX_BLOB_BYTES + MAX_FRAME_BYTES;
+pub(crate) const MAX_RELAYED_FRAME_BYTES: usize = MAX_BLOB_BYTES + MAX_FRAME_BYTES;
 
 /// The calls that await their replies on one connection.
 #[derive(Default)]

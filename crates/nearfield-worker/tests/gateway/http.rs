@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -158,6 +159,25 @@ fn idle_connections_of_a_function_hold_none_to_an_edge_router() {
         tokio::select! {
             _ = serving => panic!("the gateway has closed a pending call's connection"),
             () = calling => assert!(ports.borrow().len() < 20, "{ports:?}"),
+        }
+    });
+}
+
+#[test]
+fn pending_calls_use_another_edge_router_before_the_first_ones_connection_limit() {
+    let (_, file_limit) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
+    setrlimit(Resource::RLIMIT_NOFILE, file_limit, file_limit).unwrap();
+    run_test(async |fixture| {
+        let mut functions = Vec::new();
+        let calling = async {
+            for _ in 0..nearfield_transport::MAX_CONNECTIONS_PER_CREDENTIAL / 2 + 1 {
+                functions.push(send_call(fixture, "").await);
+            }
+            accept_call(&fixture.edges[1]).await
+        };
+        tokio::select! {
+            _ = serve_edge(&fixture.edges[0], async |_| true) => unreachable!(),
+            _ = calling => {}
         }
     });
 }

@@ -216,3 +216,30 @@ fn calls_continue_through_the_last_edge_router_that_runs() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn an_error_is_saved_after_https_calls_and_a_long_run_but_not_after_a_stop() -> Result<()> {
+    let project = Project::start(&["--secure"])?;
+    project.deploy_program("/child", "1", "", "printf done")?;
+    let script = r#"
+        for header in 'Accept: */*' 'Accept: text/event-stream' 'Connection: close'; do
+            curl --silent --noproxy '*' --cacert $NEARFIELD_CA_FILE --oauth2-bearer $NEARFIELD_TOKEN \
+                --header "$header" --data {} https://$NEARFIELD_HTTP_EDGES/v1/call/child
+        done
+        ([ -e $SHARED/resumed ] || kill -STOP $$; sleep 2; kill -CONT $$)
+        exit 1
+    "#;
+    project.deploy_program("/parent", "1", CALLS_CHILD, script)?;
+    let get_error = || {
+        format!(
+            "{:#}",
+            project.run_command("call /parent --params {}").unwrap_err()
+        )
+    };
+    let error = get_error();
+    assert!(error.contains("because it was paused"), "{error}");
+    fs::write(project.get_shared_path("resumed"), "")?;
+    wait_until("the error is saved", TIMEOUT, || {
+        Ok(get_error().contains("function-error"))
+    })
+}

@@ -94,3 +94,33 @@ fn a_secure_cluster_relays_https_only_with_the_processs_token() -> Result<()> {
     assert_eq!(output.matches("done").count(), 2, "{output}");
     Ok(())
 }
+
+#[test]
+fn ndn_calls_keep_the_nodes_rights_if_every_ndn_listener_is_open() -> Result<()> {
+    let project = Project::start(&[
+        "--secure",
+        "--edge-routers=1",
+        r#"--set=node.edge-0.open_listeners=["ndn"]"#,
+        r#"--set=node.edge-0.open_prefixes=["/public"]"#,
+    ])?;
+    project.deploy_program("/child", "1", "", "head -c 3000000 /dev/zero")?;
+    let script = r#"
+        echo $NEARFIELD_TOKEN > ~/token
+        $BINARY call /child --params {} --edge ${NEARFIELD_EDGES%%,*} \
+            --ca-file $NEARFIELD_CA_FILE --token-file ~/token | wc -c
+    "#;
+    project.deploy_program("/public/parent", "1", "calls = ['/child']", script)?;
+    let address = project.cluster.get_node("edge-0")?.ndn_address;
+    let output = std::process::Command::new(BINARY)
+        .args([
+            "call",
+            "/public/parent",
+            "--params",
+            "{}",
+            "--edge",
+            &address,
+        ])
+        .output()?;
+    assert_eq!(output.stdout, b"3000000\n", "{output:?}");
+    Ok(())
+}
