@@ -190,8 +190,13 @@ impl<S: Storage> Executor<S> {
             .count()
     }
 
-    /// Returns whether an exit now would lose no execution, result in transfer or submission.
+    /// No router moves a confirmed cancellation to another node, so its coordinator must stay.
     pub(crate) fn may_exit(&self) -> bool {
+        self.has_finished_work() && !self.queries.has_cancellation()
+    }
+
+    /// Returns whether an exit now would lose no execution, result in transfer or submission.
+    fn has_finished_work(&self) -> bool {
         !self.engine.holds_claims()
             && self.replier.get_held_bytes() == 0
             && !self.is_handover_pending(self.last_batch_at)

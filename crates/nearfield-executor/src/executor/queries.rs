@@ -74,6 +74,11 @@ impl<S: Storage> Executor<S> {
             return self.answer_waiter(now, identity.as_ref(), waiter, &reply, out);
         }
         if waiter.method == Method::Cancel {
+            // This node may have begun to exit. Its router can still move the cancellation.
+            if self.announcer.is_draining() && self.has_finished_work() {
+                let reply = Refusal::Draining.into();
+                return self.answer_waiter(now, identity.as_ref(), waiter, &reply, out);
+            }
             return self.start_cancellation(now, identity, Some(waiter), out);
         }
         let mut query = self.create_query(&identity, QueryKind::Lookup, Default::default());

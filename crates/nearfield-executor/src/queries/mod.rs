@@ -74,6 +74,11 @@ impl Queries {
         self.pending.len() >= MAX_QUERY_COUNT
     }
 
+    /// Returns whether this node coordinates a cancellation.
+    pub fn has_cancellation(&self) -> bool {
+        (self.pending.values()).any(|query| matches!(query.purpose, Purpose::Cancellation(..)))
+    }
+
     /// Sends `query` to `replica_faces`, to `handoff_face` and to the nodes that have registered or
     /// claimed its identity. This node owes its own answer to the returned requester.
     pub fn send_query(

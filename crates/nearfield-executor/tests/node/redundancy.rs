@@ -6,7 +6,7 @@ use nearfield_executor::ComputeSettings;
 use nearfield_membership::*;
 use nearfield_replication::MemoryStorage;
 use nearfield_wire::link::RequestState;
-use nearfield_wire::{Capabilities, Endpoint, Method, Peer, Role};
+use nearfield_wire::{Capabilities, Endpoint, InterestFlags, Method, Peer, Role};
 
 use crate::cluster::*;
 
@@ -192,6 +192,29 @@ fn removed_node_stays_until_the_replicas_have_its_cancellation() {
 
     cluster.hosts[2].is_paused = false;
     cluster.advance_time(2000);
+    assert!(cluster.hosts[0].has_left);
+}
+
+#[test]
+fn draining_node_finishes_its_cancellation_and_starts_no_other() {
+    let mut cluster = Cluster::with_settings(create_settings());
+    cluster.move_shards([1, 2]);
+    let identity = create_plain_identity(0);
+    cluster.send_interest(1, &identity);
+    let call = Call {
+        method: Method::Cancel,
+        ..Call::new().with_flags(InterestFlags::MAY_CANCEL_RUNNING)
+    };
+    let cancel = cluster.send_call(0, &identity, call);
+    cluster.remove_first_node();
+    cluster.advance_time(1200);
+    assert!(!cluster.hosts[0].has_left);
+    assert_eq!(Some(cluster.send_method(0, Method::Cancel, 1, 1)), BUSY);
+
+    cluster.end_execution(1, &identity, ExecutionResult::Cancelled);
+    let expected = Reply::Status(RequestState::Cancelled, None);
+    assert_eq!(cluster.get_reply(cancel), Some(expected));
+    cluster.advance_time(1200);
     assert!(cluster.hosts[0].has_left);
 }
 
