@@ -13,7 +13,7 @@ use crate::recent_map::RecentMap;
 const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Marks the work of an identity that was requested before a cancellation as cancelled.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Fence {
     /// Exceeds that of every earlier cancellation of the identity.
     pub epoch: u64,
@@ -21,7 +21,20 @@ pub(crate) struct Fence {
     pub caller: Option<u64>,
 }
 
-/// A job, and the time on its node's clock at which a cancellation has locked it.
+/// A time on this node's clock at which the cancellation of a fence had not yet been answered.
+/// The calls that started before it are cancelled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Cutoff {
+    Unknown,
+    /// This node is asking the replicas.
+    Requested,
+    /// The cancellation fails no call, or no replica knows its time.
+    Absent,
+    Known(Time),
+}
+
+/// A job, and the time on its node's clock at which a cancellation has locked it. Each node also
+/// names itself with an identifier that no job has.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct LockedJob {
     pub id: u64,
@@ -61,14 +74,28 @@ impl Cancellation {
 
 #[derive(Debug, Default)]
 pub(crate) struct CancellationTable {
-    fences: RecentMap<Key, Fence>,
+    fences: RecentMap<Key, (Fence, Cutoff)>,
     /// When the lock of each identity and cancellation expires.
     locks: BTreeMap<(Key, u64), Time>,
 }
 
 impl CancellationTable {
     pub fn find_fence(&self, key: Key) -> Option<Fence> {
+        self.fences.get(key).map(|(fence, _)| *fence)
+    }
+
+    pub fn find_cutoff(&self, key: Key) -> Option<(Fence, Cutoff)> {
         self.fences.get(key).copied()
+    }
+
+    /// Does nothing unless `fence` is the latest of `key`. A known cutoff only advances.
+    pub fn record_cutoff(&mut self, key: Key, fence: Fence, cutoff: Cutoff) {
+        if let Some((latest_fence, previous)) = self.find_cutoff(key)
+            && latest_fence == fence
+            && (previous < cutoff || previous == Cutoff::Requested)
+        {
+            self.fences.insert(key, (fence, cutoff));
+        }
     }
 
     /// Returns 0 if this node knows of no cancellation of `key`.
@@ -80,7 +107,7 @@ impl CancellationTable {
     pub fn record_fence(&mut self, key: Key, fence: Fence) -> bool {
         let is_new = fence.epoch > self.get_epoch(key);
         if is_new {
-            self.fences.insert(key, fence);
+            self.fences.insert(key, (fence, Cutoff::Unknown));
         }
         is_new
     }

@@ -15,6 +15,7 @@ pub(crate) struct JobTable {
     keys: HashMap<(FaceId, u64), Key>,
     /// The job of each running execution.
     executions: HashMap<u64, Key>,
+    process_id: u64,
     last_job_id: u64,
     last_execution_id: u64,
     max_job_count: usize,
@@ -23,14 +24,21 @@ pub(crate) struct JobTable {
 impl JobTable {
     /// Job identifiers start at a value that differs between processes.
     pub fn new(node_name: &str, seed: u64, max_job_count: usize) -> Self {
+        let process_id = foldhash::quality::FixedState::with_seed(seed).hash_one(node_name);
         Self {
             jobs: HashMap::default(),
             keys: HashMap::default(),
             executions: HashMap::default(),
-            last_job_id: foldhash::quality::FixedState::with_seed(seed).hash_one(node_name),
+            process_id,
+            last_job_id: process_id,
             last_execution_id: 0,
             max_job_count,
         }
+    }
+
+    /// Returns an identifier that differs between processes, and that no job has.
+    pub fn get_process_id(&self) -> u64 {
+        self.process_id
     }
 
     pub fn count_jobs(&self) -> usize {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use nearfield_replication::Notice;
-use nearfield_wire::link::{LinkMessage, RequestState, StatusReply};
+use nearfield_wire::link::{CallCutoff, LinkMessage, RequestState, StatusReply};
 use nearfield_wire::transfer::Offers;
 use nearfield_wire::{
     BlobReference, Content, Data, ErrorCode, FaceId, Failure, IdentityRef, Nack, Outbox, Signature,
@@ -43,9 +43,10 @@ impl Reply {
     }
 
     /// Without `cancelled_caller`, the cancellation applies to every caller.
-    pub fn new_cancelled(cancelled_caller: Option<u64>) -> Self {
+    pub fn new_cancelled(cancelled_caller: Option<u64>, call_cutoff: Option<CallCutoff>) -> Self {
         Self::Failure(Failure {
             cancelled_caller,
+            call_cutoff: call_cutoff.map(Box::new),
             ..Failure::new(ErrorCode::Cancelled, "the request was cancelled")
         })
     }
@@ -62,7 +63,7 @@ impl From<Notice> for Reply {
                 retry_after_ms: Some(convert_to_millis(retry_after)),
                 ..Failure::new(ErrorCode::Unavailable, message)
             }),
-            Notice::Cancelled => Self::new_cancelled(None),
+            Notice::Cancelled => Self::new_cancelled(None, None),
         }
     }
 }

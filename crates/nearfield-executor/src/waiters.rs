@@ -41,6 +41,8 @@ pub(crate) struct Waiter {
     pub reported_advance: Option<Time>,
     /// For a lookup: no other node has the work, so only a saved outcome can answer it.
     pub has_queried_peers: bool,
+    /// For a call of cancelled work: when its sender was first asked to confirm it.
+    pub checked_at: Option<Time>,
 }
 
 impl Waiter {
@@ -64,6 +66,7 @@ impl Waiter {
             deadline: now + Duration::from_millis(interest.lifetime_ms),
             reported_advance: None,
             has_queried_peers: false,
+            checked_at: None,
         })
     }
 

@@ -57,6 +57,10 @@ impl Capabilities {
     /// [`LinkMessage::CheckWaiter`](crate::link::LinkMessage::CheckWaiter).
     pub const REPLICA_QUERIES: Self = Self(1 << 7);
 
+    /// Confirmations with a call's start time, and cancellations limited by a
+    /// [`CallCutoff`](crate::link::CallCutoff).
+    pub const CALL_CUTOFFS: Self = Self(1 << 18);
+
     /// The function key `calls`, and [bound versions](crate::binding). No version has the key until
     /// every node has this bit.
     pub const CALLS: Self = Self(1 << 6);
@@ -86,6 +90,7 @@ impl Capabilities {
     /// Every addition that this release has.
     pub const SUPPORTED: Self = Self(
         Self::CALLS.0
+            | Self::CALL_CUTOFFS.0
             | Self::CONDITIONAL_CHANGES.0
             | Self::CLUSTER_TIME.0
             | Self::REFERENCES.0

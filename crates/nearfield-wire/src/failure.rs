@@ -108,6 +108,10 @@ pub struct Failure {
     #[doc(hidden)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cancelled_caller: Option<u64>,
+    /// Limits a `cancelled` to these calls, in the same way. No device receives it.
+    #[doc(hidden)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub call_cutoff: Option<Box<crate::link::CallCutoff>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -124,6 +128,7 @@ impl Failure {
             retry_after_ms: None,
             node: None,
             cancelled_caller: None,
+            call_cutoff: None,
         }
     }
 

@@ -20,6 +20,7 @@ pub(super) const NOTICE_MARGIN: Duration = Duration::from_millis(150);
 
 pub(super) struct Call {
     pub request: Request,
+    pub started_at: Time,
     pub deadline: Time,
     pub last_progress: Time,
     pub fraction: Option<f32>,
@@ -62,6 +63,7 @@ pub(super) struct Download {
 impl Call {
     pub fn new(now: Time, request: Request, attachments: Vec<(Sha256Digest, Bytes)>) -> Self {
         Self {
+            started_at: now,
             deadline: now + request.get_deadline(),
             request,
             last_progress: now,

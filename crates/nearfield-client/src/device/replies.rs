@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use nearfield_wire::limits::{MAX_BLOB_BYTES, PROGRESS_INTERVAL, PROGRESS_TIMEOUT};
 use nearfield_wire::link::{
-    LinkMessage, ProgressReport, RequestState, TransferMessage, decode_token,
+    LinkMessage, PendingCall, ProgressReport, RequestState, TransferMessage, decode_token,
 };
 use nearfield_wire::transfer::{FetchEvent, send_to, serve_range};
 use nearfield_wire::{
@@ -245,7 +245,12 @@ impl Device {
                 {
                     // An earlier edge router may still deliver `cancelled`.
                     call.pending_edges &= 1 << source.edge;
-                    LinkMessage::ConfirmWaiter(id).send(source.face, out)
+                    let pending_call = PendingCall {
+                        started_at_ns: call.started_at.as_nanos(),
+                        confirmed_at_ns: now.as_nanos(),
+                        ..PendingCall::default()
+                    };
+                    LinkMessage::ConfirmCall(id, pending_call).send(source.face, out)
                 }
             }
             LinkMessage::Progress(reports) => {

@@ -263,3 +263,21 @@ fn cancellation_fails_instead_of_moving_to_another_edge() {
         Some((Err(ErrorCode::Unavailable), ReplyOrigin::EdgeLost))
     );
 }
+
+#[test]
+fn confirms_a_moved_call_with_its_original_start_time() {
+    let (mut harness, first) = Harness::start();
+    harness.submit(1, build_request());
+    harness.advance_to(30);
+    harness.close_face(first);
+    let second = harness.accept_dial("b");
+    harness.take_interest(second);
+    harness.send_message(second, LinkMessage::CheckWaiter(1));
+    let call = nearfield_wire::link::PendingCall {
+        confirmed_at_ns: 30_000_000,
+        ..Default::default()
+    };
+    let mut expected = Vec::new();
+    LinkMessage::ConfirmCall(1, call).encode(&mut expected);
+    assert_eq!(harness.out.take_frames(second), [expected]);
+}

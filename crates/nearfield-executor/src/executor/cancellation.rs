@@ -8,7 +8,7 @@ use nearfield_wire::{Key, Outbox, Source, Time};
 
 use super::Executor;
 use crate::Action;
-use crate::cancellations::{Cancellation, LockedJob};
+use crate::cancellations::{Cancellation, Cutoff, LockedJob};
 use crate::job::{Job, Phase, Work};
 use crate::queries::{Answer, QueryResult, Requester};
 use crate::reply::Reply;
@@ -67,7 +67,12 @@ impl<S: Storage> Executor<S> {
                 ..QueryResult::default()
             };
         }
-        let result = self.inspect_work(now, key, cancellation.fence.caller);
+        let mut result = self.inspect_work(now, key, cancellation.fence.caller);
+        // The commit returns this time only if it preceded the canceller's confirmation.
+        result.jobs.push(LockedJob {
+            id: self.jobs.get_process_id(),
+            locked_at_ns: now.as_nanos(),
+        });
         if result.answer <= Answer::Queued || cancellation.is_privileged() {
             self.cancellations.acquire_lock(now, key, cancellation.id);
             self.update_suspension(now, key, out);
@@ -135,14 +140,24 @@ impl<S: Storage> Executor<S> {
                 now,
                 key,
                 is_cancelled,
-                &Reply::new_cancelled(fence.caller),
+                &Reply::new_cancelled(fence.caller, None),
                 out,
             );
         }
         for id in &cancellation.submission_ids {
             self.cancel_submission(now, key, *id, out);
         }
-        if self.cancellations.record_fence(key, fence) || lock_time.is_some() {
+        let is_new_fence = self.cancellations.record_fence(key, fence);
+        let cutoff = match cancellation.is_for_orphan {
+            true => Some(Cutoff::Absent),
+            false => cancellation
+                .find_lock_time(self.jobs.get_process_id())
+                .map(Cutoff::Known),
+        };
+        if let Some(cutoff) = cutoff {
+            self.cancellations.record_cutoff(key, fence, cutoff);
+        }
+        if is_new_fence || lock_time.is_some() {
             self.apply_fence(now, key, fence, out);
         }
         self.release_cancellation_lock(now, key, cancellation, out);

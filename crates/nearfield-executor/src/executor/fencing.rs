@@ -1,7 +1,7 @@
 //! Keeps cancelled work from starting.
 //!
 //! A job is *blocked* while a cancellation locks its identity, and after one until a device
-//! has confirmed that a call is still pending. A replica sends its [`Fence`] ahead of each vote, so a
+//! has confirmed that a later call is pending. A replica sends its [`Fence`] ahead of each vote, so a
 //! node that has missed a cancellation learns of it before it is granted a claim.
 
 use std::time::Duration;
@@ -12,7 +12,7 @@ use nearfield_wire::{ErrorCode, FaceId, Key, Outbox, Time};
 
 use super::Executor;
 use super::admission::Preparation;
-use crate::cancellations::Fence;
+use crate::cancellations::{Cutoff, Fence};
 use crate::job::{Phase, Work};
 use crate::peer_message::PeerMessage;
 use crate::queries::is_legacy_face;
@@ -66,6 +66,7 @@ impl<S: Storage> Executor<S> {
             return self.update_suspension(now, key, out);
         }
         job.waiters.reset_detached_flow();
+        (job.waiters.iter_mut()).for_each(|waiter| waiter.checked_at = None);
         self.check_callers(now, key, out);
     }
 
@@ -82,21 +83,39 @@ impl<S: Storage> Executor<S> {
     /// Asks whether the calls of a cancelled identity are still pending. A copy of a cancelled call
     /// that a router or another node has delayed would otherwise restart the work.
     pub(super) fn check_callers(&mut self, now: Time, key: Key, out: &mut impl Outbox) {
-        if self.jobs.find_job(key).is_some() && self.needs_confirmation(key) {
-            let mut is_confirmed = false;
-            for waiter in self.jobs.get_job(key).waiters.iter_calls() {
-                if is_legacy_face(&self.engine, waiter.face) {
-                    is_confirmed = true;
-                    continue;
-                } else if waiter.is_handoff {
-                    self.send_fence(key, waiter.face, out);
-                }
-                LinkMessage::CheckWaiter(waiter.token).send(waiter.face, out);
+        if let Some((fence, cutoff)) = self.cancellations.find_cutoff(key)
+            && let Some(job) = self.jobs.find_job_mut(key)
+            && !self.engine.has_local_outcome(key)
+        {
+            job.callers_checked_at = now;
+            match cutoff {
+                Cutoff::Unknown => self.start_cutoff_query(now, key, fence, out),
+                Cutoff::Requested => {}
+                Cutoff::Absent | Cutoff::Known(_) => self.send_checks(now, key, out),
             }
-            let job = self.jobs.get_job_mut(key);
-            (job.has_confirmed_caller, job.callers_checked_at) = (is_confirmed, now);
         }
         self.update_suspension(now, key, out);
+    }
+
+    /// A job that is already confirmed asks only about new calls, which may be cancelled ones.
+    fn send_checks(&mut self, now: Time, key: Key, out: &mut impl Outbox) {
+        let job = self.jobs.get_job_mut(key);
+        let was_confirmed = job.has_confirmed_caller;
+        let mut checks = Vec::new();
+        for waiter in job.waiters.iter_mut().filter(|waiter| waiter.is_call()) {
+            if is_legacy_face(&self.engine, waiter.face) {
+                job.has_confirmed_caller = true;
+            } else if !was_confirmed || waiter.checked_at.is_none() && !waiter.is_handoff {
+                waiter.checked_at.get_or_insert(now);
+                checks.push((waiter.face, waiter.token, waiter.is_handoff));
+            }
+        }
+        for (face, token, is_handoff) in checks {
+            if is_handoff {
+                self.send_fence(key, face, out);
+            }
+            LinkMessage::CheckWaiter(token).send(face, out);
+        }
     }
 
     /// The node behind `face` has confirmed that its Interest with `token` is still pending.

@@ -8,6 +8,7 @@ mod admission;
 mod cancellation;
 mod cancellation_rounds;
 mod claims;
+mod cutoffs;
 mod execution;
 mod fencing;
 mod handoff;

@@ -93,6 +93,7 @@ impl<S: Storage> Executor<S> {
                 (self.queries).send_answer(&self.engine, requester, result, out)
             }
             Purpose::Notification => {}
+            Purpose::Cutoff(key, fence) => self.finish_cutoff_query(now, key, fence, &result, out),
             Purpose::Lookup(identity, waiter) => {
                 self.finish_lookup(now, identity, waiter, result, out)
             }

@@ -135,6 +135,10 @@ impl<S: Storage> Executor<S> {
                 }
                 Some(result)
             }
+            QueryKind::Cutoff { sent_at_ns } => Some(
+                self.answer_cutoff_query(now, key, cancellation.fence, sent_at_ns)
+                    .into(),
+            ),
             QueryKind::Abort => {
                 self.release_cancellation_lock(now, key, cancellation, out);
                 Some(QueryResult::default())

@@ -164,6 +164,9 @@ impl<S: Storage> Executor<S> {
                 Ok(LinkMessage::ConfirmWaiter(token)) => {
                     self.handle_confirmation(now, face, token, out)
                 }
+                Ok(LinkMessage::ConfirmCall(token, call)) => {
+                    self.handle_call_confirmation(now, face, token, &call, out)
+                }
                 // A newer router may send messages that this release does not know.
                 _ => {}
             },

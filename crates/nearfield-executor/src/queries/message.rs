@@ -1,8 +1,8 @@
 //! The queries and answers that compute nodes exchange.
 
 use nearfield_membership::Incarnation;
-use nearfield_wire::Key;
 use nearfield_wire::link::RequestState;
+use nearfield_wire::{Capabilities, Key};
 use serde::{Deserialize, Serialize};
 
 use crate::cancellations::{Cancellation, LockedJob};
@@ -24,6 +24,10 @@ pub(crate) enum QueryKind {
     Commit,
     /// Releases the locks of a cancellation that does not commit.
     Abort,
+    /// Asks for the cutoff of a fence, on a clock that shows `sent_at_ns`. Requires `CALL_CUTOFFS`.
+    Cutoff {
+        sent_at_ns: u64,
+    },
 }
 
 /// One node's answer. The greatest of all nodes' answers is the reply.
@@ -44,6 +48,10 @@ pub(crate) enum Answer {
     Started,
     /// The outcome is being saved.
     Finished,
+    /// Answers only [`QueryKind::Cutoff`].
+    Cutoff {
+        time_ns: u64,
+    },
 }
 
 impl Answer {
@@ -128,6 +136,15 @@ pub(crate) struct JobQuery {
 }
 
 impl JobQuery {
+    /// A node that lacks this capability is not asked.
+    pub fn get_required_capability(&self) -> Option<Capabilities> {
+        match self.kind {
+            QueryKind::Commit | QueryKind::Abort => Some(Capabilities::REPLICA_QUERIES),
+            QueryKind::Cutoff { .. } => Some(Capabilities::CALL_CUTOFFS),
+            _ => None,
+        }
+    }
+
     /// Returns what a node of release 0.4.0 is asked instead, if anything.
     pub fn to_legacy_kind(&self) -> Option<QueryKind> {
         let caller = self.cancellation.fence.caller.unwrap_or_default();
@@ -138,7 +155,7 @@ impl JobQuery {
                 caller,
                 is_privileged,
             }),
-            QueryKind::Commit | QueryKind::Abort => None,
+            QueryKind::Commit | QueryKind::Abort | QueryKind::Cutoff { .. } => None,
             kind => Some(kind),
         }
     }

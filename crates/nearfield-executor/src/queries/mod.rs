@@ -10,10 +10,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use nearfield_replication::{Engine, Storage, SyncId};
-use nearfield_wire::{Capabilities, FaceId, Identity, Outbox, Time};
+use nearfield_wire::{Capabilities, FaceId, Identity, Key, Outbox, Time};
 
 pub(crate) use self::message::{Answer, JobQuery, QueryKind, QueryResult};
-pub(crate) use self::rounds::{CancellationRequest, Round};
+pub(crate) use self::rounds::{CancellationRequest, Round, has_replica_quorum};
+use crate::cancellations::Fence;
 use crate::job_directory::JobDirectory;
 use crate::peer_message::PeerMessage;
 use crate::waiters::Waiter;
@@ -45,6 +46,7 @@ pub(crate) enum Purpose {
     /// Ignores it.
     Notification,
     Lookup(Identity, Waiter),
+    Cutoff(Key, Fence),
     Cancellation(Box<CancellationRequest>, Round),
 }
 
@@ -102,7 +104,11 @@ impl Queries {
         faces.dedup();
         let legacy_kind = query.to_legacy_kind();
         let (omitted_faces, queried_faces): (Vec<FaceId>, Vec<FaceId>) = (faces.iter().flatten())
-            .partition(|face| legacy_kind.is_none() && is_legacy_face(engine, **face));
+            .partition(|face| {
+                query
+                    .get_required_capability()
+                    .is_some_and(|required| engine.lacks_capability(**face, required))
+            });
         let id = self.start_query(now, purpose, query, queried_faces.iter().copied());
         for face in queried_faces {
             let includes_directory =
@@ -209,8 +215,10 @@ impl Queries {
             return;
         };
         query.pending_faces.retain(|pending| *pending != face);
-        let is_decided = matches!(query_result.answer, Answer::Running { fraction: Some(_) })
-            || query.is_stop && query_result.answer > Answer::Silent;
+        let is_decided = matches!(
+            query_result.answer,
+            Answer::Running { fraction: Some(_) } | Answer::Cutoff { .. }
+        ) || query.is_stop && query_result.answer > Answer::Silent;
         query.query_result.merge(query_result);
         if is_decided || query.pending_faces.is_empty() {
             self.finished.extend(self.pending.remove(&id));

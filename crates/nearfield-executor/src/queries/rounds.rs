@@ -2,7 +2,7 @@
 
 use nearfield_membership::QUORUM;
 use nearfield_replication::{Engine, Storage};
-use nearfield_wire::Identity;
+use nearfield_wire::{Identity, Key};
 
 use super::{Answer, QueryResult};
 use crate::cancellations::Cancellation;
@@ -101,14 +101,28 @@ impl CancellationRequest {
     /// answered. A silent holder of a submission would also copy it to replicas that restart.
     pub fn is_conclusive(&self, engine: &Engine<impl Storage>, result: &QueryResult) -> bool {
         let (key, answered_nodes) = (self.identity.compute_key(), &result.answered_nodes);
-        let replica_count = (engine.iter_other_replicas(key))
-            .filter(|node| answered_nodes.iter().any(|other| other.node == *node))
-            .count();
         let has_submission =
             !result.submission_ids.is_empty() || !self.cancellation.submission_ids.is_empty();
-        replica_count + usize::from(engine.is_replica(key)) >= QUORUM
+        has_replica_quorum(engine, key, result)
             && (result.claim_holders.iter())
                 .all(|holder| answered_nodes.contains(holder) || engine.is_dead(*holder))
             && !(has_submission && result.has_silent_node)
     }
+}
+
+/// Returns whether a quorum of the replicas of `key` has answered a query of this node.
+pub(crate) fn has_replica_quorum(
+    engine: &Engine<impl Storage>,
+    key: Key,
+    result: &QueryResult,
+) -> bool {
+    let replica_count = (engine.iter_other_replicas(key))
+        .filter(|node| {
+            result
+                .answered_nodes
+                .iter()
+                .any(|other| other.node == *node)
+        })
+        .count();
+    replica_count + usize::from(engine.is_replica(key)) >= QUORUM
 }

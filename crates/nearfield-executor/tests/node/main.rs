@@ -4,6 +4,7 @@ mod admission;
 mod attachments;
 mod children;
 mod cluster;
+mod cutoffs;
 mod deletion;
 mod execution_results;
 mod handoffs;

@@ -4,17 +4,27 @@
 //! cancellation would then end the work of a later call, and that of a call restart cancelled work.
 //! Only one copy of a cancellation is ever confirmed, because a second could kill a second run.
 
-use nearfield_wire::link::LinkMessage;
-use nearfield_wire::{Capabilities, InterestFlags, Method, Outbox};
+use std::collections::BTreeMap;
+
+use nearfield_wire::link::{CallCutoff, LinkMessage, PendingCall};
+use nearfield_wire::{Capabilities, Failure, InterestFlags, Method, Outbox, Time};
 
 use super::Forwarder;
 use crate::Observer;
+use crate::table::entry_id::EntryId;
 use crate::table::face::Face;
 use crate::table::next_hop::HopIndex;
+use crate::table::waiter::Waiter;
 
 impl<O: Observer> Forwarder<O> {
     /// Passes the query on to the senders of the Interest, and answers for those that cannot.
-    pub(super) fn check_waiter(&mut self, hop: HopIndex, token: u64, out: &mut impl Outbox) {
+    pub(super) fn check_waiter(
+        &mut self,
+        now: Time,
+        hop: HopIndex,
+        token: u64,
+        out: &mut impl Outbox,
+    ) {
         let Some(id) = self.find_awaiting_entry(hop, token) else {
             return;
         };
@@ -27,7 +37,7 @@ impl<O: Observer> Forwarder<O> {
         retries.is_pinned = is_cancellation;
         // The reply of an earlier next hop could contradict what this one does once it is confirmed.
         retries.out_records.retain(|record| record.is_refused);
-        let mut is_confirmed = false;
+        let mut oldest_by_caller = BTreeMap::new();
         for waiter in (self.pit.get(id).iter_waiters()).filter(|waiter| waiter.is_interested()) {
             // A device that has moved to another edge router may have had its reply there.
             let can_ask = match waiter.face.is_device() {
@@ -36,21 +46,75 @@ impl<O: Observer> Forwarder<O> {
             };
             match waiter.get_link().filter(|_| can_ask) {
                 Some((face, token)) => LinkMessage::CheckWaiter(token).send(face, out),
-                None => is_confirmed = true,
+                None => {
+                    let oldest = oldest_by_caller.entry(waiter.caller).or_insert(waiter);
+                    *oldest = std::cmp::min_by_key(*oldest, waiter, |call| call.get_start_time());
+                }
             }
         }
-        if is_confirmed {
-            LinkMessage::ConfirmWaiter(token).send(self.fib.get_hop(hop).face, out);
+        for waiter in oldest_by_caller.into_values() {
+            self.send_confirmation(id, describe_call(now, &self.config.name, waiter), out);
         }
     }
 
     /// Passes the answer from `face` on to the current next hop.
-    pub(super) fn confirm_waiter(&self, face: &Face, token: u64, out: &mut impl Outbox) {
+    pub(super) fn confirm_waiter(
+        &mut self,
+        now: Time,
+        face: &Face,
+        token: u64,
+        call: Option<PendingCall<'_>>,
+        out: &mut impl Outbox,
+    ) {
         let Some(id) = face.find_request(token) else {
             return;
         };
-        if let Some(hop) = self.pit.get_hop(id) {
-            LinkMessage::ConfirmWaiter(id.to_token()).send(self.fib.get_hop(hop).face, out);
+        if !face.is_device() {
+            return self.send_confirmation(id, call, out);
         }
+        let is_sender =
+            |waiter: &&mut Waiter| waiter.face.id == face.id && waiter.get_key(id) == token;
+        let Some(waiter) = self.pit.get_mut(id).iter_waiters_mut().find(is_sender) else {
+            return;
+        };
+        if let Some(call) = call {
+            waiter.lower_start_time(call.compute_latest_start(now));
+        }
+        let call = describe_call(now, &self.config.name, waiter);
+        self.send_confirmation(id, call, out);
     }
+
+    fn send_confirmation(&self, id: EntryId, call: Option<PendingCall<'_>>, out: &mut impl Outbox) {
+        let Some(hop) = self.pit.get_hop(id).map(|hop| self.fib.get_hop(hop)) else {
+            return;
+        };
+        let message = match call.filter(|_| hop.capabilities.contains(Capabilities::CALL_CUTOFFS)) {
+            Some(call) => LinkMessage::ConfirmCall(id.to_token(), call),
+            None => LinkMessage::ConfirmWaiter(id.to_token()),
+        };
+        message.send(hop.face, out);
+    }
+
+    /// Returns whether `failure` is a cancellation that is limited to calls other than `waiter`.
+    pub(super) fn is_exempt_from_cancellation(&self, waiter: &Waiter, failure: &Failure) -> bool {
+        let is_selected = |cutoff: &CallCutoff| match waiter.face.is_device() {
+            true => {
+                cutoff.edge == self.config.name
+                    && waiter.get_start_time().as_nanos() < cutoff.time_ns
+            }
+            // That router selects among its own waiters.
+            false => (waiter.face.peer.capabilities).contains(Capabilities::CALL_CUTOFFS),
+        };
+        (failure.cancelled_caller).is_some_and(|caller| caller != waiter.caller)
+            || !failure.call_cutoff.as_deref().is_none_or(is_selected)
+    }
+}
+
+fn describe_call<'a>(now: Time, edge: &'a str, waiter: &Waiter) -> Option<PendingCall<'a>> {
+    (waiter.face.is_device() && waiter.method.may_start_work()).then(|| PendingCall {
+        started_at_ns: waiter.get_start_time().as_nanos(),
+        confirmed_at_ns: now.as_nanos(),
+        edge,
+        caller: waiter.caller,
+    })
 }

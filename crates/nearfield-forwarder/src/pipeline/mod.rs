@@ -242,8 +242,13 @@ impl<O: Observer> Forwarder<O> {
                 self.handle_transfer(now, id, face, message, out)
             }
             (LinkMessage::Status(status), Some(hop)) => self.handle_status(now, hop, status, out),
-            (LinkMessage::CheckWaiter(token), Some(hop)) => self.check_waiter(hop, token, out),
-            (LinkMessage::ConfirmWaiter(token), _) => self.confirm_waiter(face, token, out),
+            (LinkMessage::CheckWaiter(token), Some(hop)) => self.check_waiter(now, hop, token, out),
+            (LinkMessage::ConfirmWaiter(token), _) => {
+                self.confirm_waiter(now, face, token, None, out)
+            }
+            (LinkMessage::ConfirmCall(token, call), _) => {
+                self.confirm_waiter(now, face, token, Some(call), out)
+            }
             (LinkMessage::Update(update), _) => self.handle_update(now, face, update, out),
             _ => self.replier.statistics.invalid_frames += 1,
         }

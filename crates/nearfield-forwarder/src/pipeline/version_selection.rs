@@ -21,11 +21,7 @@ impl<O: Observer> Forwarder<O> {
         reply: Reply<'_>,
     ) -> Option<Rc<Target>> {
         let arrived_at = match reply {
-            // The executor had not yet heard of this waiter when another caller cancelled.
-            Reply::Failure(failure)
-                if (failure.cancelled_caller)
-                    .is_some_and(|caller| caller != waiter.get_scheduling_options().caller) =>
-            {
+            Reply::Failure(failure) if self.is_exempt_from_cancellation(waiter, failure) => {
                 return Some(request.target.clone());
             }
             Reply::Failure(failure)

@@ -62,19 +62,24 @@ enum Token {
     Boxed(Box<BoxedToken>, u8),
 }
 
-/// A `traceparent` shares the allocation of a long token, so that it enlarges no other waiter.
+/// Rare fields share the allocation of a long token, so that they enlarge no other waiter.
 #[derive(Debug)]
 struct BoxedToken {
     bytes: [u8; MAX_TOKEN_BYTES],
     traceparent: Option<Traceparent>,
+    started_at: Option<Time>,
 }
 
 impl Token {
     #[cold]
-    fn new_boxed(token: &[u8], traceparent: Option<Traceparent>) -> Self {
+    fn new_boxed(token: &[u8], traceparent: Option<Traceparent>, started_at: Option<Time>) -> Self {
         let bytes = pad_token(token);
         Self::Boxed(
-            Box::new(BoxedToken { bytes, traceparent }),
+            Box::new(BoxedToken {
+                bytes,
+                traceparent,
+                started_at,
+            }),
             token.len() as u8,
         )
     }
@@ -92,7 +97,7 @@ impl Waiter {
         let token = match token.try_into() {
             Ok(token) => Token::Inline(token, 8),
             Err(_) if token.len() < 8 => Token::Inline(pad_token(token), token.len() as u8),
-            Err(_) => Token::new_boxed(token, None),
+            Err(_) => Token::new_boxed(token, None, None),
         };
         Self {
             requester: if face.is_device() {
@@ -194,7 +199,23 @@ impl Waiter {
     #[inline]
     pub fn set_traceparent(&mut self, traceparent: Option<Traceparent>) {
         if traceparent.is_some() {
-            self.token = Token::new_boxed(self.get_token(), traceparent);
+            self.token = Token::new_boxed(self.get_token(), traceparent, None);
+        }
+    }
+
+    /// Returns an upper bound of the time at which the device made the call.
+    pub fn get_start_time(&self) -> Time {
+        match &self.token {
+            Token::Inline(..) => self.arrived_at,
+            Token::Boxed(token, _) => token.started_at.unwrap_or(self.arrived_at),
+        }
+    }
+
+    /// A call that has moved from another edge router started before it arrived.
+    pub fn lower_start_time(&mut self, started_at: Time) {
+        if started_at < self.get_start_time() {
+            self.token =
+                Token::new_boxed(self.get_token(), self.get_traceparent(), Some(started_at));
         }
     }
 

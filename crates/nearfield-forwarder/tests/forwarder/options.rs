@@ -1,6 +1,8 @@
 //! Deadlines, priorities, withdrawal, lookups and cancellations.
 
-use nearfield_wire::link::{InterestUpdate, LinkMessage, RequestState, StatusReply};
+use nearfield_wire::link::{
+    CallCutoff, InterestUpdate, LinkMessage, PendingCall, RequestState, StatusReply,
+};
 use nearfield_wire::{
     ErrorCode, InterestFlags, InterestOptions, Method, Packet, Peer, Priority, Source,
 };
@@ -326,4 +328,61 @@ fn cancellation_by_one_caller_spares_callers_that_the_executor_did_not_know() {
         assert_eq!(network.take_replies(device), [Ok(encode_params(1))]);
     }
     network.assert_tables_empty();
+}
+
+/// Returns the cutoff that selects only the first confirmed call of `job`.
+fn take_earliest_cutoff(network: &mut Network, job: &Job) -> CallCutoff {
+    let cutoffs = network.take_frames(job.node, |_, frame| match parse_link_message(frame)? {
+        LinkMessage::ConfirmCall(_, call) => Some(CallCutoff {
+            edge: call.edge.into(),
+            time_ns: call.started_at_ns + 1,
+        }),
+        _ => None,
+    });
+    cutoffs
+        .into_iter()
+        .min_by_key(|cutoff| cutoff.time_ns)
+        .unwrap()
+}
+
+#[test]
+fn cancellation_with_a_cutoff_spares_later_calls() {
+    for has_moved in [false, true] {
+        let (mut network, zone) = create_zone(1, 1);
+        network.advance_ms(100);
+        let job = network.start_job(&zone, &Call::new(1));
+        network.advance_ms(10);
+        // One merges at the edge router, and one at the zone router.
+        let mut devices = network.add_devices(&zone, 2);
+        for device in &devices {
+            network.send_call(*device, &Call::new(1));
+        }
+        devices.insert(usize::from(has_moved), zone.devices[0]);
+        network.send_frame(job.face, |buffer| {
+            LinkMessage::CheckWaiter(job.token).encode(buffer)
+        });
+        if has_moved {
+            // This call started 50 ms ago, at another edge router.
+            let call = PendingCall {
+                confirmed_at_ns: 50_000_000,
+                ..PendingCall::default()
+            };
+            let token = nearfield_wire::link::decode_token(&Call::new(1).token).unwrap();
+            network.send_frame(network.list_faces(devices[0])[0], |buffer| {
+                LinkMessage::ConfirmCall(token, call).encode(buffer)
+            });
+        }
+        let failure = nearfield_wire::Failure {
+            call_cutoff: Some(take_earliest_cutoff(&mut network, &job).into()),
+            ..nearfield_wire::Failure::new(ErrorCode::Cancelled, "scripted")
+        };
+        network.send_nack(&job, &failure, None);
+        network.assert_failure(devices[0], ErrorCode::Cancelled);
+        let job = expect_one(network.take_jobs(&zone.computes));
+        network.send_result(&job);
+        for device in &devices[1..] {
+            assert_eq!(network.take_replies(*device), [Ok(encode_params(1))]);
+        }
+        network.assert_tables_empty();
+    }
 }

@@ -3,12 +3,14 @@
 //! They travel as postcard values on [`Channel::Link`]. Postcard identifies a variant by its index,
 //! so new variants go at the end of an enum.
 
+mod confirmation;
 mod load;
 mod routes;
 mod transfer;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::confirmation::{CallCutoff, PendingCall, convert_cutoff};
 pub use self::load::{CANNOT_SERVE, FunctionLoad, FunctionShares, LoadReport, ZoneLoad};
 pub use self::routes::{
     Announcement, CallsByVersion, FunctionClass, FunctionRoute, NodeAddress, VERSION_TTL,
@@ -62,6 +64,10 @@ pub enum LinkMessage<'a> {
     CheckWaiter(u64),
     /// Answers that it does. Otherwise there is no answer.
     ConfirmWaiter(u64),
+    /// The same answer for a call. It travels as a [`LinkMessage::ConfirmWaiter`] followed by the
+    /// call, which release 0.5.0 ignores. Between nodes it requires
+    /// [`Capabilities::CALL_CUTOFFS`](crate::Capabilities::CALL_CUTOFFS).
+    ConfirmCall(u64, #[serde(borrow)] PendingCall<'a>),
 }
 
 impl<'a> LinkMessage<'a> {
@@ -82,6 +88,11 @@ impl<'a> LinkMessage<'a> {
         {
             status.version = crate::decode_message(trailer)?;
         }
+        if let Self::ConfirmWaiter(token) = message
+            && !trailer.is_empty()
+        {
+            message = Self::ConfirmCall(token, crate::decode_message(trailer)?);
+        }
         Ok(message)
     }
 
@@ -95,6 +106,10 @@ impl<'a> LinkMessage<'a> {
         }
         if let Self::Status(status) = self {
             return crate::encode_message(buffer, Channel::Link, &(self, status.version));
+        }
+        if let Self::ConfirmCall(token, call) = self {
+            let message = (Self::ConfirmWaiter(*token), call);
+            return crate::encode_message(buffer, Channel::Link, &message);
         }
         if !self.is_bulk() {
             return crate::encode_message(buffer, Channel::Link, self);

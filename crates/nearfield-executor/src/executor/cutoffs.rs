@@ -1,0 +1,132 @@
+//! Cancels the calls that preceded a cancellation, but reach this node only after it.
+//!
+//! A failover moves such a call, and its device still waits, so only its start time tells it from a
+//! later call. Routers may have merged both kinds into one Interest, so they apply the [`Cutoff`].
+
+use std::time::Duration;
+
+use nearfield_replication::Storage;
+use nearfield_wire::link::{CallCutoff, PendingCall, convert_cutoff};
+use nearfield_wire::{FaceId, Key, Outbox, Time};
+
+use super::Executor;
+use crate::cancellations::{Cancellation, Cutoff, Fence};
+use crate::queries::{Answer, Purpose, QueryKind, QueryResult, has_replica_quorum};
+use crate::reply::Reply;
+use crate::waiters::Waiter;
+
+/// A slower confirmation is repeated if its delay leaves the order of call and cutoff open.
+const MAX_CONFIRMATION_DELAY: Duration = Duration::from_millis(20);
+
+/// A check that is sent this long after the cutoff is not repeated, since a link may always be slow.
+const RECHECK_PERIOD: Duration = Duration::from_secs(1);
+
+impl<S: Storage> Executor<S> {
+    /// Asks the replicas for the cutoff of a cancellation whose first round this node has missed.
+    pub(super) fn start_cutoff_query(
+        &mut self,
+        now: Time,
+        key: Key,
+        fence: Fence,
+        out: &mut impl Outbox,
+    ) {
+        self.cancellations
+            .record_cutoff(key, fence, Cutoff::Requested);
+        let kind = QueryKind::Cutoff {
+            sent_at_ns: now.as_nanos(),
+        };
+        let cancellation = Cancellation {
+            fence,
+            ..Cancellation::default()
+        };
+        let mut query = self.create_query(&self.jobs.get_job(key).identity, kind, cancellation);
+        query.includes_directory = false;
+        self.query_replicas(now, Purpose::Cutoff(key, fence), query, out);
+    }
+
+    pub(super) fn answer_cutoff_query(
+        &self,
+        now: Time,
+        key: Key,
+        fence: Fence,
+        sent_at_ns: u64,
+    ) -> Answer {
+        match self.cancellations.find_cutoff(key) {
+            Some((latest_fence, Cutoff::Known(cutoff))) if latest_fence == fence => {
+                Answer::Cutoff {
+                    time_ns: convert_cutoff(now, cutoff, sent_at_ns),
+                }
+            }
+            _ => Answer::Absent,
+        }
+    }
+
+    pub(super) fn finish_cutoff_query(
+        &mut self,
+        now: Time,
+        key: Key,
+        fence: Fence,
+        result: &QueryResult,
+        out: &mut impl Outbox,
+    ) {
+        let cutoff = match result.answer {
+            Answer::Cutoff { time_ns } => Cutoff::Known(Time::from_nanos(time_ns)),
+            _ if has_replica_quorum(&self.engine, key, result) => Cutoff::Absent,
+            _ => Cutoff::Unknown,
+        };
+        self.cancellations.record_cutoff(key, fence, cutoff);
+        // Otherwise the calls fail as unconfirmed, and the next one asks again.
+        if self.cancellations.find_cutoff(key) != Some((fence, Cutoff::Unknown)) {
+            self.check_callers(now, key, out);
+        }
+    }
+
+    /// `call` is one of those behind the Interest with `token` from `face`.
+    pub(super) fn handle_call_confirmation(
+        &mut self,
+        now: Time,
+        face: FaceId,
+        token: u64,
+        call: &PendingCall<'_>,
+        out: &mut impl Outbox,
+    ) {
+        let Some(key) = self.jobs.find_key(face, token) else {
+            return;
+        };
+        let (fence, cutoff) = match self.cancellations.find_cutoff(key) {
+            // It answers a check under an earlier fence.
+            Some((_, Cutoff::Unknown | Cutoff::Requested)) => return,
+            Some((fence, Cutoff::Known(cutoff)))
+                if fence.caller.is_none_or(|caller| caller == call.caller) =>
+            {
+                (fence, cutoff)
+            }
+            _ => return self.handle_confirmation(now, face, token, out),
+        };
+        let is_sender = |waiter: &Waiter| (waiter.face, waiter.token) == (face, token);
+        let sender = (self.jobs.get_job(key).waiters.iter_calls()).find(|waiter| is_sender(waiter));
+        let Some(checked_at) = sender.and_then(|waiter| waiter.checked_at) else {
+            return;
+        };
+        let time_ns = convert_cutoff(now, cutoff, call.confirmed_at_ns);
+        let delay = now - checked_at;
+        let needs_recheck = delay > MAX_CONFIRMATION_DELAY
+            && checked_at < cutoff + RECHECK_PERIOD
+            && call.compute_latest_start(checked_at) < cutoff;
+        if call.started_at_ns >= time_ns && !needs_recheck {
+            return self.handle_confirmation(now, face, token, out);
+        }
+        // The calls that this does not select arrive again, and are checked again.
+        let call_cutoff = CallCutoff {
+            edge: call.edge.into(),
+            time_ns,
+        };
+        let reply = Reply::new_cancelled(fence.caller, Some(call_cutoff));
+        self.answer_waiters(now, key, is_sender, &reply, out);
+        let job = self.jobs.get_job_mut(key);
+        if !job.has_confirmed_caller {
+            job.waiters.reset_detached_flow();
+        }
+        self.update_suspension(now, key, out);
+    }
+}

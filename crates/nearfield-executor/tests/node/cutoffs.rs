@@ -1,0 +1,129 @@
+//! Calls that reach a node only after the cancellation of their work.
+
+use std::time::Duration;
+
+use nearfield_wire::link::{LinkMessage, PendingCall, RequestState};
+use nearfield_wire::{ErrorCode, InterestFlags, Method, Time};
+
+use crate::cluster::*;
+
+/// The edge router's clock is this far ahead of the nodes'.
+const EDGE_OFFSET: Duration = Duration::from_secs(500);
+
+/// Cancels queued request 3 of caller 1 while node 1 is paused, so that only the other nodes know
+/// when. Returns the times of the call and of the cancellation's reply. All slots are then free.
+fn cancel_request() -> (Cluster, Time, Time) {
+    let mut cluster = Cluster::with_slots(1);
+    for number in 0..4 {
+        cluster.send_interest(number as usize % 3, &create_plain_identity(number));
+    }
+    let called_at = cluster.now;
+    cluster.advance_time(50);
+    cluster.hosts[1].is_paused = true;
+    let call = Call {
+        method: Method::Cancel,
+        ..Call::new()
+    };
+    let cancel = cluster.send_call(2, &create_plain_identity(3), call);
+    cluster.advance_time(650);
+    let expected = Reply::Status(RequestState::Cancelled, None);
+    assert_eq!(cluster.get_reply(cancel), Some(expected));
+    let cancelled_at = cluster.now;
+    cluster.advance_time(50);
+    cluster.hosts[1].is_paused = false;
+    for index in 0..NODE_COUNT {
+        cluster.hosts[index].confirms_cancellations = false;
+        cluster.finish_execution(index, Ok(b""));
+    }
+    (cluster, called_at, cancelled_at)
+}
+
+fn send_detached_call(cluster: &mut Cluster, node_index: usize) -> u64 {
+    let call = Call::new().with_flags(InterestFlags::DETACH);
+    cluster.send_call(node_index, &create_plain_identity(3), call)
+}
+
+fn confirm_call(
+    cluster: &mut Cluster,
+    node_index: usize,
+    token: u64,
+    caller: u64,
+    started_at: Time,
+) {
+    let call = PendingCall {
+        started_at_ns: (started_at + EDGE_OFFSET).as_nanos(),
+        confirmed_at_ns: (cluster.now + EDGE_OFFSET).as_nanos(),
+        edge: "edge",
+        caller,
+    };
+    let message = LinkMessage::ConfirmCall(token, call);
+    cluster.hosts[node_index].push_frame(ROUTER, |buffer| message.encode(buffer));
+    cluster.advance_time(10);
+}
+
+#[test]
+fn earlier_call_is_cancelled_on_any_node() {
+    for node_index in 0..NODE_COUNT {
+        let (mut cluster, called_at, cancelled_at) = cancel_request();
+        let token = send_detached_call(&mut cluster, node_index);
+        confirm_call(&mut cluster, node_index, token, 1, called_at);
+        assert_eq!(cluster.count_executions(), 3);
+        let failure = &cluster.hosts[node_index].failures[&token];
+        assert_eq!(
+            (failure.code, failure.cancelled_caller),
+            (ErrorCode::Cancelled, Some(1))
+        );
+        let cutoff = Time::from_nanos(failure.call_cutoff.as_ref().unwrap().time_ns) - EDGE_OFFSET;
+        assert!(called_at < cutoff && cutoff <= cancelled_at);
+        cluster.assert_idle();
+    }
+}
+
+#[test]
+fn later_call_and_other_callers_earlier_call_run_on_any_node() {
+    for node_index in 0..NODE_COUNT {
+        for caller in [1, 2] {
+            let (mut cluster, called_at, cancelled_at) = cancel_request();
+            let token = send_detached_call(&mut cluster, node_index);
+            let started_at = if caller == 1 { cancelled_at } else { called_at };
+            confirm_call(&mut cluster, node_index, token, caller, started_at);
+            assert_eq!(cluster.count_executions(), 4);
+        }
+    }
+}
+
+#[test]
+fn earlier_call_does_not_join_the_run_of_a_later_call() {
+    let (mut cluster, called_at, cancelled_at) = cancel_request();
+    let tokens = [cancelled_at, called_at].map(|started_at| {
+        let token = send_detached_call(&mut cluster, 0);
+        confirm_call(&mut cluster, 0, token, 1, started_at);
+        token
+    });
+    cluster.end_execution(
+        0,
+        &create_plain_identity(3),
+        ExecutionResult::Result("three".into()),
+    );
+    let expected = [
+        Reply::Result(b"three".into()),
+        Reply::Failure(ErrorCode::Cancelled),
+    ];
+    assert_eq!(
+        tokens.map(|token| cluster.get_reply(token).unwrap()),
+        expected
+    );
+}
+
+#[test]
+fn delayed_confirmation_of_an_earlier_call_starts_no_run() {
+    let (mut cluster, called_at, _) = cancel_request();
+    let token = send_detached_call(&mut cluster, 0);
+    cluster.hosts[0].is_paused = true;
+    confirm_call(&mut cluster, 0, token, 1, called_at);
+    cluster.advance_time(200);
+    cluster.hosts[0].is_paused = false;
+    cluster.advance_time(10);
+    assert_eq!(cluster.count_executions(), 3);
+    assert!(cluster.hosts[0].failures[&token].call_cutoff.is_some());
+}
