@@ -106,7 +106,7 @@ impl DiskStorage {
 
     pub fn get_usage(&self) -> DiskUsage {
         let mut usage = self.maintenance.space.get_usage();
-        if self.syncer.is_blocked() {
+        if self.syncer.is_blocked() || self.syncer.is_stalled() {
             usage.free_bytes = 0;
         }
         usage
@@ -289,6 +289,9 @@ impl Storage for DiskStorage {
     }
 
     fn get_reserve_bytes(&self) -> u64 {
+        if self.syncer.is_stalled() {
+            return 0;
+        }
         let log_bytes = self.log.get_unused_bytes(!self.maintenance.is_flushing());
         self.maintenance.space.get_available_bytes() + log_bytes
     }

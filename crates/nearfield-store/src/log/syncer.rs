@@ -2,9 +2,9 @@
 
 use std::collections::VecDeque;
 use std::os::unix::fs::FileExt;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Condvar, Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use nearfield_replication::{StorageError, SyncId};
 
@@ -17,6 +17,9 @@ const PAGE_BYTES: u64 = 4096;
 /// A batch's buffer is kept for the next batch unless it has grown beyond this.
 const MAX_SPARE_BYTES: usize = 64 << 10;
 const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// The log is stalled once this many bytes wait and no write has completed for `STALL_TIMEOUT`.
+const STALL_BACKLOG_BYTES: u64 = 64 << 20;
+const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) type SyncCallback = Box<dyn Fn(Result<SyncId>) + Send + Sync>;
 
@@ -34,6 +37,8 @@ struct State {
     /// An empty buffer for the next batch, so that a sync allocates nothing.
     spare_buffer: Vec<u8>,
     synced_position: LogPosition,
+    /// When the backlog reached `STALL_BACKLOG_BYTES`, or a later write left it at least as long.
+    backlog_start_time: Option<Instant>,
     /// Whether the thread sleeps until it is notified.
     is_idle: bool,
     /// Syncs wait while this is set, which slows writers down to the rate of flushes.
@@ -44,6 +49,8 @@ struct State {
 pub(crate) struct Syncer {
     on_synced: SyncCallback,
     is_blocked: AtomicBool,
+    /// The length of the frames that are submitted and not synced. It changes only under the lock.
+    backlog_bytes: AtomicU64,
     state: Mutex<State>,
     state_changed: Condvar,
 }
@@ -53,6 +60,7 @@ impl Syncer {
         Self {
             on_synced,
             is_blocked: AtomicBool::new(false),
+            backlog_bytes: AtomicU64::new(0),
             state: Mutex::new(State {
                 synced_position,
                 ..State::default()
@@ -70,9 +78,25 @@ impl Syncer {
         self.is_blocked.load(Ordering::Relaxed)
     }
 
+    /// Returns whether writes accumulate in memory, because the disk hangs or is far too slow.
+    pub fn is_stalled(&self) -> bool {
+        self.has_long_backlog()
+            && (self.lock_state().backlog_start_time)
+                .is_some_and(|time| time.elapsed() >= STALL_TIMEOUT)
+    }
+
+    fn has_long_backlog(&self) -> bool {
+        self.backlog_bytes.load(Ordering::Relaxed) >= STALL_BACKLOG_BYTES
+    }
+
     /// Queues `frames` for `position`, where the previous ones ended. `sync` completes after them.
     pub fn submit_frames(&self, position: LogPosition, frames: &[u8], sync: Option<SyncId>) {
         let mut state = self.lock_state();
+        self.backlog_bytes
+            .fetch_add(frames.len() as u64, Ordering::Relaxed);
+        if self.has_long_backlog() {
+            state.backlog_start_time.get_or_insert_with(Instant::now);
+        }
         match state.batches.back_mut() {
             Some(batch) if batch.position.segment == position.segment => {
                 batch.frames.extend_from_slice(frames);
@@ -130,6 +154,9 @@ impl Syncer {
             }
             self.is_blocked.store(false, Ordering::Relaxed);
             let mut state = self.lock_state();
+            self.backlog_bytes
+                .fetch_sub(end - batch.position.offset, Ordering::Relaxed);
+            state.backlog_start_time = self.has_long_backlog().then(Instant::now);
             state.synced_position = LogPosition {
                 offset: end,
                 ..batch.position

@@ -4,8 +4,8 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, Instant};
 
-use nearfield_replication::{Storage, StorageError, Table};
-use nearfield_store::StoreSettings;
+use nearfield_replication::{Storage, StorageError, SyncId, Table};
+use nearfield_store::{DiskStorage, StoreSettings};
 use tempfile::TempDir;
 use walkdir::WalkDir;
 
@@ -265,4 +265,34 @@ fn descriptors_do_not_grow_with_the_store() {
         .filter(|path| path.starts_with(directory.path()))
         .count();
     assert!(descriptor_count < 100, "{descriptor_count}");
+}
+
+#[test]
+fn a_store_is_full_while_its_log_stalls_with_a_backlog() {
+    let directory = TempDir::new().unwrap();
+    // The sync thread waits in the callback, as it would in a write to a hung disk.
+    let (resume_sender, resume_receiver) = crossbeam_channel::bounded::<()>(0);
+    let (sync_sender, syncs) = crossbeam_channel::unbounded();
+    let on_synced = move |result| {
+        sync_sender.send(result).unwrap();
+        let _ = resume_receiver.recv();
+    };
+    let mut storage =
+        DiskStorage::open(directory.path(), build_settings(), on_synced, || {}).unwrap();
+    // After a panic this is dropped before `storage`, which joins the sync thread.
+    let stall_guard = resume_sender;
+    storage.request_sync(SyncId(0));
+    assert_eq!(syncs.recv().unwrap(), Ok(SyncId(0)));
+    for _ in 0..1024 {
+        storage
+            .put(Table::Segments, b"key", &[7; 64 << 10])
+            .unwrap();
+        storage.write_log().unwrap();
+    }
+    storage.request_sync(SyncId(1));
+    wait_until("the store is full", || storage.get_free_bytes() == 0);
+    assert_eq!(storage.get_reserve_bytes(), 0);
+    drop(stall_guard);
+    assert_eq!(syncs.recv().unwrap(), Ok(SyncId(1)));
+    assert!(storage.get_free_bytes() > 0 && storage.get_reserve_bytes() > 0);
 }
