@@ -1,6 +1,7 @@
 //! Creates a store's files, and checks and upgrades their format version.
 //!
-//! Format 2 adds compressed outcomes to format 1, so an upgrade changes only the version number.
+//! Format 2 adds compressed outcomes to format 1, and format 3 adds escaped values, so an upgrade
+//! changes only the version number.
 
 use std::fs::{self, File};
 use std::io::ErrorKind;
@@ -19,7 +20,7 @@ use crate::tree::{self, Tree, TreeWriter};
 const FILE_NAME: &str = "format";
 const INCOMPLETE_FILE_NAME: &str = "incomplete";
 const PREFIX: &str = "nearfield-store ";
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 /// Format 1 kept a tree without data here.
 const OBSOLETE_DIRECTORY_NAME: &str = "empty-tree";
 

@@ -1,7 +1,8 @@
 //! Compresses each outcome by itself, with a Zstandard dictionary that is trained on earlier ones.
 //!
 //! An encoded value is [`MARKER`], the postcard encoding of a dictionary id and a Zstandard frame
-//! without its magic number, and padding. Any other value is stored as it is, as in format 1.
+//! without its magic number, and padding. Any other value is not compressed, as in format 1.
+//! Both kinds then pass through [`escape_value`].
 
 use std::borrow::Cow;
 use std::cell::RefCell;
@@ -19,7 +20,8 @@ use zstd::zstd_safe::{
 
 use super::dictionaries::{DictionaryFiles, DictionaryId};
 use super::engine::SEPARATED_VALUE_LENGTH;
-use crate::error::{JobError, JobResult, PathContext, Result};
+use super::escaping::{escape_value, unescape_value};
+use crate::error::{JobError, JobResult, Result, build_corruption_error};
 use crate::key::has_table;
 use crate::threads::NO_PANIC;
 
@@ -89,11 +91,8 @@ impl Compressor {
                 <= ADOPTION_PERCENTAGE * self.sum_lengths(&samples)
         {
             let files = &decompressor.files;
-            let convert_error = |error| JobError::from_engine(error, &files.directory);
-            let highest_id = files.find_highest_id().map_err(convert_error)?;
-            candidate.dictionary_id = highest_id.unwrap_or(EMPTY_DICTIONARY_ID) + 1;
-            (files.write_dictionary(candidate.dictionary_id, &dictionary))
-                .map_err(convert_error)?;
+            candidate.dictionary_id = (files.add_dictionary(&dictionary))
+                .map_err(|error| JobError::from_engine(error, &files.directory))?;
             *self = candidate;
         }
         self.outcomes_until_training = OUTCOMES_PER_TRAINING;
@@ -101,6 +100,10 @@ impl Compressor {
     }
 
     pub fn encode_value<'a>(&mut self, key: &[u8], value: &'a [u8]) -> Cow<'a, [u8]> {
+        escape_value(key, self.compress_value(key, value))
+    }
+
+    fn compress_value<'a>(&mut self, key: &[u8], value: &'a [u8]) -> Cow<'a, [u8]> {
         if !has_table(key, Table::Outcomes) {
             return value.into();
         }
@@ -148,16 +151,19 @@ impl Decompressor {
     }
 
     pub fn decode_value(&self, key: &[u8], value: Slice) -> Result<Bytes> {
+        let value = unescape_value(key, value).ok_or_else(|| {
+            build_corruption_error(&self.files.directory, "an escaped value is truncated")
+        })?;
         match value.strip_prefix(&MARKER) {
             Some(fields) if has_table(key, Table::Outcomes) => {
-                (self.decompress_outcome(fields).map(Bytes::from)).with_path(&self.files.directory)
+                self.decompress_outcome(fields).map(Bytes::from)
             }
             _ => Ok(Bytes::from_owner(value)),
         }
     }
 
-    fn decompress_outcome(&self, fields: &[u8]) -> io::Result<Vec<u8>> {
-        let build_error = |reason: &str| io::Error::new(io::ErrorKind::InvalidData, reason);
+    fn decompress_outcome(&self, fields: &[u8]) -> Result<Vec<u8>> {
+        let build_error = |reason: &str| build_corruption_error(&self.files.directory, reason);
         let (dictionary_id, frame): (_, &[u8]) = postcard::from_bytes(fields)
             .map_err(|_| build_error("a compressed outcome is truncated"))?;
         let dictionary = self.load_dictionary(dictionary_id)?;
@@ -173,7 +179,7 @@ impl Decompressor {
         Ok(outcome)
     }
 
-    fn load_dictionary(&self, id: DictionaryId) -> io::Result<Arc<DDict<'static>>> {
+    fn load_dictionary(&self, id: DictionaryId) -> Result<Arc<DDict<'static>>> {
         let mut dictionaries = self.dictionaries.lock().expect(NO_PANIC);
         if !dictionaries.contains_key(&id) {
             dictionaries.insert(

@@ -3,10 +3,12 @@
 mod compression;
 mod dictionaries;
 mod engine;
+mod escaping;
 mod filter;
 mod flush;
 mod job_control;
 mod salvage;
+mod value_file;
 mod writeback;
 
 use std::path::{Path, PathBuf};
@@ -14,6 +16,7 @@ use std::sync::{Arc, RwLock, RwLockWriteGuard};
 
 use bytes::Bytes;
 use compression::Decompressor;
+use dictionaries::DictionaryFiles;
 use engine::{Engine, TABLE_DIRECTORY_NAME, VALUE_DIRECTORY_NAME};
 pub(crate) use filter::FilterBuild;
 use filter::OutcomeFilter;
@@ -21,7 +24,8 @@ pub(crate) use flush::TreeWriter;
 use job_control::{JobControl, JobKind};
 use lsm_tree::compaction::Leveled;
 use lsm_tree::{AbstractTree, AnyTree, Guard, SeqNo, Slice};
-pub(crate) use salvage::{DamagedTree, iter_intact_records};
+pub(crate) use salvage::DamagedTree;
+pub(crate) use value_file::iter_intact_records;
 
 use crate::StoreSettings;
 use crate::checkpoint::Checkpoint;
@@ -127,6 +131,7 @@ impl Tree {
         if path.exists() {
             resync_directory(&path)?;
         }
+        DictionaryFiles::new(directory).repair_copies()?;
         let control = Arc::new(JobControl::default());
         Ok(Self {
             engine: RwLock::new(Some(Engine::open(&path, settings, &control, None)?)),

@@ -3,25 +3,30 @@
 //! The engine has no repair tool, and does not open without an intact manifest and every file's
 //! metadata. Value files need neither: each record has a magic number, a checksum and its key.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::ops::Bound;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use bytes::Bytes;
-use lsm_tree::{AbstractTree, AnyTree, Guard, SequenceNumberCounter, Slice};
-use memchr::memmem;
+use lsm_tree::{
+    AbstractTree, AnyTree, Cache, Checksum, Guard, InternalValue, SequenceNumberCounter, Slice,
+    Table, ValueType,
+};
 use nearfield_replication::StorageError;
-use xxhash_rust::xxh3::xxh3_128;
 
 use super::compression::Decompressor;
-use super::engine::{SEPARATED_VALUE_LENGTH, VALUE_DIRECTORY_NAME, build_config, verify_manifest};
+use super::engine::{
+    SEPARATED_VALUE_LENGTH, TABLE_DIRECTORY_NAME, VALUE_DIRECTORY_NAME, build_config,
+    verify_manifest,
+};
 use super::{CHECKPOINT_KEY, DIRECTORY_NAME, NEWEST};
 use crate::StoreSettings;
 use crate::checkpoint::Checkpoint;
 use crate::directory::read_with_diagnosis;
 use crate::error::{Result, convert_engine_error};
 
-const RECORD_MAGIC: &[u8] = b"BLOB";
 /// A scan that meets a damaged block continues after the keys that share their first four bytes,
 /// and skips twice as many after each further error.
 type KeyPrefix = u32;
@@ -66,10 +71,17 @@ impl DamagedTree {
         Checkpoint::decode(&self.engine.as_ref()?.get(CHECKPOINT_KEY, NEWEST).ok()??)
     }
 
-    /// Returns whether the tables show that `value` is no longer the value of `key`.
+    /// Returns whether the tables show that `value` is not the current value of `key`.
     pub fn is_superseded(&self, key: &[u8], value: &[u8]) -> bool {
-        let length = (self.engine.as_ref()).and_then(|engine| engine.size_of(key, NEWEST).ok());
-        length.is_some_and(|length| length != Some(value.len() as u32))
+        let Some(engine) = &self.engine else {
+            return false;
+        };
+        match engine.get(key, NEWEST) {
+            Ok(current_value) => current_value.as_deref() != Some(value),
+            Err(_) => {
+                (engine.size_of(key, NEWEST)).is_ok_and(|length| length != Some(value.len() as u32))
+            }
+        }
     }
 
     /// Visits the readable entries with the key prefix `table_prefix` that are not in value files.
@@ -79,7 +91,10 @@ impl DamagedTree {
         mut visit: impl FnMut(&[u8], &[u8]) -> Result<()>,
     ) -> Result<()> {
         let Some(engine) = &self.engine else {
-            return Ok(());
+            let entries = self.read_inline_entries(table_prefix)?;
+            return entries
+                .iter()
+                .try_for_each(|(key, value)| visit(key, value));
         };
         let mut start = Slice::from([table_prefix]);
         let mut skip_length: KeyPrefix = 1;
@@ -113,41 +128,65 @@ impl DamagedTree {
         Ok(())
     }
 
+    /// Returns the entries of [`Self::visit_inline_entries`] from the table files, without the engine.
+    fn read_inline_entries(&self, table_prefix: u8) -> Result<Vec<(Vec<u8>, Vec<u8>)>> {
+        let is_inline = |entry: &InternalValue| entry.key.value_type == ValueType::Value;
+        let mut entries = BTreeMap::new();
+        // The first pass selects the few keys that matter, and the second finds their newest entries.
+        self.scan_table_files(table_prefix, |entry| {
+            if is_inline(&entry) {
+                entries.insert(entry.key.user_key.to_vec(), None);
+            }
+        })?;
+        self.scan_table_files(table_prefix, |entry| {
+            if let Some(newest) = entries.get_mut(&*entry.key.user_key) {
+                let version = (
+                    entry.key.seqno,
+                    is_inline(&entry).then(|| entry.value.to_vec()),
+                );
+                *newest = newest.take().max(Some(version));
+            }
+        })?;
+        Ok((entries.into_iter())
+            .filter_map(|(key, newest)| Some((key, newest?.1?)))
+            .collect())
+    }
+
+    /// Visits the entries with the key prefix `table_prefix` in each table file, up to any damage.
+    fn scan_table_files(
+        &self,
+        table_prefix: u8,
+        mut visit: impl FnMut(InternalValue),
+    ) -> Result<()> {
+        for path in self.list_files(TABLE_DIRECTORY_NAME) {
+            let mut scan_file = || {
+                let cache = Arc::new(Cache::with_capacity_bytes(0));
+                // Only the manifest has the file's checksum. Reads verify that of each block.
+                let checksum = Checksum::from_raw(0);
+                let table =
+                    Table::recover(path.clone(), checksum, 0, 0, cache, None, false, false)?;
+                (table.range(Slice::from([table_prefix])..Slice::from([table_prefix + 1])))
+                    .try_for_each(|entry| entry.map(&mut visit))
+            };
+            match read_with_diagnosis(&path, || scan_file().map_err(convert_engine_error)) {
+                Err(StorageError::Corrupt(_)) => {}
+                result => result?,
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the paths of the value files, oldest first.
     pub fn list_value_files(&self) -> Vec<PathBuf> {
-        let entries = fs::read_dir(self.path.join(VALUE_DIRECTORY_NAME))
+        self.list_files(VALUE_DIRECTORY_NAME)
+    }
+
+    fn list_files(&self, directory_name: &str) -> Vec<PathBuf> {
+        let entries = fs::read_dir(self.path.join(directory_name))
             .into_iter()
             .flatten();
         let mut paths: Vec<_> = entries.flatten().map(|entry| entry.path()).collect();
         paths.sort_by_key(|path| path.file_name()?.to_str()?.parse::<u64>().ok());
         paths
     }
-}
-
-/// Iterates over the key and value of each intact record in `contents`, a value file.
-pub(crate) fn iter_intact_records(mut contents: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
-    std::iter::from_fn(move || {
-        loop {
-            contents = &contents[memmem::find(contents, RECORD_MAGIC)? + RECORD_MAGIC.len()..];
-            if let Some((key, value, remainder)) = decode_record(contents) {
-                contents = remainder;
-                return Some((key, value));
-            }
-        }
-    })
-}
-
-/// Decodes the record after a magic number. Returns its key, its value and the remaining bytes.
-fn decode_record(bytes: &[u8]) -> Option<(&[u8], &[u8], &[u8])> {
-    let (checksum, bytes) = bytes.split_first_chunk::<16>()?;
-    let (_sequence_number, bytes) = bytes.split_first_chunk::<8>()?;
-    let (key_length, bytes) = bytes.split_first_chunk()?;
-    let (value_length, bytes) = bytes.split_first_chunk()?;
-    let (stored_length, bytes) = bytes.split_first_chunk()?;
-    let key_length = usize::from(u16::from_le_bytes(*key_length));
-    let record_length = key_length + u32::from_le_bytes(*stored_length) as usize;
-    let (record, remainder) = bytes.split_at_checked(record_length)?;
-    let (key, value) = record.split_at(key_length);
-    let is_intact = value_length == stored_length && xxh3_128(record).to_le_bytes() == *checksum;
-    is_intact.then_some((key, value, remainder))
 }

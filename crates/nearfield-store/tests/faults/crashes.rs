@@ -11,7 +11,7 @@ use nix::errno::Errno;
 use tempfile::TempDir;
 
 use crate::disk::{Disk, Fault};
-use crate::fixture::{TestStore, build_settings, read_table};
+use crate::fixture::{TestStore, build_settings, list_dictionary_files, read_table};
 use crate::page_cache::Image;
 
 /// Covers the creation of a store, several log segments, and their flushes and compactions.
@@ -140,7 +140,12 @@ fn a_power_loss_at_any_call_keeps_every_synced_write() {
             }
         }
         assert!(image_count > 100, "{image_count}");
-        assert!(short_batch_count == 0 || disk.get_path().join("dictionary-1.b").exists());
+        assert!(
+            short_batch_count == 0
+                || list_dictionary_files(disk.get_path())
+                    .iter()
+                    .any(|path| path.extension().unwrap() == "b")
+        );
     }
 }
 

@@ -74,6 +74,17 @@ impl TestStore {
         Ok(())
     }
 
+    /// Overwrites one key until earlier writes have left the log. It assumes [`build_settings`].
+    pub fn overwrite_log(&mut self) {
+        // Each value is so long that its sync ends a segment or waits for a flush.
+        for _ in 0..8 {
+            self.storage
+                .put(Table::Metadata, b"key", &[0; 256 << 10])
+                .unwrap();
+            self.sync_writes();
+        }
+    }
+
     /// Calls `prefetch` until it returns true, and waits for a reader thread in between.
     pub fn wait_for_prefetch(&mut self, mut prefetch: impl FnMut(&mut DiskStorage) -> bool) {
         while !prefetch(&mut self.storage) {
@@ -143,6 +154,21 @@ pub fn read_tables(directory: &Path) -> Result<Vec<Entries>, StorageError> {
     (Table::ALL.iter())
         .map(|table| read_table(&store.storage, *table))
         .collect()
+}
+
+/// Returns the paths of the copies of all dictionaries, in ascending order.
+pub fn list_dictionary_files(directory: &Path) -> Vec<PathBuf> {
+    let mut paths: Vec<_> = (fs::read_dir(directory).unwrap().map(Result::unwrap))
+        .filter(|entry| {
+            entry
+                .file_name()
+                .to_string_lossy()
+                .starts_with("dictionary-")
+        })
+        .map(|entry| entry.path())
+        .collect();
+    paths.sort();
+    paths
 }
 
 pub fn get_release_path(name: &str) -> PathBuf {

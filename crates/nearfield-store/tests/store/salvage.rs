@@ -1,10 +1,12 @@
 //! Damages one place of a store, and counts the outcomes that survive its salvage.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use nearfield_replication::{StorageError, Table, read_disk_label};
+use nearfield_replication::{Storage, StorageError, Table, read_disk_label};
 use nearfield_store::{quarantine_store, salvage_stores};
+use tempfile::TempDir;
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::damage::{read_files, restore_files};
 use crate::fixture::{Entries, TestStore, build_settings, read_tables};
@@ -69,4 +71,87 @@ fn damage_in_one_place_loses_only_the_outcomes_stored_there() {
         }
     }
     assert!(salvage_count > 80, "{salvage_count}");
+}
+
+/// Returns the key of a submission's chunk, which salvage keeps without an outcome.
+fn build_chunk_key(index: u8) -> Vec<u8> {
+    [&[0xf0; 12][..], &[index]].concat()
+}
+
+/// Creates a store whose tree has `chunks`. Returns its temporary parent directory and its path.
+fn create_store(chunks: &[Vec<u8>]) -> (TempDir, PathBuf) {
+    let root = TempDir::new_in("/dev/shm").unwrap();
+    let directory = root.path().join("store");
+    let mut store = TestStore::open(&directory).unwrap();
+    let entries: Entries = (0..).map(build_chunk_key).zip(chunks.to_vec()).collect();
+    for (key, chunk) in &entries {
+        store.storage.put(Table::Segments, key, chunk).unwrap();
+    }
+    store.overwrite_log();
+    drop(store);
+    assert_eq!(
+        read_tables(&directory).unwrap()[Table::Segments as usize],
+        entries
+    );
+    (root, directory)
+}
+
+fn salvage_chunks(directory: &Path) -> Vec<Vec<u8>> {
+    quarantine_store(directory).unwrap();
+    salvage_stores(directory, &build_settings()).unwrap();
+    let entries = read_tables(directory)
+        .unwrap()
+        .remove(Table::Segments as usize);
+    entries.into_iter().map(|(_, chunk)| chunk).collect()
+}
+
+#[test]
+fn segments_of_any_length_survive_the_loss_of_all_tables() {
+    let content = b"BLOBBLO\0BBLO\0\0".repeat(6);
+    let chunks = Vec::from_iter((0..content.len()).map(|length| content[..length].to_vec()));
+    let (_root, directory) = create_store(&chunks);
+    fs::remove_dir_all(directory.join("tree/tables")).unwrap();
+    assert!(salvage_chunks(&directory) == chunks);
+}
+
+#[test]
+fn a_short_segment_of_an_earlier_format_survives_the_loss_of_the_manifest() {
+    let expected = read_tables(&create_release_store().1).unwrap();
+    let (_root, directory) = create_release_store();
+    TestStore::open(&directory).unwrap().overwrite_log();
+    fs::remove_file(directory.join("tree/current")).unwrap();
+    assert_eq!(salvage_and_count_losses(&directory, &expected), 0);
+}
+
+#[test]
+fn a_record_inside_a_damaged_value_is_not_salvaged() {
+    let key = [&[1], &build_chunk_key(0)[..]].concat();
+    let record = [&key[..], &[9; 100]].concat();
+    let header = [
+        &b"BLOB"[..],
+        &xxh3_128(&record).to_le_bytes(),
+        &[0; 8],
+        &(key.len() as u16).to_le_bytes(),
+        &100u32.to_le_bytes().repeat(2),
+    ]
+    .concat();
+    let chunks = [
+        vec![1; 100],
+        [&b"<outer>"[..], &header, &record].concat(),
+        vec![2; 100],
+    ];
+    for has_manifest in [true, false] {
+        let (_root, directory) = create_store(&chunks);
+        let outer_key = [&[1], &build_chunk_key(1)[..]].concat();
+        for (path, mut contents) in read_files(&directory.join("tree/blobs")) {
+            if let Some(offset) = memchr::memmem::find(&contents, &outer_key) {
+                contents[offset - header.len()..offset].fill(0);
+                fs::write(path, contents).unwrap();
+            }
+        }
+        if !has_manifest {
+            fs::remove_file(directory.join("tree/current")).unwrap();
+        }
+        assert_eq!(salvage_chunks(&directory), [[1; 100], [2; 100]]);
+    }
 }
