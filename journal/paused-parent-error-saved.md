@@ -9,8 +9,7 @@
 between two such observations, its error is not saved. That covers a paused node, a stopped process, and a call that failed before the
 gateway read it. Shorter delays fall under [the rules for timeouts](call-timeout-saved.md).
 
-**Cost.** A real error of a paused parent needs another run. A call that a client fails without sending it, with no such pause, is still
-invisible.
+**Cost.** A real error of a paused parent needs another run.
 
 **Tests.** `an_error_after_a_pause_is_not_saved_although_no_call_has_arrived` in `crates/nearfield-worker/tests/gateway`, and
 `an_error_is_saved_after_https_calls_and_a_long_run_but_not_after_a_stop` in `crates/nearfield/tests/calls`. The tester's case gives 0 of 12.

@@ -11,6 +11,7 @@ from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple, cast, overload
 
+from ._exit_status import install_exception_hook
 from ._native import Blob, Call, Reference
 from ._native import Client as NativeClient
 from ._replies import Progress, Result, Status
@@ -123,6 +124,8 @@ class BaseClient:
             raise RuntimeError(
                 "NEARFIELD_EDGES is not set: a compute node sets it for its functions"
             )
+        if "NEARFIELD_FUNCTION" in os.environ:
+            install_exception_hook()
         return cls(
             os.environ["NEARFIELD_EDGES"].split(","),
             ca_file=os.environ.get("NEARFIELD_CA_FILE"),

@@ -1,6 +1,6 @@
 //! Relays one HTTP connection.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
 use std::io;
 use std::rc::{Rc, Weak};
@@ -48,6 +48,8 @@ pub(crate) async fn relay_connection(
     session: Rc<Session>,
     mut stream: BoxedStream,
 ) -> io::Result<()> {
+    let run = session.run.borrow().clone();
+    let expected_call = Cell::new(run.upgrade().and_then(|run| run.expect_call()));
     let receipt = ReplyReceipt::new(stream.get_socket().expect("the stream was accepted"))?;
     if let Some((tls, _)) = session.get_credentials() {
         stream = tls.accept_https(stream).await?;
@@ -59,6 +61,9 @@ pub(crate) async fn relay_connection(
         truncation: Notify::new(),
     });
     let service = service_fn(|request| {
+        if let Some((run, id)) = run.upgrade().zip(expected_call.take()) {
+            run.calls.close_call(&id);
+        }
         Box::pin(async move {
             let response = connection.relay_request(request).await;
             Ok::<_, Infallible>(

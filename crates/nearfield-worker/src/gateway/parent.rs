@@ -227,6 +227,15 @@ impl ParentRun {
         Ok(version)
     }
 
+    /// Records the call for which an HTTP client has connected, since it may fail before it arrives.
+    pub(crate) fn expect_call(&self) -> Option<CallId> {
+        let open_call = || {
+            self.calls
+                .open_call(Vec::new(), "an unknown function", Instant::now())
+        };
+        (!self.callees.is_empty()).then(open_call)
+    }
+
     /// Records a forbidden call that preceded the run's start, and that the run may have made.
     pub(crate) fn record_early_call(&self, failure: &Failure) {
         if self.callees.is_empty() {

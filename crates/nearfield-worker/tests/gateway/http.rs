@@ -181,3 +181,13 @@ fn pending_calls_use_another_edge_router_before_the_first_ones_connection_limit(
         }
     });
 }
+
+#[test]
+fn an_error_is_not_saved_after_a_connection_that_delivered_no_request() {
+    run_test(async |fixture| {
+        let mut function = fixture.connect_function("NEARFIELD_HTTP_EDGES", 0).await;
+        function.shutdown().await.unwrap();
+        read_until(&mut function, "\n").await;
+        fixture.assert_unsettled("no outcome");
+    });
+}
