@@ -59,6 +59,9 @@ impl NodeContext {
             &directory,
             config.credentials.as_deref(),
             config.cors_origins.clone(),
+            (config.list_nodes(Role::Controller))
+                .map(|node| node.name.clone())
+                .collect(),
         )?;
         Ok(Rc::new(Self {
             config,

@@ -45,6 +45,19 @@ pub enum AdminError {
     },
 }
 
+impl AdminError {
+    /// Returns whether the error shows that the node is not running.
+    pub fn is_stopped(&self) -> bool {
+        matches!(
+            self,
+            Self::Unreachable {
+                is_stopped: true,
+                ..
+            }
+        )
+    }
+}
+
 /// Sends JSON requests to the `http_address` of nodes, one connection per request.
 ///
 /// It sends no token, which the node could replay to another.

@@ -13,6 +13,7 @@ use nearfield_wire::{ErrorCode, Failure, Peer};
 use tokio::sync::{Mutex, Notify};
 
 use crate::refusal::Refusal;
+use crate::revocation_sync::RevocationSync;
 use crate::security::{
     Access, CredentialsDirectory, Grant, NodeCertificate, NodeTls, RevocationList, RevokedNodes,
     SecurityError, TokenVerifier, load_installed_revocations, write_private_file,
@@ -22,6 +23,9 @@ use crate::security::{
 pub const MAX_CONNECTIONS_PER_CREDENTIAL: usize = 256;
 /// Timers do not follow a step of the wall clock.
 const CLOCK_CHECK_INTERVAL: Duration = Duration::from_secs(60);
+/// How long a caller waits for a node that has just started. It covers a neighbour's redial, and is
+/// shorter than the timeouts of `status` and the dashboard, so that they show the reason.
+const SYNC_TIMEOUT: Duration = Duration::from_millis(750);
 const REVOCATIONS_FILE_NAME: &str = "revocations-v1.txt";
 
 type RefusalObserver = Box<dyn Fn(&Refusal)>;
@@ -30,6 +34,7 @@ pub(crate) struct Authenticator {
     pub tls: NodeTls,
     verifier: TokenVerifier,
     pub revocations: RefCell<RevocationList>,
+    pub sync: RevocationSync,
     /// The lock orders writes, so that an older list never replaces a newer one.
     revocations_path: Mutex<PathBuf>,
     unannounced: RefCell<Vec<String>>,
@@ -46,6 +51,7 @@ impl Authenticator {
         credentials: &CredentialsDirectory,
         node_name: &str,
         node_directory: &Path,
+        sync: RevocationSync,
     ) -> Result<Self, SecurityError> {
         let verifier = credentials.load_token_verifier()?;
         let path = node_directory.join(REVOCATIONS_FILE_NAME);
@@ -69,6 +75,7 @@ impl Authenticator {
             tls,
             verifier,
             revocations: revocations.into(),
+            sync,
             revocations_path: path.into(),
             unannounced: RefCell::default(),
             has_new_revocations: Notify::new(),
@@ -203,6 +210,35 @@ impl Caller {
         self.credential
             .as_ref()
             .map(|credential| &credential.grant.access)
+    }
+
+    /// Fails unless the node has all of the cluster's revocations within `SYNC_TIMEOUT`, and none of
+    /// those that arrive meanwhile ends the caller's credential.
+    pub(crate) async fn confirm_credential(&self) -> Result<(), Refusal> {
+        let Some(Credential {
+            grant,
+            authenticator,
+            ..
+        }) = &self.credential
+        else {
+            return Ok(());
+        };
+        let sync = &authenticator.sync;
+        if sync.is_complete() {
+            return Ok(());
+        }
+        _ = Box::pin(tokio::time::timeout(
+            SYNC_TIMEOUT,
+            sync.wait_until_complete(),
+        ))
+        .await;
+        (authenticator.revocations.borrow().check_grant(grant))
+            .map_err(|error| to_failure(&error))
+            .and(sync.check_complete())
+            .map_err(|failure| Refusal {
+                device: grant.name.clone(),
+                failure,
+            })
     }
 
     pub(crate) fn is_revoked(&self) -> bool {

@@ -26,6 +26,8 @@ mod reactor;
 mod read_ahead;
 #[cfg(feature = "server")]
 mod refusal;
+#[cfg(feature = "server")]
+mod revocation_sync;
 mod runtime;
 pub mod security;
 mod socket;

@@ -1,5 +1,6 @@
 //! The listeners and credentials of the node that this process runs.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::path::Path;
@@ -12,6 +13,7 @@ use nearfield_wire::config::{Listener, NodeConfig, split_address};
 
 use crate::authenticator::Authenticator;
 use crate::refusal::Refusal;
+use crate::revocation_sync::RevocationSync;
 use crate::security::CredentialsDirectory;
 use crate::socket::{self, DEVICE_TCP_SETTINGS, NODE_TCP_SETTINGS, TcpSettings};
 
@@ -29,9 +31,16 @@ impl LocalNode {
         node_directory: &Path,
         credentials_directory: Option<&Path>,
         cors_origins: Vec<String>,
+        controller_names: BTreeSet<String>,
     ) -> anyhow::Result<Rc<Self>> {
         let load_authenticator = |path| {
-            Authenticator::load(&CredentialsDirectory::new(path), &node.name, node_directory)
+            let sync = RevocationSync::new(&node.to_peer(), controller_names);
+            Authenticator::load(
+                &CredentialsDirectory::new(path),
+                &node.name,
+                node_directory,
+                sync,
+            )
         };
         let authenticator = credentials_directory.map(load_authenticator).transpose()?;
         Ok(Rc::new(Self {

@@ -87,6 +87,9 @@ impl Capabilities {
     /// A controller accepts restored deletions beyond the limit for deletions.
     pub const RESTORED_DELETIONS: Self = Self(1 << 17);
 
+    /// Nodes tell each other when they have sent all of the cluster's revocations.
+    pub const REVOCATION_SYNC: Self = Self(1 << 14);
+
     /// Every addition that this release has.
     pub const SUPPORTED: Self = Self(
         Self::CALLS.0
@@ -98,6 +101,7 @@ impl Capabilities {
             | Self::PACKAGE_REPORTS.0
             | Self::REPLICA_QUERIES.0
             | Self::RESTORED_DELETIONS.0
+            | Self::REVOCATION_SYNC.0
             | Self::SUBMISSION_REPAIR.0
             | Self::SUBMISSIONS.0,
     );

@@ -26,8 +26,8 @@ pub fn publish_revocations(config: &ClusterConfig, revocations: &[String]) -> an
     log_result.context("the revocation is in force, but not logged; repeat the command")
 }
 
-/// Succeeds only if every running node has saved `revocations`. A stopped one, and each of
-/// `offline_nodes`, gets them from its neighbours before any route.
+/// Succeeds only if every running node has saved `revocations`, and no majority of the controllers
+/// lacks them. A stopped node, and each of `offline_nodes`, gets them before it admits a caller.
 pub async fn send_revocations(
     config: &ClusterConfig,
     revocations: &[String],
@@ -40,20 +40,26 @@ pub async fn send_revocations(
         .create_admin_client()?
         .with_timeout(REVOCATION_TIMEOUT);
     let revoked_nodes = RevokedNodes::from_authority_pem(&directory.read_authority()?)?;
-    let nodes = config.nodes.iter().filter(|node| {
+    let unrevoked_nodes = config.nodes.iter().filter(|node| {
         let certificate = directory.load_certificate(&node.name);
         !certificate.is_ok_and(|certificate| revoked_nodes.check_certificate(&certificate).is_err())
-            && !offline_nodes.contains(&node.name)
     });
-    let outcomes = join_all(nodes.map(async |node| {
+    let (skipped_nodes, nodes): (Vec<_>, Vec<_>) =
+        unrevoked_nodes.partition(|node| offline_nodes.contains(&node.name));
+    let send_to_node = async |node| {
         for batch in revocations.chunks(REVOCATIONS_PER_REQUEST) {
             client
                 .post_json::<()>(node, REVOCATIONS_PATH, &batch)
                 .await?;
         }
         Ok(())
-    }))
-    .await;
+    };
+    let mut outcomes = join_all(nodes.iter().map(|node| send_to_node(node))).await;
+    // A stopped node may have started since, and synchronized with one that did not have them yet.
+    let retries = (nodes.iter().zip(&mut outcomes))
+        .filter(|(_, outcome)| outcome.as_ref().is_err_and(AdminError::is_stopped))
+        .map(async |(node, outcome)| *outcome = send_to_node(node).await);
+    join_all(retries).await;
     let errors: Vec<_> = outcomes
         .iter()
         .filter_map(|outcome| outcome.as_ref().err())
@@ -61,19 +67,23 @@ pub async fn send_revocations(
     errors.iter().for_each(|error| eprintln!("{error}"));
     let confirmed_count = outcomes.len() - errors.len();
     ensure!(confirmed_count > 0, "no node confirmed the revocation");
-    let is_stopped = |error: &&&AdminError| {
-        matches!(
-            error,
-            AdminError::Unreachable {
-                is_stopped: true,
-                ..
-            }
-        )
-    };
-    let unconfirmed_count = errors.len() - errors.iter().filter(is_stopped).count();
+    let unconfirmed_count = errors.iter().filter(|error| !error.is_stopped()).count();
     ensure!(
         unconfirmed_count == 0,
         "{unconfirmed_count} node(s) may be running without the revocation; {confirmed_count} saved it and relay it when the others reconnect"
+    );
+    let stopped_nodes = (nodes.iter().zip(&outcomes))
+        .filter_map(|(node, outcome)| outcome.is_err().then_some(node));
+    let stopped_controllers = Vec::from_iter(
+        (stopped_nodes.chain(&skipped_nodes))
+            .filter(|node| node.role == Role::Controller)
+            .map(|node| node.name.as_str()),
+    );
+    ensure!(
+        2 * stopped_controllers.len() <= config.list_nodes(Role::Controller).count(),
+        "every running node has saved the revocation, but a majority of the controllers is stopped and could start without it: {}; \
+         repeat the command when they run",
+        stopped_controllers.join(", ")
     );
     println!(
         "{confirmed_count} of {} nodes saved {} revocation(s)",

@@ -23,7 +23,11 @@ pub(crate) async fn accept_device(
     let Hello::Device { token } = Hello::read(&mut stream).await? else {
         return Err(io::Error::other("the peer is not a device"));
     };
-    match authenticator.authenticate_token(&token, address.ip()) {
+    let admission = async {
+        let caller = authenticator.authenticate_token(&token, address.ip())?;
+        caller.confirm_credential().await.map(|()| caller)
+    };
+    match admission.await {
         Ok(caller) => {
             Hello::DeviceAccepted.write(&mut stream).await?;
             Ok((Box::new(stream), caller))

@@ -53,12 +53,17 @@ pub(crate) enum Hello {
     },
     /// A signed revocation, which nodes send at any time after the handshake.
     Revocation(String),
+    /// Follows the sender's revocations on a new link, and again when the sender becomes synchronized.
+    /// Requires [`Capabilities::REVOCATION_SYNC`].
+    RevocationsEnd {
+        is_synchronized: bool,
+    },
 }
 
 impl Hello {
     fn get_wire_version(&self) -> u32 {
         match self {
-            Self::Node { .. } | Self::Revocation(_) => WIRE_VERSION,
+            Self::Node { .. } | Self::Revocation(_) | Self::RevocationsEnd { .. } => WIRE_VERSION,
             Self::Device { .. } | Self::DeviceAccepted | Self::DeviceRefused { .. } => {
                 DEVICE_WIRE_VERSION
             }

@@ -180,7 +180,7 @@ impl Connection {
         let mut response = if cors_origin.is_some() && request.method() == Method::OPTIONS {
             access::create_preflight_response()
         } else {
-            match self.authorize(&request) {
+            match self.admit_request(&request).await {
                 Ok(_) if request.uri().path() == REVOCATIONS_PATH => {
                     Box::pin(self.serve_revocations(request))
                         .await
@@ -213,6 +213,18 @@ impl Connection {
             );
         }
         response
+    }
+
+    async fn admit_request(&self, request: &Request) -> Result<Rc<Caller>, Refusal> {
+        let caller = self.authorize(request)?;
+        match (request.uri().path(), &self.context.authenticator) {
+            ("/readyz", Some(authenticator)) => (authenticator.sync.check_complete())
+                .map_err(|failure| Refusal::new_anonymous(self.ip, failure))?,
+            // Each revocation has its own signature, so a revoked sender gains nothing.
+            (REVOCATIONS_PATH, _) if request.method() == Method::POST => {}
+            _ => caller.confirm_credential().await?,
+        }
+        Ok(caller)
     }
 
     fn authorize(&self, request: &Request) -> Result<Rc<Caller>, Refusal> {

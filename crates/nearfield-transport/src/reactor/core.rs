@@ -26,6 +26,8 @@ pub(super) struct Core<E> {
 pub(super) struct FaceInput {
     pub face: FaceId,
     is_node: bool,
+    /// The endpoint has received a frame, which follows the peer's preamble.
+    pub has_endpoint_frame: bool,
     framer: Framer,
     pub last_arrival: Option<LastArrival>,
 }
@@ -58,6 +60,7 @@ impl<E: Endpoint> Core<E> {
         FaceInput {
             face,
             is_node,
+            has_endpoint_frame: false,
             framer: Framer::default(),
             last_arrival,
         }
@@ -79,6 +82,7 @@ impl<E: Endpoint> Core<E> {
         let FaceInput {
             face,
             is_node,
+            ref mut has_endpoint_frame,
             ref mut framer,
             ref last_arrival,
         } = *input;
@@ -114,9 +118,11 @@ impl<E: Endpoint> Core<E> {
                     handle_hello(&frame, links)
                 }
                 FramerEvent::Frame(Cow::Borrowed(frame)) => {
+                    *has_endpoint_frame = true;
                     endpoint.handle_frame(now, face, frame, links)
                 }
                 FramerEvent::Frame(Cow::Owned(frame)) => {
+                    *has_endpoint_frame = true;
                     endpoint.handle_owned_frame(now, face, frame, links)
                 }
                 FramerEvent::Refused { .. } if is_node => links.close(face),

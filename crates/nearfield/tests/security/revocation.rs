@@ -6,7 +6,7 @@ use nearfield_testkit::local::FaultAction::{Kill, Pause, Restart, RestartEmpty, 
 use nearfield_testkit::local::harness::wait_until;
 use nearfield_wire::limits::WIRE_VERSION;
 use nearfield_wire::link::LinkMessage;
-use nearfield_wire::{Channel, ErrorCode, Packet, Role, encode_message};
+use nearfield_wire::{Channel, ErrorCode, Role, encode_message};
 
 use crate::support::*;
 
@@ -26,9 +26,9 @@ fn assert_revoked(cluster: &SecureCluster, token: &str) -> Result<()> {
     Ok(())
 }
 
-fn wait_until_listening(cluster: &SecureCluster) -> Result<()> {
-    wait_until("the edge listens", TIMEOUT, || {
-        Ok(cluster.send_request(EDGE, "GET /healthz", "")?.status == 200)
+fn wait_until_listening(cluster: &SecureCluster, node: &str) -> Result<()> {
+    wait_until("the node listens", TIMEOUT, || {
+        Ok(cluster.send_request(node, "GET /healthz", "")?.status == 200)
     })
 }
 
@@ -96,12 +96,28 @@ fn revocation_reaches_an_edge_that_was_down_or_emptied_and_survives_a_restart() 
         local.apply_fault(Kill, &node.name)?;
     }
     local.apply_fault(Restart, EDGE)?;
-    wait_until_listening(&cluster)?;
+    wait_until_listening(&cluster, EDGE)?;
     assert_revoked(&cluster, &token)
 }
 
+fn assert_not_served(cluster: &SecureCluster, node: &str, token: &str) -> Result<()> {
+    for request in ["GET /v1/status", "GET /v1/admin/revocations", "GET /readyz"] {
+        let reply = cluster.send_request(node, request, token)?;
+        assert_eq!(reply.status, 503, "{request} on {node}");
+    }
+    Ok(())
+}
+
+fn wait_until_refused(cluster: &SecureCluster, node: &str, token: &str) -> Result<()> {
+    wait_until("the node refuses the token", TIMEOUT, || {
+        let status = cluster.send_request(node, "GET /v1/status", token)?.status;
+        assert_ne!(status, 200, "{node}");
+        Ok(status == 401)
+    })
+}
+
 #[test]
-fn a_request_that_reaches_a_restarted_edge_before_its_revocation_gets_no_result() -> Result<()> {
+fn a_restarted_edge_admits_no_device_before_it_has_the_revocations() -> Result<()> {
     let cluster = SecureCluster::start(&["--zone-routers=1"])?;
     let local = &cluster.local;
     let token = cluster.issue_token("crane-17", "--prefix=/test")?;
@@ -109,15 +125,62 @@ fn a_request_that_reaches_a_restarted_edge_before_its_revocation_gets_no_result(
     local.run_command(&REVOKE)?;
     local.apply_fault(Pause, "zone-router-0")?;
     local.apply_fault(Restart, EDGE)?;
-    wait_until_listening(&cluster)?;
-    let mut device = cluster.connect_device(EDGE, &token)?.unwrap();
-    device.write_all(&encode_interest(FAULT_FUNCTION, b"{}"))?;
+    wait_until_listening(&cluster, EDGE)?;
+    assert_eq!(
+        cluster.connect_device(EDGE, &token)?.err(),
+        Some(ErrorCode::Unavailable)
+    );
+    let reply = cluster.send_request(EDGE, CALL, &token)?;
+    assert_failure(&reply, 503, "unavailable", "revocations");
 
     local.apply_fault(Resume, "zone-router-0")?;
-    while let Ok(frame) = read_frame(&mut device) {
-        assert!(!matches!(Packet::parse(&frame)?, Packet::Data(_)));
+    wait_until_refused(&cluster, EDGE, &token)?;
+    assert_revoked(&cluster, &token)
+}
+
+#[test]
+fn nodes_that_missed_a_revocation_do_not_confirm_each_other() -> Result<()> {
+    let cluster = SecureCluster::start(&["--zone-routers=1"])?;
+    let local = &cluster.local;
+    let token = cluster.issue_token("crane-17", "--admin")?;
+    let stale_nodes = [EDGE, "zone-router-0", "compute-0", "controller-0"];
+    for node in stale_nodes {
+        local.apply_fault(Kill, node)?;
     }
-    assert_closed(&mut device);
+    local.run_command(&REVOKE)?;
+    for node in local.load_inventory()?.nodes {
+        if !stale_nodes.contains(&&*node.name) {
+            local.apply_fault(Kill, &node.name)?;
+        }
+    }
+    for node in stale_nodes {
+        local.apply_fault(Restart, node)?;
+        wait_until_listening(&cluster, node)?;
+    }
+    std::thread::scope(|scope| {
+        let checks =
+            stale_nodes.map(|node| scope.spawn(|| assert_not_served(&cluster, node, &token)));
+        checks
+            .into_iter()
+            .try_for_each(|check| check.join().unwrap())
+    })?;
+
+    local.apply_fault(Restart, "controller-1")?;
+    let admin_token = cluster.credentials.read_admin_token()?;
+    for node in stale_nodes {
+        wait_until_refused(&cluster, node, &token)?;
+        wait_until("the node serves a valid token", TIMEOUT, || {
+            Ok(cluster
+                .send_request(node, "GET /v1/status", &admin_token)?
+                .status
+                == 200)
+        })?;
+    }
+
+    // The two stopped controllers could later start alone, and form a majority without it.
+    local.apply_fault(Kill, "controller-1")?;
+    let error = local.run_command(&REVOKE).unwrap_err().to_string();
+    assert!(error.contains("majority of the controllers"), "{error}");
     Ok(())
 }
 

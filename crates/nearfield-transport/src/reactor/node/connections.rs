@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use nearfield_wire::config::Listener;
-use nearfield_wire::{Endpoint, Outbox, Peer, Role};
+use nearfield_wire::{Capabilities, Endpoint, FaceId, Outbox, Peer, Role};
 use tokio::time::{sleep, timeout};
 
 use super::{Links, Reactor};
@@ -131,11 +131,32 @@ impl<E: Endpoint + 'static> Reactor<E> {
         if is_dialer {
             self.with(|_, _, links| links.enable_keepalives(face.input.face));
         }
+        let _sync_task = (self.0.authenticator.clone())
+            .filter(|_| (connection.peer.capabilities).contains(Capabilities::REVOCATION_SYNC))
+            .map(|authenticator| {
+                spawn_scoped_task(self.clone().announce_sync(authenticator, face.input.face))
+            });
         tokio::select! {
             biased;
             error = revocation => tracing::warn!(%error, "closed a link"),
             () = face.read_until_closed() => {}
         }
+    }
+
+    /// Tells the peer on `face` that it has this node's revocations, and when those are complete.
+    async fn announce_sync(self, authenticator: Rc<Authenticator>, face: FaceId) {
+        let send_end = |is_synchronized| {
+            self.with(|_, _, links| {
+                relay_revocations(&authenticator, links);
+                let hello = Hello::RevocationsEnd { is_synchronized };
+                links.send(face, |buffer| hello.encode(buffer));
+            })
+        };
+        if !authenticator.sync.is_complete() {
+            send_end(false);
+            authenticator.sync.wait_until_complete().await;
+        }
+        send_end(true);
     }
 
     /// Keeps a connection to `name` open at `address`, or closes it when `address` is `None`.
@@ -172,18 +193,6 @@ impl<E: Endpoint + 'static> Reactor<E> {
         }
     }
 
-    /// Relays a revocation at once, so that it precedes every route learned from the same neighbour.
-    pub(super) fn handle_hello(&self, frame: &[u8], links: &mut Links) {
-        if let (Some(authenticator), Ok(Hello::Revocation(signed))) =
-            (&self.0.authenticator, Hello::parse(frame))
-        {
-            match authenticator.add_revocation(&signed) {
-                Ok(()) => relay_revocations(authenticator, links),
-                Err(error) => tracing::warn!(%error, "a neighbour sent an invalid revocation"),
-            }
-        }
-    }
-
     /// Saves each new revocation, and relays those that came from an operator.
     pub(super) async fn announce_revocations(self) {
         let Some(authenticator) = &self.0.authenticator else {
@@ -196,6 +205,25 @@ impl<E: Endpoint + 'static> Reactor<E> {
                 tracing::error!(%error, "cannot save revocations");
             }
         }
+    }
+}
+
+/// Relays a revocation at once, so that it precedes every route learned from the same neighbour.
+pub(super) fn handle_hello(
+    authenticator: &Authenticator,
+    peer: &Peer,
+    frame: &[u8],
+    links: &mut Links,
+) {
+    match Hello::parse(frame) {
+        Ok(Hello::Revocation(signed)) => match authenticator.add_revocation(&signed) {
+            Ok(()) => relay_revocations(authenticator, links),
+            Err(error) => tracing::warn!(%error, "a neighbour sent an invalid revocation"),
+        },
+        Ok(Hello::RevocationsEnd { is_synchronized }) => {
+            authenticator.sync.record_list(peer, is_synchronized)
+        }
+        _ => {}
     }
 }
 

@@ -11,7 +11,7 @@ use std::future::poll_fn;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
-use nearfield_wire::{Endpoint, Peer, Time};
+use nearfield_wire::{Capabilities, Endpoint, Peer, Time};
 use tokio::task::coop::unconstrained;
 use tokio::task::yield_now;
 
@@ -109,6 +109,7 @@ impl<E: Endpoint + 'static> Reactor<E> {
         node_preamble: Option<Vec<u8>>,
     ) -> FaceReader<E> {
         FaceReader {
+            node: node_preamble.is_some().then(|| peer.clone().into()),
             input: self.begin_event().open_face(stream, peer, node_preamble),
             reactor: self.clone(),
         }
@@ -137,6 +138,8 @@ impl<E: Endpoint + 'static> Reactor<E> {
 struct FaceReader<E: Endpoint + 'static> {
     reactor: Reactor<E>,
     input: FaceInput,
+    /// The peer, on a link between nodes.
+    node: Option<Box<Peer>>,
 }
 
 impl<E: Endpoint + 'static> FaceReader<E> {
@@ -151,9 +154,21 @@ impl<E: Endpoint + 'static> FaceReader<E> {
     }
 
     fn poll_input(&mut self, context: &mut Context<'_>) -> Poll<bool> {
-        let handle_hello =
-            |frame: &[u8], links: &mut Links| self.reactor.handle_hello(frame, links);
-        (self.reactor.begin_event()).poll_input(context, &mut self.input, handle_hello)
+        let node_link = (self.reactor.0.authenticator.as_deref()).zip(self.node.as_deref());
+        let handle_hello = |frame: &[u8], links: &mut Links| {
+            if let Some((authenticator, peer)) = node_link {
+                connections::handle_hello(authenticator, peer, frame, links);
+            }
+        };
+        let poll = (self.reactor.begin_event()).poll_input(context, &mut self.input, handle_hello);
+        // A release without `RevocationsEnd` cannot say whether its own list is complete.
+        if let Some((authenticator, peer)) = node_link
+            && self.input.has_endpoint_frame
+            && !peer.capabilities.contains(Capabilities::REVOCATION_SYNC)
+        {
+            authenticator.sync.record_list(peer, true);
+        }
+        poll
     }
 }
 
