@@ -11,6 +11,7 @@ pub(crate) struct Announcer {
     routers: Vec<FaceId>,
     announcement: Announcement,
     has_lease: bool,
+    is_lease_expired: bool,
 }
 
 impl Announcer {
@@ -24,6 +25,7 @@ impl Announcer {
                 ..Announcement::default()
             },
             has_lease: false,
+            is_lease_expired: true,
         }
     }
 
@@ -51,6 +53,13 @@ impl Announcer {
     pub fn set_lease(&mut self, has_lease: bool, out: &mut impl Outbox) {
         let had_lease = std::mem::replace(&mut self.has_lease, has_lease);
         if has_lease && !had_lease {
+            self.send_announcement(&self.routers, out);
+        }
+    }
+
+    /// An activation does not wait for a node whose lease has expired, so routers must know of it.
+    pub fn set_lease_expired(&mut self, is_expired: bool, out: &mut impl Outbox) {
+        if std::mem::replace(&mut self.is_lease_expired, is_expired) != is_expired {
             self.send_announcement(&self.routers, out);
         }
     }
@@ -105,7 +114,11 @@ impl Announcer {
         if !self.has_lease && !self.announcement.draining {
             return;
         }
-        let message = LinkMessage::Announcement(self.announcement.clone());
+        let mut announcement = self.announcement.clone();
+        for route in &mut announcement.functions {
+            route.is_unconfirmed = self.is_lease_expired;
+        }
+        let message = LinkMessage::Announcement(announcement);
         faces.iter().for_each(|face| message.send(*face, out));
     }
 }

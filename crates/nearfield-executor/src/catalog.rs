@@ -1,6 +1,6 @@
 //! The function versions in the cluster map, and those of them that this node runs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use nearfield_membership::function::{FunctionClass, FunctionConfig};
@@ -9,7 +9,7 @@ use nearfield_membership::{
 };
 use nearfield_wire::binding::{list_callees, strip_binding};
 use nearfield_wire::link::{self, FunctionRoute, VersionRoute};
-use nearfield_wire::{IdentityRef, Sha256Digest, format_name};
+use nearfield_wire::{FunctionName, IdentityRef, Sha256Digest, format_name};
 
 /// A version that the driver can run. Its index is never reused.
 struct Installed {
@@ -24,6 +24,8 @@ struct Installed {
 pub(crate) struct Catalog {
     functions: BTreeMap<String, Arc<Function>>,
     active_versions: BTreeMap<String, String>,
+    /// The number of the latest deletion of each function that has one.
+    deletion_numbers: HashMap<FunctionName, u64>,
     installed: Vec<Installed>,
     /// The indexes of the offered versions that the map pins with the same digest.
     served: Vec<usize>,
@@ -132,9 +134,19 @@ impl Catalog {
     }
 
     pub fn set_map(&mut self, map: &ClusterMap) {
-        if (&self.functions, &self.active_versions)
-            != (map.get_functions(), map.get_active_versions())
-        {
+        let deletion_numbers = (map.get_deletions().iter())
+            .map(|deletion| (deletion.selector.function.clone(), deletion.number))
+            .collect();
+        if (
+            &self.functions,
+            &self.active_versions,
+            &self.deletion_numbers,
+        ) != (
+            map.get_functions(),
+            map.get_active_versions(),
+            &deletion_numbers,
+        ) {
+            self.deletion_numbers = deletion_numbers;
             self.functions.clone_from(map.get_functions());
             self.active_versions.clone_from(map.get_active_versions());
             self.rebuild();
@@ -214,6 +226,11 @@ impl Catalog {
             .collect();
         Some(FunctionRoute {
             calls,
+            deletion_number: self
+                .deletion_numbers
+                .get(&config.name)
+                .copied()
+                .unwrap_or(0),
             epoch: 0,
             class: active.class,
             cost: active.cost,

@@ -218,10 +218,18 @@ impl<S: Storage> ComputeNode<S> {
                 AgentAction::Exit(reason) => self.exit(reason.into()),
             }
         }
+        self.announce_lease_expiry(now, out);
         let (claim_deadline, is_draining) =
             (self.agent.get_claim_deadline(), self.agent.is_draining());
         if let Some(executor) = self.get_executor_mut() {
             executor.set_lease(now, claim_deadline, is_draining, out);
+        }
+    }
+
+    fn announce_lease_expiry(&mut self, now: Time, out: &mut impl Outbox) {
+        let is_expired = (self.agent.get_lease_expiry()).is_none_or(|expiry| expiry <= now);
+        if let Some(executor) = self.get_executor_mut() {
+            executor.announcer.set_lease_expired(is_expired, out);
         }
     }
 
@@ -292,6 +300,8 @@ impl<S: Storage> Endpoint for ComputeNode<S> {
         }
         self.peers.add_face(face, peer);
         self.agent.handle_peer_up(now, &peer.name);
+        // After a pause of the process, this event can precede every timer.
+        self.announce_lease_expiry(now, out);
         if let Some(executor) = self.get_executor_mut() {
             executor.handle_open(now, face, peer, out);
         }

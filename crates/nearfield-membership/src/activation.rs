@@ -16,6 +16,8 @@ pub struct VersionReport<'a> {
     pub zone: &'a str,
     /// `None` if the node did not answer, or has yet to learn any version.
     pub version: Option<String>,
+    /// The compute node did not answer, and is neither dead in the map nor known to be stopped.
+    pub may_hold_lease: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,6 +25,9 @@ pub enum ActivationStatus<'a> {
     Complete,
     /// The named node has another version. A restarting router could adopt it.
     StaleNode(&'a str),
+    /// The named compute node may have another version, which a restarting router adopts until the
+    /// node's lease has expired.
+    AwaitingLeaseExpiry(&'a str),
     AwaitingVersionTtl,
     /// Behind a partition, the zone router could be refreshing the edge router's versions.
     Unprovable {
@@ -73,6 +78,8 @@ impl ActivationTracker {
         {
             self.last_stale_at = now;
             status
+        } else if let Some(report) = reports.iter().find(|report| report.may_hold_lease) {
+            ActivationStatus::AwaitingLeaseExpiry(report.name)
         } else if reports
             .iter()
             .all(|report| report.version.is_some() || report.role == Role::Compute)
@@ -103,6 +110,7 @@ mod tests {
                         role,
                         zone: "quay",
                         version: version.map(String::from),
+                        may_hold_lease: false,
                     }),
             );
         ActivationTracker::new(Time::ZERO).handle_reports(
@@ -113,7 +121,7 @@ mod tests {
     }
 
     #[test]
-    fn a_stale_compute_node_delays_an_activation_but_a_silent_one_does_not() {
+    fn a_stale_compute_node_delays_an_activation_but_a_dead_one_does_not() {
         assert_eq!(
             get_status([Some("2"), Some("2"), Some("1")], 60),
             ActivationStatus::StaleNode("compute")
@@ -121,6 +129,25 @@ mod tests {
         assert_eq!(
             get_status([Some("2"), Some("2"), None], 0),
             ActivationStatus::Complete
+        );
+    }
+
+    #[test]
+    fn a_silent_compute_node_delays_an_activation_while_it_may_hold_a_lease() {
+        let report = VersionReport {
+            name: "compute",
+            role: Role::Compute,
+            zone: "quay",
+            version: None,
+            may_hold_lease: true,
+        };
+        assert_eq!(
+            ActivationTracker::new(Time::ZERO).handle_reports(
+                Time::from_millis(60_000),
+                "2",
+                &[report]
+            ),
+            ActivationStatus::AwaitingLeaseExpiry("compute")
         );
     }
 

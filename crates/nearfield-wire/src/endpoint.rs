@@ -90,12 +90,16 @@ impl Capabilities {
     /// Nodes tell each other when they have sent all of the cluster's revocations.
     pub const REVOCATION_SYNC: Self = Self(1 << 14);
 
+    /// Announcements have a [`deletion_number`](crate::link::FunctionRoute::deletion_number).
+    pub const DELETION_NUMBERS: Self = Self(1 << 15);
+
     /// Every addition that this release has.
     pub const SUPPORTED: Self = Self(
         Self::CALLS.0
             | Self::CALL_CUTOFFS.0
             | Self::CONDITIONAL_CHANGES.0
             | Self::CLUSTER_TIME.0
+            | Self::DELETION_NUMBERS.0
             | Self::REFERENCES.0
             | Self::LOAD_REPORTS.0
             | Self::PACKAGE_REPORTS.0

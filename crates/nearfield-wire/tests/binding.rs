@@ -105,11 +105,13 @@ fn an_announcement_carries_calls_in_bytes_that_release_0_4_0_ignores() {
         })
     };
     let (mut routes, mut frame) = (create_routes(), Vec::new());
+    (routes[0].deletion_number, routes[0].is_unconfirmed) = (7, true);
     create_message(&routes).encode(&mut frame);
     let Ok(Packet::Message(_, payload)) = Packet::parse(&frame) else {
         panic!("the frame is not a message");
     };
     assert_eq!(LinkMessage::decode(payload), Ok(create_message(&routes)));
+    (routes[0].deletion_number, routes[0].is_unconfirmed) = (0, false);
     routes.iter_mut().for_each(|route| route.calls.clear());
     assert_eq!(decode_message(payload), Ok(create_message(&routes)));
 }

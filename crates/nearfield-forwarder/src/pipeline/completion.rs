@@ -10,7 +10,7 @@ use nearfield_wire::{
 };
 
 use super::Forwarder;
-use super::invalidation::compute_cache_expiry;
+use super::invalidation::{compute_cache_expiry, forbid_caching};
 use super::lookup::IncomingRequest;
 use crate::Observer;
 use crate::replier::{Reply, Request};
@@ -50,10 +50,13 @@ impl<O: Observer> Forwarder<O> {
             return self.finish_entry(now, id, Reply::Failure(&failure), out);
         }
         let sender = self.faces.get_hop_face(self.fib.get_hop(hop)).clone();
-        let trace = data.trace.unwrap_or(Trace {
+        let mut trace = data.trace.unwrap_or(Trace {
             node: &sender.peer.name,
             ..Trace::default()
         });
+        if self.fib.get_hop(hop).lacks_deletion {
+            trace = forbid_caching(trace);
+        }
         match data.content {
             Content::Inline(bytes) => self.finish_entry(
                 now,
@@ -226,7 +229,6 @@ impl<O: Observer> Forwarder<O> {
             params: &entry.params,
         };
         if let Reply::Result(content, trace) = reply
-            && !entry.is_invalidated()
             && let Some(expiry) =
                 compute_cache_expiry(now, &self.fib, &entry.target, trace.age_seconds)
         {

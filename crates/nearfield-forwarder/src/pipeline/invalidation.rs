@@ -25,16 +25,19 @@ impl<O: Observer> Forwarder<O> {
         }
     }
 
-    /// Clears the results that were cached under a longer retention than `announcement` sets. That
-    /// includes those of a function that was removed and is now deployed again.
-    pub(super) fn apply_retention_changes(&mut self, announcement: &Announcement) {
+    /// Clears the results that were cached before a deletion in `announcement`, or under a longer
+    /// retention than it sets. That includes those of a function that was removed and is now deployed
+    /// again.
+    pub(super) fn clear_outdated_results(&mut self, announcement: &Announcement) {
         for announced in &announcement.functions {
-            if let Some(known) = self.fib.find_description(&announced.function)
-                && announced.epoch >= known.epoch
+            let Some(known) = self.fib.find_description(&announced.function) else {
+                continue;
+            };
+            let has_shorter_retention = announced.epoch >= known.epoch
                 && announced
                     .retention
-                    .is_some_and(|retention| retention < known.retention.unwrap_or(Duration::MAX))
-            {
+                    .is_some_and(|retention| retention < known.retention.unwrap_or(Duration::MAX));
+            if has_shorter_retention || announced.deletion_number > known.deletion_number {
                 self.clear_cached_results(&announced.function);
             }
         }
@@ -49,6 +52,9 @@ impl<O: Observer> Forwarder<O> {
         id: EntryId,
         trace: Trace<'a>,
     ) -> Trace<'a> {
+        if self.pit.get(id).is_invalidated() {
+            return forbid_caching(trace);
+        }
         let first_waiter = self.pit.get(id).first_waiter.as_ref();
         let elapsed = now - first_waiter.map_or(Time::ZERO, |waiter| waiter.arrived_at);
         let add_elapsed = |age: u32| age.saturating_add(to_seconds(elapsed).saturating_add(1));
@@ -56,6 +62,15 @@ impl<O: Observer> Forwarder<O> {
             age_seconds: trace.age_seconds.map(add_elapsed),
             ..trace
         }
+    }
+}
+
+/// Returns `trace` with the age at which neither this router nor one downstream caches the result.
+#[inline]
+pub(super) fn forbid_caching(trace: Trace<'_>) -> Trace<'_> {
+    Trace {
+        age_seconds: Some(u32::MAX),
+        ..trace
     }
 }
 

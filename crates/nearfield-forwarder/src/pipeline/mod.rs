@@ -233,7 +233,7 @@ impl<O: Observer> Forwarder<O> {
                 self.load.handle_zone_load(&mut self.fib, hop, load)
             }
             (LinkMessage::Announcement(announcement), Some(hop)) => {
-                self.apply_retention_changes(&announcement);
+                self.clear_outdated_results(&announcement);
                 self.fib.set_announcement(hop, announcement);
                 self.route_changes.record_change(now);
             }

@@ -6,7 +6,7 @@ use hashbrown::HashMap;
 use nearfield_wire::binding::{RouteTable, get_own_version, strip_binding};
 use nearfield_wire::limits::{MAX_BOUND_VERSION_BYTES, MAX_VERSION_BYTES, SHARD_COUNT};
 use nearfield_wire::link::{Announcement, FunctionRoute, VERSION_TTL, ZoneLoad};
-use nearfield_wire::{Failure, FunctionName, NameError, Shard, Time};
+use nearfield_wire::{Capabilities, Failure, FunctionName, NameError, Shard, Time};
 use smallvec::SmallVec;
 
 use super::bound_targets::BoundTargets;
@@ -210,6 +210,8 @@ impl Fib {
                 Some(costs.min()?.saturating_add(1))
             };
             let mut description = entry.description.clone();
+            description.is_unconfirmed =
+                !(entry.is_confirmed_directly || entry.is_confirmed && !is_direct_only);
             description.cost = find_cost(&description.version);
             for other in &mut description.other_versions {
                 other.cost = find_cost(&other.version);
@@ -274,6 +276,7 @@ impl Fib {
     fn rebuild(&mut self) {
         for entry in &mut self.functions {
             (entry.is_listed, entry.is_listed_directly) = (false, false);
+            (entry.is_confirmed, entry.is_confirmed_directly) = (false, false);
         }
         let hops = std::mem::take(&mut self.hops);
         let descriptions = iter_hops(&hops).flat_map(|(index, hop)| {
@@ -281,30 +284,48 @@ impl Fib {
                 .filter(|description| (1..=MAX_VERSION_BYTES).contains(&description.version.len()))
                 .map(move |description| (index, hop.locality, description))
         });
-        let merged = Vec::from_iter(descriptions.map(|(hop, locality, description)| {
-            (
-                hop,
-                description,
-                self.merge_description(description, locality),
-            )
+        let (unconfirmed, confirmed): (Vec<_>, Vec<_>) =
+            descriptions.partition(|(.., description)| description.is_unconfirmed);
+        let descriptions = confirmed.into_iter().chain(unconfirmed);
+        let merged = Vec::from_iter(descriptions.filter_map(|(hop, locality, description)| {
+            let function_index = self.merge_description(description, locality)?;
+            Some((hop, description, function_index))
         }));
         for route in &mut self.routes {
             route.costs.clear();
             route.costs.resize(hops.len(), None);
         }
+        let mut lacks_deletion = vec![false; hops.len()];
         for (hop, description, function_index) in merged {
-            for index in &self.functions[function_index].route_indexes {
+            let entry = &self.functions[function_index];
+            lacks_deletion[hop.0 as usize] |=
+                description.deletion_number < entry.description.deletion_number;
+            for index in &entry.route_indexes {
                 let route = &mut self.routes[*index];
                 route.costs[hop.0 as usize] = find_cost(description, &route.target.version);
             }
         }
         self.hops = hops;
+        for (index, hop) in self.iter_hops_mut() {
+            hop.lacks_deletion = lacks_deletion[index.0 as usize]
+                && hop.capabilities.contains(Capabilities::DELETION_NUMBERS);
+        }
     }
 
     /// Adopts `description` unless a later epoch is known. The epoch outlives the function's last
     /// next hop, because the first node to return may have missed an activation.
-    fn merge_description(&mut self, description: &FunctionRoute, locality: Locality) -> usize {
+    ///
+    /// A restart loses the epoch, so the first description must be a confirmed one. Returns the
+    /// function's index, or `None` until then.
+    fn merge_description(
+        &mut self,
+        description: &FunctionRoute,
+        locality: Locality,
+    ) -> Option<usize> {
         let function = &description.function;
+        if description.is_unconfirmed && !self.function_indexes.contains_key(function) {
+            return None;
+        }
         let index =
             *(self.function_indexes.entry(function.clone())).or_insert(self.functions.len());
         if index == self.functions.len() {
@@ -315,13 +336,17 @@ impl Fib {
         let entry = &mut self.functions[index];
         entry.is_listed = true;
         entry.is_listed_directly |= locality == Locality::Direct;
+        entry.is_confirmed |= !description.is_unconfirmed;
+        entry.is_confirmed_directly |= !description.is_unconfirmed && locality == Locality::Direct;
+        let deletion_number = (entry.description.deletion_number).max(description.deletion_number);
         let superseded_at = self.confirmed_at + VERSION_TTL;
         if description.epoch >= entry.description.epoch
             && entry.set_description(description, &mut self.routes, superseded_at)
         {
             self.bound_targets.supersede_all(superseded_at);
         }
-        index
+        entry.description.deletion_number = deletion_number;
+        Some(index)
     }
 }
 

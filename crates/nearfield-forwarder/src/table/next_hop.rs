@@ -39,6 +39,8 @@ pub struct NextHop {
     /// Depends only on the name, so that every router ranks its next hops alike.
     pub name_hash: u64,
     pub announcement: Announcement,
+    /// It has yet to announce a deletion that another next hop has, so its results may be deleted.
+    pub lacks_deletion: bool,
     pub silence: SilenceDetector,
     /// When it last completed a round trip too soon for a backlog.
     pub prompt_reply_at: Time,
@@ -61,6 +63,7 @@ impl NextHop {
             locality,
             name_hash: compute_name_hash(&peer.name),
             announcement: Announcement::default(),
+            lacks_deletion: false,
             silence: SilenceDetector::new(MIN_SILENCE_TIMEOUT),
             prompt_reply_at: Time::ZERO,
             capabilities: peer.capabilities,

@@ -40,7 +40,8 @@ impl Route {
 
 #[derive(Debug)]
 pub struct FunctionEntry {
-    /// The announced description with the highest epoch. Its costs are unused.
+    /// The announced description with the highest epoch, and the highest `deletion_number` of any.
+    /// Its costs and `is_unconfirmed` are unused.
     pub description: FunctionRoute,
     pub active: Rc<Target>,
     /// The version that gets a share of the requests, and that share in parts per million.
@@ -50,6 +51,9 @@ pub struct FunctionEntry {
     /// Whether any next hop lists the function, with or without a cost.
     pub(super) is_listed: bool,
     pub(super) is_listed_directly: bool,
+    /// Whether any next hop lists it without [`FunctionRoute::is_unconfirmed`].
+    pub(super) is_confirmed: bool,
+    pub(super) is_confirmed_directly: bool,
 }
 
 fn find_canary(description: &FunctionRoute) -> Option<(&str, u32)> {
@@ -79,6 +83,8 @@ impl FunctionEntry {
             route_indexes: Vec::new(),
             is_listed: false,
             is_listed_directly: false,
+            is_confirmed: false,
+            is_confirmed_directly: false,
         };
         entry.update_routes(routes);
         entry

@@ -30,14 +30,9 @@ pub fn create_announcement(version: &str, epoch: u64) -> Announcement {
     let functions =
         [(OCR, FunctionClass::Short), (PLAN, FunctionClass::Long)].map(|(name, class)| {
             FunctionRoute {
-                calls: Default::default(),
-                function: name.parse().unwrap(),
-                version: version.into(),
                 epoch,
                 class,
-                cost: Some(0),
-                retention: None,
-                other_versions: Vec::new(),
+                ..FunctionRoute::new(name.parse().unwrap(), version)
             }
         });
     Announcement {

@@ -1,4 +1,4 @@
-//! Cached results end with their retention, and saved ones need no worker.
+//! Cached results end with their retention or a deletion, and saved ones need no worker.
 
 use std::time::Duration;
 
@@ -84,6 +84,37 @@ fn function_that_returns_with_a_retention_loses_its_cached_results() {
     announce_retention(&mut network, &zone, 2, 5);
     network.advance_ms(1);
     assert!(!is_cached(&mut network, &zone, zone.devices[0], None));
+}
+
+fn announce_deletion(network: &mut Network, compute: NodeId) {
+    let mut announcement = create_announcement("1", 2);
+    announcement.functions[0].deletion_number = 2;
+    network.send_announcement(compute, announcement);
+}
+
+#[test]
+fn announced_deletion_clears_every_cache_once() {
+    let (mut network, zone) = create_zone(1, 1);
+    is_cached(&mut network, &zone, zone.devices[0], None);
+    for is_expected in [false, true] {
+        announce_deletion(&mut network, zone.computes[0]);
+        network.advance_ms(1);
+        assert_eq!(
+            is_cached(&mut network, &zone, zone.devices[0], None),
+            is_expected
+        );
+    }
+}
+
+#[test]
+fn no_router_caches_a_result_from_a_node_that_lacks_a_deletion() {
+    let (mut network, zone) = create_zone(1, 2);
+    announce_deletion(&mut network, zone.computes[0]);
+    network.disconnect_node(zone.computes[0]);
+    for _ in 0..2 {
+        network.advance_ms(1);
+        assert!(!is_cached(&mut network, &zone, zone.devices[0], None));
+    }
 }
 
 fn withdraw_workers(network: &mut Network, compute: NodeId) {

@@ -134,6 +134,39 @@ fn unknown_and_unreachable_functions_have_different_codes() {
     }
 }
 
+fn announce_unconfirmed(version: &str, epoch: u64) -> Announcement {
+    let mut announcement = create_announcement(version, epoch);
+    (announcement.functions.iter_mut()).for_each(|route| route.is_unconfirmed = true);
+    announcement
+}
+
+#[test]
+fn a_router_takes_no_first_version_from_a_node_without_a_lease() {
+    let (mut network, zone) = create_zone(1, 1);
+    let call = Call {
+        function: "/port/scan",
+        ..Call::new(1)
+    };
+    let mut announcement = announce_unconfirmed("1", 1);
+    announcement.functions[0].function = call.function.parse().unwrap();
+    network.send_announcement(zone.computes[0], announcement.clone());
+    network.send_call(zone.devices[0], &call);
+    network.assert_failure(zone.devices[0], ErrorCode::UnknownFunction);
+
+    announcement.functions[0].is_unconfirmed = false;
+    network.send_announcement(zone.computes[0], announcement);
+    network.start_job(&zone, &call);
+}
+
+#[test]
+fn a_running_router_still_uses_a_node_without_a_lease_and_marks_its_routes() {
+    let (mut network, zone) = create_zone(1, 1);
+    network.send_announcement(zone.computes[0], announce_unconfirmed("2", 2));
+    let routes = network.get_forwarder(zone.edges[0]).list_functions();
+    assert_eq!((&*routes[0].version, routes[0].is_unconfirmed), ("2", true));
+    network.start_job(&zone, &Call::new(1));
+}
+
 #[test]
 fn cleared_results_are_neither_cached_nor_merged() {
     let (mut network, zone) = create_zone(1, 1);

@@ -130,6 +130,9 @@ impl Simulation {
             name: &peer.name,
             role: peer.role,
             zone: &peer.zone,
+            may_hold_lease: !is_reachable
+                && (self.consensus.get_map().find_node(&peer.name))
+                    .is_some_and(|node| !node.records.is_empty()),
             version: match &self.hosts[host].process {
                 Some(Process::Router(router)) if is_reachable => router
                     .list_functions()

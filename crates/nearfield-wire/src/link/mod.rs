@@ -75,13 +75,8 @@ impl<'a> LinkMessage<'a> {
     pub fn decode(payload: &'a [u8]) -> Result<Self, PacketError> {
         let invalid = |_| PacketError::InvalidMessage;
         let (mut message, trailer) = postcard::take_from_bytes(payload).map_err(invalid)?;
-        if let Self::Announcement(announcement) = &mut message
-            && !trailer.is_empty()
-        {
-            let calls: Vec<CallsByVersion> = crate::decode_message(trailer)?;
-            for (route, calls) in announcement.functions.iter_mut().zip(calls) {
-                route.calls = calls;
-            }
+        if let Self::Announcement(announcement) = &mut message {
+            announcement.decode_trailer(trailer).map_err(invalid)?;
         }
         if let Self::Status(status) = &mut message
             && !trailer.is_empty()
@@ -98,11 +93,10 @@ impl<'a> LinkMessage<'a> {
 
     /// Appends the message to `buffer` as one frame.
     pub fn encode(&self, buffer: &mut Vec<u8>) {
-        if let Self::Announcement(Announcement { functions, .. }) = self
-            && functions.iter().any(|route| !route.calls.is_empty())
+        if let Self::Announcement(announcement) = self
+            && let Some(trailer) = announcement.create_trailer()
         {
-            let calls = Vec::from_iter(functions.iter().map(|route| &route.calls));
-            return crate::encode_message(buffer, Channel::Link, &(self, calls));
+            return crate::encode_message(buffer, Channel::Link, &(self, trailer));
         }
         if let Self::Status(status) = self {
             return crate::encode_message(buffer, Channel::Link, &(self, status.version));

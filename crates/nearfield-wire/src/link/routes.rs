@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::FunctionName;
@@ -29,6 +30,39 @@ pub struct Announcement {
     pub address: String,
     /// From a zone router to its edge routers: the compute nodes of the zone.
     pub next_hops: Vec<NodeAddress>,
+}
+
+impl Announcement {
+    /// Returns the fields that follow the message, where earlier releases ignore them, unless all
+    /// have their defaults.
+    pub(super) fn create_trailer(&self) -> Option<impl Serialize> {
+        let (calls, states): (Vec<_>, Vec<_>) = (self.functions.iter())
+            .map(|route| (&route.calls, (route.deletion_number, route.is_unconfirmed)))
+            .unzip();
+        let is_default = calls.iter().all(|calls| calls.is_empty())
+            && states.iter().all(|state| *state == (0, false));
+        (!is_default).then_some((calls, states))
+    }
+
+    pub(super) fn decode_trailer(&mut self, trailer: &[u8]) -> postcard::Result<()> {
+        let (calls, trailer) = take_list(trailer)?;
+        let (states, _) = take_list(trailer)?;
+        for (route, calls) in self.functions.iter_mut().zip(calls) {
+            route.calls = calls;
+        }
+        for (route, state) in self.functions.iter_mut().zip(states) {
+            (route.deletion_number, route.is_unconfirmed) = state;
+        }
+        Ok(())
+    }
+}
+
+/// Decodes a list that the sender may have omitted, and returns the bytes after it.
+fn take_list<T: DeserializeOwned>(bytes: &[u8]) -> postcard::Result<(Vec<T>, &[u8])> {
+    match bytes {
+        [] => Ok((Vec::new(), bytes)),
+        _ => postcard::take_from_bytes(bytes),
+    }
 }
 
 /// A node that the receiver of an [`Announcement`] may dial.
@@ -62,6 +96,13 @@ pub struct FunctionRoute {
     /// It follows the announcement's other fields, where release 0.4.0 ignores it.
     #[serde(skip)]
     pub calls: CallsByVersion,
+    /// The map version of the latest deletion of any of its outcomes, or 0. It is in the trailer too.
+    #[serde(skip)]
+    pub deletion_number: u64,
+    /// The sender has it only from compute nodes whose leases have expired, for which an activation
+    /// does not wait. Only a router that already knows the function uses it. It is in the trailer too.
+    #[serde(skip)]
+    pub is_unconfirmed: bool,
 }
 
 impl FunctionRoute {
@@ -76,6 +117,8 @@ impl FunctionRoute {
             retention: None,
             other_versions: Vec::new(),
             calls: CallsByVersion::new(),
+            deletion_number: 0,
+            is_unconfirmed: false,
         }
     }
 }

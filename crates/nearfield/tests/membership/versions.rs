@@ -1,10 +1,13 @@
-//! `function activate` and `reset`.
+//! `function activate`, deletions and `reset`.
 
 use std::fs;
 
 use anyhow::Result;
-use nearfield_testkit::local::FaultAction::{Heal, Isolate, Pause, Resume};
-use nearfield_testkit::local::harness::LocalCluster;
+use nearfield_membership::Operation;
+use nearfield_testkit::local::FaultAction::{Heal, Isolate, Kill, Pause, Restart, Resume};
+use nearfield_testkit::local::harness::{LocalCluster, wait_for_value, wait_until};
+use nearfield_transport::create_runtime;
+use nearfield_wire::{Role, Selector};
 use tempfile::TempDir;
 
 use crate::load::run_under_load;
@@ -125,6 +128,72 @@ fn activation_waits_for_a_compute_node_that_has_missed_it() -> Result<()> {
         cluster.apply_fault(Heal, "compute-0")?;
         command.join().unwrap().map(drop)
     })
+}
+
+#[test]
+fn restarted_routers_ignore_a_compute_node_that_missed_the_activation() -> Result<()> {
+    let (_directory, cluster) = start_versioned_cluster()?;
+    assert_serves_version(&cluster, EDGES[0], "{}", "old")?;
+    cluster.apply_fault(Isolate, "compute-0")?;
+    cluster.apply_fault(Pause, "compute-0")?;
+    cluster.run_command(&["function", "activate", FUNCTION, "new"])?;
+    let zone = cluster.get_node("compute-0")?.zone;
+    let nodes = cluster.load_inventory()?.nodes;
+    for node in nodes.iter().filter(|node| node.name != "compute-0") {
+        cluster.apply_fault(Kill, &node.name)?;
+    }
+    for node in nodes.iter().filter(|node| node.zone == zone) {
+        if matches!(node.role, Role::Edge | Role::ZoneRouter) {
+            cluster.apply_fault(Restart, &node.name)?;
+        }
+    }
+    cluster.apply_fault(Resume, "compute-0")?;
+    cluster.apply_fault(Heal, "compute-0")?;
+    // Nothing shows that the node's announcement has arrived, since the routers must ignore it.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    let reply = wait_for_value("the edge listens", TIMEOUT, || {
+        cluster.call(EDGES[0], FUNCTION, "{}").map(Some)
+    })?;
+    assert_eq!(
+        (reply.status, reply.get_header("Nearfield-Version")),
+        (503, None),
+        "{}",
+        reply.get_text()
+    );
+    Ok(())
+}
+
+/// `delete` may be interrupted after its commit, and its cluster file may lack a router.
+#[test]
+fn routers_learn_of_a_deletion_from_the_map() -> Result<()> {
+    let (directory, cluster) = start_versioned_cluster()?;
+    for edge in EDGES {
+        assert_serves_version(&cluster, edge, "{}", "old")?;
+    }
+    fs::write(directory.path().join("old"), "rerun")?;
+    let operation = Operation::Delete {
+        selector: Selector::new(FUNCTION.parse()?),
+        map_version: read_map(&cluster)?.get_version(),
+    };
+    let (config, runtime) = (cluster.load_config()?, create_runtime()?);
+    let client = config.create_admin_client()?;
+    wait_until("the deletion commits", TIMEOUT, || {
+        for node in config.list_nodes(Role::Controller) {
+            // Only the leader accepts it.
+            _ = runtime.block_on(client.post_json::<()>(node, "/v1/admin/operations", &operation));
+        }
+        Ok(!read_map(&cluster)?.get_deletions().is_empty())
+    })?;
+    let mut request_count = 0;
+    for edge in EDGES {
+        wait_until("the edge drops the deleted result", TIMEOUT, || {
+            // Other requests keep the caches in use, which stop answering on an idle router.
+            request_count += 1;
+            cluster.call(edge, FUNCTION, &format!("{{\"index\": {request_count}}}"))?;
+            Ok(cluster.call(edge, FUNCTION, "{}")?.get_text() == "rerun")
+        })?;
+    }
+    Ok(())
 }
 
 #[test]

@@ -27,6 +27,8 @@ fn deliver_frames(stream: &mut TlsStream, mut frames: Vec<u8>) -> Result<()> {
 
 fn encode_announcement() -> Result<Vec<u8>> {
     let route = FunctionRoute {
+        deletion_number: 0,
+        is_unconfirmed: false,
         calls: Default::default(),
         function: ANNOUNCED_FUNCTION.parse()?,
         version: "1".into(),

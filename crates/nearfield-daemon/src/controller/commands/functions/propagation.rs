@@ -97,13 +97,20 @@ impl ControllerClient {
         let mut tracker = ActivationTracker::new(started_at);
         loop {
             // Another operator may change the function meanwhile.
-            let expected = describe_map(&self.read_map().await?, &function.to_string());
-            let reports = self.poll_versions(function, expected.is_empty()).await;
+            let map = self.read_map().await?;
+            let expected = describe_map(&map, &function.to_string());
+            let reports = self
+                .poll_versions(&map, function, expected.is_empty())
+                .await;
             let problem = match tracker.handle_reports(read_clock(), &expected, &reports) {
                 ActivationStatus::Complete => return Ok(()),
                 ActivationStatus::AwaitingVersionTtl => None,
                 ActivationStatus::StaleNode(name) => Some(format!(
                     "{name} still has the previous versions; check its links"
+                )),
+                ActivationStatus::AwaitingLeaseExpiry(name) => Some(format!(
+                    "{name} neither answers nor is dead in the map, so a router that restarts could take the \
+                     previous versions from it; if its machine is off, run `node confirm-dead`"
                 )),
                 ActivationStatus::Unprovable { edge, zone_router } => Some(format!(
                     "neither {edge} nor {zone_router} confirms it; if they are running behind a partition, \
@@ -128,6 +135,7 @@ impl ControllerClient {
     /// have been the last.
     async fn poll_versions(
         &self,
+        map: &ClusterMap,
         function: &FunctionName,
         is_removed: bool,
     ) -> Vec<VersionReport<'_>> {
@@ -145,22 +153,34 @@ impl ControllerClient {
             routers
                 .into_iter()
                 .map(|(node, status)| match status.map(|status| status.detail) {
-                    Ok(RoleStatus::Router(status)) => (node, Some(status.functions)),
-                    _ => (node, None),
+                    Ok(RoleStatus::Router(status)) => (node, Some(status.functions), false),
+                    _ => (node, None, false),
                 });
-        let compute_nodes = (compute_nodes.into_iter())
-            .map(|(node, status)| (node, status.ok().map(|status| status.routes)));
-        let reports = routers.chain(compute_nodes).map(|(node, routes)| {
-            let routes = routes.filter(|routes| is_removed || !routes.is_empty());
-            VersionReport {
-                name: &node.name,
-                role: node.role,
-                zone: &node.zone,
-                version: routes.map(|routes| {
-                    describe_route(routes.iter().find(|route| route.function == *function))
-                }),
-            }
+        let compute_nodes = (compute_nodes.into_iter()).map(|(node, status)| {
+            let may_hold_lease = status.as_ref().is_err_and(|error| !error.is_stopped())
+                && map
+                    .find_node(&node.name)
+                    .is_some_and(|node| !node.records.is_empty());
+            (
+                node,
+                status.ok().map(|status| status.routes),
+                may_hold_lease,
+            )
         });
+        let reports = routers
+            .chain(compute_nodes)
+            .map(|(node, routes, may_hold_lease)| {
+                let routes = routes.filter(|routes| is_removed || !routes.is_empty());
+                VersionReport {
+                    name: &node.name,
+                    role: node.role,
+                    zone: &node.zone,
+                    may_hold_lease,
+                    version: routes.map(|routes| {
+                        describe_route(routes.iter().find(|route| route.function == *function))
+                    }),
+                }
+            });
         reports.collect()
     }
 }
