@@ -3,11 +3,12 @@
 use std::fs;
 
 use anyhow::Result;
+use nearfield_daemon::monitor::status::{NodeStatus, STATUS_PATH};
 use nearfield_membership::Operation;
 use nearfield_testkit::local::FaultAction::{Heal, Isolate, Kill, Pause, Restart, Resume};
 use nearfield_testkit::local::harness::{LocalCluster, wait_for_value, wait_until};
 use nearfield_transport::create_runtime;
-use nearfield_wire::{Role, Selector};
+use nearfield_wire::{NO_ROUTE_REASON, Role, Selector};
 use tempfile::TempDir;
 
 use crate::load::run_under_load;
@@ -160,6 +161,14 @@ fn restarted_routers_ignore_a_compute_node_that_missed_the_activation() -> Resul
         "{}",
         reply.get_text()
     );
+    // A node without its peers can refuse the call too, so the edge must have no route at all.
+    let config = cluster.load_config()?;
+    let (client, edge) = (
+        config.create_admin_client()?,
+        config.find_node(EDGES[0]).unwrap(),
+    );
+    let status: NodeStatus = create_runtime()?.block_on(client.get_json(edge, STATUS_PATH))?;
+    assert_eq!(status.not_ready_reason.as_deref(), Some(NO_ROUTE_REASON));
     Ok(())
 }
 
