@@ -11,8 +11,6 @@ use crate::Action;
 use crate::cancellations::{Cancellation, Cutoff, LockedJob};
 use crate::job::{Job, Phase, Work};
 use crate::queries::{Answer, QueryResult, Requester};
-use crate::reply::Reply;
-use crate::waiters::Waiter;
 
 impl<S: Storage> Executor<S> {
     /// Describes this node's work, and changes nothing. `caller` is as in a fence.
@@ -131,18 +129,7 @@ impl<S: Storage> Executor<S> {
             }
         }
         if let Some(lock_time) = lock_time.filter(|_| !cancellation.is_for_orphan) {
-            let is_cancelled = |waiter: &Waiter| {
-                waiter.is_call()
-                    && waiter.received_at <= lock_time
-                    && fence.caller.is_none_or(|caller| waiter.is_only_for(caller))
-            };
-            self.answer_waiters(
-                now,
-                key,
-                is_cancelled,
-                &Reply::new_cancelled(fence.caller, None),
-                out,
-            );
+            self.cancel_waiters(now, key, fence, lock_time, out);
         }
         for id in &cancellation.submission_ids {
             self.cancel_submission(now, key, *id, out);

@@ -1,16 +1,17 @@
-//! Cancels the calls that preceded a cancellation, but reach this node only after it.
+//! Cancels the calls that precede a cancellation, and no others.
 //!
-//! A failover moves such a call, and its device still waits, so only its start time tells it from a
-//! later call. Routers may have merged both kinds into one Interest, so they apply the [`Cutoff`].
+//! A failover can bring an earlier call after the commit, and only its start time tells it from a
+//! later one. Routers may have merged both kinds into one Interest, so they apply the [`Cutoff`].
 
 use std::time::Duration;
 
 use nearfield_replication::Storage;
 use nearfield_wire::link::{CallCutoff, PendingCall, convert_cutoff};
-use nearfield_wire::{FaceId, Key, Outbox, Time};
+use nearfield_wire::{Capabilities, FaceId, Key, Outbox, Time};
 
 use super::Executor;
 use crate::cancellations::{Cancellation, Cutoff, Fence};
+use crate::peer_message::PeerMessage;
 use crate::queries::{Answer, Purpose, QueryKind, QueryResult, has_replica_quorum};
 use crate::reply::Reply;
 use crate::waiters::Waiter;
@@ -22,6 +23,35 @@ const MAX_CONFIRMATION_DELAY: Duration = Duration::from_millis(20);
 const RECHECK_PERIOD: Duration = Duration::from_secs(1);
 
 impl<S: Storage> Executor<S> {
+    /// Answers the calls that the job had at `lock_time`, and that `fence` applies to.
+    pub(super) fn cancel_waiters(
+        &mut self,
+        now: Time,
+        key: Key,
+        fence: Fence,
+        lock_time: Time,
+        out: &mut impl Outbox,
+    ) {
+        let is_cancelled = |waiter: &Waiter| {
+            waiter.is_call()
+                && waiter.received_at <= lock_time
+                && fence.caller.is_none_or(|caller| waiter.is_only_for(caller))
+        };
+        let identity = self.jobs.get_job(key).identity.clone();
+        for waiter in self.jobs.remove_waiters(key, is_cancelled) {
+            // The donor then ends its hand-off, and checks each of its own calls.
+            if waiter.is_handoff
+                && !(self.engine).lacks_capability(waiter.face, Capabilities::CALL_CUTOFFS)
+            {
+                PeerMessage::Fence(key, fence).send(waiter.face, out);
+            }
+            let call_cutoff = CallCutoff::from_interest_age(waiter.received_at, lock_time);
+            let reply =
+                Reply::new_cancelled(fence.caller, call_cutoff.filter(|_| !waiter.is_handoff));
+            self.answer_waiter(now, identity.as_ref(), waiter, &reply, out);
+        }
+    }
+
     /// Asks the replicas for the cutoff of a cancellation whose first round this node has missed.
     pub(super) fn start_cutoff_query(
         &mut self,
@@ -108,16 +138,25 @@ impl<S: Storage> Executor<S> {
         let Some(checked_at) = sender.and_then(|waiter| waiter.checked_at) else {
             return;
         };
+        let (delay, is_confirmed) = (
+            now - checked_at,
+            self.jobs.get_job(key).has_confirmed_caller,
+        );
+        // This call may be the one that has resumed the job, after a slower confirmation.
+        let cutoff = match is_confirmed {
+            true => cutoff - delay.max(MAX_CONFIRMATION_DELAY),
+            false => cutoff,
+        };
         let time_ns = convert_cutoff(now, cutoff, call.confirmed_at_ns);
-        let delay = now - checked_at;
-        let needs_recheck = delay > MAX_CONFIRMATION_DELAY
+        let needs_recheck = !is_confirmed
+            && delay > MAX_CONFIRMATION_DELAY
             && checked_at < cutoff + RECHECK_PERIOD
             && call.compute_latest_start(checked_at) < cutoff;
         if call.started_at_ns >= time_ns && !needs_recheck {
             return self.handle_confirmation(now, face, token, out);
         }
         // The calls that this does not select arrive again, and are checked again.
-        let call_cutoff = CallCutoff {
+        let call_cutoff = CallCutoff::EdgeTime {
             edge: call.edge.into(),
             time_ns,
         };

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nearfield_wire::link::{LinkMessage, PendingCall, RequestState};
+use nearfield_wire::link::{CallCutoff, LinkMessage, PendingCall, RequestState};
 use nearfield_wire::{ErrorCode, InterestFlags, Method, Time};
 
 use crate::cluster::*;
@@ -73,7 +73,10 @@ fn earlier_call_is_cancelled_on_any_node() {
             (failure.code, failure.cancelled_caller),
             (ErrorCode::Cancelled, Some(1))
         );
-        let cutoff = Time::from_nanos(failure.call_cutoff.as_ref().unwrap().time_ns) - EDGE_OFFSET;
+        let Some(&CallCutoff::EdgeTime { time_ns, .. }) = failure.call_cutoff.as_deref() else {
+            panic!("{failure:?} has no edge time");
+        };
+        let cutoff = Time::from_nanos(time_ns) - EDGE_OFFSET;
         assert!(called_at < cutoff && cutoff <= cancelled_at);
         cluster.assert_idle();
     }
@@ -126,4 +129,45 @@ fn delayed_confirmation_of_an_earlier_call_starts_no_run() {
     cluster.advance_time(10);
     assert_eq!(cluster.count_executions(), 3);
     assert!(cluster.hosts[0].failures[&token].call_cutoff.is_some());
+}
+
+#[test]
+fn commit_cancels_only_the_calls_that_joined_before_the_lock() {
+    let mut cluster = Cluster::new();
+    let identity = create_plain_identity(1);
+    let token = cluster.send_interest(0, &identity);
+    cluster.advance_time(100);
+    let call = Call {
+        method: Method::Cancel,
+        ..Call::new().with_flags(InterestFlags::MAY_CANCEL_RUNNING)
+    };
+    cluster.send_call(2, &identity, call);
+    cluster.advance_time(100);
+    cluster.end_execution(0, &identity, ExecutionResult::Cancelled);
+    assert!(matches!(
+        cluster.hosts[0].failures[&token].call_cutoff.as_deref(),
+        Some(CallCutoff::InterestAge {
+            age_ns: 99_000_000..100_000_000
+        })
+    ));
+}
+
+#[test]
+fn call_that_has_started_a_run_is_not_cancelled_by_a_more_precise_confirmation() {
+    let (mut cluster, called_at, _) = cancel_request();
+    let token = send_detached_call(&mut cluster, 0);
+    // The lock followed the call by 50 ms.
+    for offset_ms in [50, 45] {
+        confirm_call(
+            &mut cluster,
+            0,
+            token,
+            1,
+            called_at + Duration::from_millis(offset_ms),
+        );
+    }
+    assert_eq!(
+        (cluster.count_executions(), cluster.get_reply(token)),
+        (4, None)
+    );
 }

@@ -260,11 +260,24 @@ impl<O: Observer> Forwarder<O> {
                 self.faces.release_usage(&waiter.face, WAITER_USAGE);
             }
         }
+        let created_at =
+            (entry.first_waiter.as_ref()).map_or(Time::ZERO, |waiter| waiter.arrived_at);
         for waiter in entry.first_waiter.into_iter().chain(merged_waiters) {
             self.waiter_count -= 1;
             waiter.face.remove_request(waiter.get_key(id));
-            if !is_pinned && let Some(target) = &self.find_successor_target(&waiter, request, reply)
-            {
+            let cancellation = match reply {
+                Reply::Failure(failure) if failure.code == ErrorCode::Cancelled => {
+                    Some(self.limit_cancellation(created_at, &waiter, failure))
+                }
+                _ => None,
+            };
+            let reply = (cancellation.iter().flatten().next()).map_or(reply, Reply::Failure);
+            let successor = match cancellation {
+                _ if is_pinned => None,
+                Some(None) => Some(request.target.clone()),
+                _ => self.find_successor_target(&waiter, request, reply),
+            };
+            if let Some(target) = &successor {
                 let incoming = IncomingRequest {
                     waiter,
                     scope: entry.scope,

@@ -5,6 +5,7 @@
 //! Only one copy of a cancellation is ever confirmed, because a second could kill a second run.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use nearfield_wire::link::{CallCutoff, LinkMessage, PendingCall};
 use nearfield_wire::{Capabilities, Failure, InterestFlags, Method, Outbox, Time};
@@ -95,18 +96,38 @@ impl<O: Observer> Forwarder<O> {
         message.send(hop.face, out);
     }
 
-    /// Returns whether `failure` is a cancellation that is limited to calls other than `waiter`.
-    pub(super) fn is_exempt_from_cancellation(&self, waiter: &Waiter, failure: &Failure) -> bool {
-        let is_selected = |cutoff: &CallCutoff| match waiter.face.is_device() {
-            true => {
-                cutoff.edge == self.config.name
-                    && waiter.get_start_time().as_nanos() < cutoff.time_ns
+    /// Returns the `cancelled` for `waiter`, or `None` if `failure` is limited to other calls. The
+    /// entry sent its Interest at or after `created_at`.
+    #[cold]
+    pub(super) fn limit_cancellation(
+        &self,
+        created_at: Time,
+        waiter: &Waiter,
+        failure: &Failure,
+    ) -> Option<Failure> {
+        if (failure.cancelled_caller).is_some_and(|caller| caller != waiter.caller) {
+            return None;
+        }
+        let (is_device, started_at) = (waiter.face.is_device(), waiter.get_start_time());
+        let call_cutoff = match failure.call_cutoff.as_deref() {
+            None => return Some(failure.clone()),
+            Some(CallCutoff::InterestAge { age_ns }) => CallCutoff::from_interest_age(
+                started_at,
+                created_at + Duration::from_nanos(*age_ns),
+            )?,
+            Some(cutoff @ CallCutoff::EdgeTime { edge, time_ns }) => {
+                let is_selected = match is_device {
+                    true => *edge == self.config.name && started_at.as_nanos() < *time_ns,
+                    // That router selects among its own waiters.
+                    false => (waiter.face.peer.capabilities).contains(Capabilities::CALL_CUTOFFS),
+                };
+                is_selected.then(|| cutoff.clone())?
             }
-            // That router selects among its own waiters.
-            false => (waiter.face.peer.capabilities).contains(Capabilities::CALL_CUTOFFS),
         };
-        (failure.cancelled_caller).is_some_and(|caller| caller != waiter.caller)
-            || !failure.call_cutoff.as_deref().is_none_or(is_selected)
+        Some(Failure {
+            call_cutoff: (!is_device).then(|| call_cutoff.into()),
+            ..failure.clone()
+        })
     }
 }
 

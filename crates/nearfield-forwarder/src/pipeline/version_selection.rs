@@ -21,9 +21,6 @@ impl<O: Observer> Forwarder<O> {
         reply: Reply<'_>,
     ) -> Option<Rc<Target>> {
         let arrived_at = match reply {
-            Reply::Failure(failure) if self.is_exempt_from_cancellation(waiter, failure) => {
-                return Some(request.target.clone());
-            }
             Reply::Failure(failure)
                 if failure.code == ErrorCode::UnknownFunction
                     && waiter.requester == Requester::DeviceWithVersion

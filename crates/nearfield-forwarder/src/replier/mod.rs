@@ -245,13 +245,6 @@ impl<O: Observer> Replier<O> {
                 }
                 Ok((content, trace))
             }
-            Reply::Failure(failure) if failure.call_cutoff.is_some() && waiter.face.is_device() => {
-                let failure = Failure {
-                    call_cutoff: None,
-                    ..failure.clone()
-                };
-                return self.send_reply(now, waiter, request, Reply::Failure(&failure), out);
-            }
             Reply::Failure(failure) => Err(failure),
             Reply::Status(mut status) => {
                 if status.version.is_empty() {

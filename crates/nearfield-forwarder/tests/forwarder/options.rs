@@ -332,17 +332,37 @@ fn cancellation_by_one_caller_spares_callers_that_the_executor_did_not_know() {
 
 /// Returns the cutoff that selects only the first confirmed call of `job`.
 fn take_earliest_cutoff(network: &mut Network, job: &Job) -> CallCutoff {
-    let cutoffs = network.take_frames(job.node, |_, frame| match parse_link_message(frame)? {
-        LinkMessage::ConfirmCall(_, call) => Some(CallCutoff {
-            edge: call.edge.into(),
-            time_ns: call.started_at_ns + 1,
-        }),
+    let calls = network.take_frames(job.node, |_, frame| match parse_link_message(frame)? {
+        LinkMessage::ConfirmCall(_, call) => Some((call.started_at_ns + 1, call.edge.to_owned())),
         _ => None,
     });
-    cutoffs
-        .into_iter()
-        .min_by_key(|cutoff| cutoff.time_ns)
-        .unwrap()
+    let (time_ns, edge) = calls.into_iter().min().unwrap();
+    CallCutoff::EdgeTime { edge, time_ns }
+}
+
+#[test]
+fn delayed_cancellation_spares_calls_that_have_merged_since() {
+    let (mut network, zone) = create_zone(1, 1);
+    let job = network.start_job(&zone, &Call::new(1));
+    let devices = network.add_devices(&zone, 4);
+    for device in &devices {
+        network.advance_ms(10);
+        network.send_call(*device, &Call::new(1));
+    }
+    let failure = nearfield_wire::Failure {
+        call_cutoff: Some(CallCutoff::InterestAge { age_ns: 25_000_000 }.into()),
+        ..nearfield_wire::Failure::new(ErrorCode::Cancelled, "scripted")
+    };
+    network.send_nack(&job, &failure, None);
+    for device in [zone.devices[0], devices[0], devices[1]] {
+        network.assert_failure(device, ErrorCode::Cancelled);
+    }
+    let job = expect_one(network.take_jobs(&zone.computes));
+    network.send_result(&job);
+    for device in &devices[2..] {
+        assert_eq!(network.take_replies(*device), [Ok(encode_params(1))]);
+    }
+    network.assert_tables_empty();
 }
 
 #[test]

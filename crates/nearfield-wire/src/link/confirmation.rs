@@ -3,6 +3,8 @@
 //! Delays and drift can only make a call seem later and a cancellation earlier, so a call that
 //! follows a cancellation is never taken for one that precedes it.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::Time;
@@ -24,15 +26,30 @@ impl PendingCall<'_> {
     /// Returns an upper bound of the call's start, on the clock of a receiver.
     pub fn compute_latest_start(&self, now: Time) -> Time {
         let age = Time::from_nanos(self.confirmed_at_ns) - Time::from_nanos(self.started_at_ns);
-        now - (age - age / DRIFT_DIVISOR)
+        now - subtract_drift(age)
     }
 }
 
-/// Selects the calls of one edge router that started before `time_ns` on its clock.
+/// Selects, among the calls behind one Interest, those that precede a cancellation.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct CallCutoff {
-    pub edge: String,
-    pub time_ns: u64,
+#[serde(rename_all = "snake_case")]
+pub enum CallCutoff {
+    /// Those of one edge router that started before `time_ns` on its clock.
+    EdgeTime { edge: String, time_ns: u64 },
+    /// Those that had joined the Interest when it was this old.
+    InterestAge { age_ns: u64 },
+}
+
+impl CallCutoff {
+    /// Returns `None` if the Interest was received after `cutoff`.
+    pub fn from_interest_age(received_at: Time, cutoff: Time) -> Option<Self> {
+        let age_ns = subtract_drift(cutoff - received_at).as_nanos() as u64;
+        (received_at <= cutoff).then_some(Self::InterestAge { age_ns })
+    }
+}
+
+fn subtract_drift(duration: Duration) -> Duration {
+    duration - duration / DRIFT_DIVISOR
 }
 
 /// Returns a lower bound of the local time `cutoff`, in nanoseconds, on a remote clock that showed
