@@ -7,7 +7,8 @@
 dimensions, so it counted as immutable. Any other object with `tolist`, a dict's keys, arrays of objects and dict proxies evaded it too.
 
 While fixing that I found a second hole. The check compared results only with each other, so `return buffer if found else None` passed
-when just one member returned the buffer that the others had since overwritten.
+when just one member returned the buffer that the others had since overwritten. An independent tester (a model) found it too, with a
+member that returned an error: 2 of 400 results were wrong.
 
 **Fix.** A result keeps its batch only if it is provably independent: every part has a known type, no address range overlaps another
 result's, and nothing outside the results still refers to a mutable part. The last test compares each object's reference count with the

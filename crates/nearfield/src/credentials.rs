@@ -187,6 +187,7 @@ impl Names {
             let lines = text
                 .trim_start_matches('\u{feff}')
                 .lines()
+                .flat_map(|line| line.split('\r'))
                 .map(|line| strip_token(line).trim())
                 .zip(1..);
             for (name, line_number) in
@@ -206,7 +207,9 @@ impl Names {
 /// Returns the name of a `NAME,TOKEN` line, and any other line unchanged.
 fn strip_token(line: &str) -> &str {
     // Every JSON Web Token starts with the Base64 encoding of `{"`.
-    line.split_once(",eyJ").map_or(line, |(name, _)| name)
+    line.split_once(",eyJ")
+        .filter(|(_, rest)| !rest.contains(",eyJ"))
+        .map_or(line, |(name, _)| name)
 }
 
 fn revoke_tokens(
@@ -214,6 +217,7 @@ fn revoke_tokens(
     directory: &CredentialsDirectory,
     names: &Names,
 ) -> anyhow::Result<()> {
+    let lock = directory.lock_revocations()?;
     let (mut issuer, admin_names) = (directory.load_token_issuer()?, directory.list_admin_names());
     let mut node_name = None;
     let revocations = names.sign_each(|name| {
@@ -224,6 +228,7 @@ fn revoke_tokens(
         Ok(issuer.issue_revocation(name)?)
     })?;
     directory.save_revoked_names(&issuer)?;
+    drop(lock);
     publish_revocations(config, &revocations)?;
     if let Some(name) = node_name {
         bail!(

@@ -141,6 +141,7 @@ impl CredentialsDirectory {
     /// Revokes every certificate issued to the node `name` so far. Records that in `authority.pem`,
     /// and returns the signed revocation for the running nodes.
     pub fn revoke_node(&self, name: &str) -> Result<String, SecurityError> {
+        let _lock = self.lock_revocations()?;
         let unix_us = get_unix_us().max(self.load_certificate(name)?.issued_unix_us);
         let signed = self
             .load_token_issuer()?
@@ -217,6 +218,16 @@ impl CredentialsDirectory {
             .into_iter()
             .filter_map(|(file_name, grant)| Some((file_name, grant?.name)))
             .collect()
+    }
+
+    /// Excludes other commands until the result is dropped. It must cover both the read and the
+    /// write of a file that records revocations.
+    pub fn lock_revocations(&self) -> Result<File, SecurityError> {
+        let lock = File::open(&self.0).and_then(|file| file.lock().map(|()| file));
+        lock.map_err(|error| SecurityError::File {
+            path: self.0.clone(),
+            error,
+        })
     }
 
     pub fn load_token_issuer(&self) -> Result<TokenIssuer, SecurityError> {

@@ -72,6 +72,7 @@ pub fn restore_revocation_files(
     log_entries: &[LogEntry],
     node_revocations: &[String],
 ) -> anyhow::Result<RevocationList> {
+    let _lock = directory.lock_revocations()?;
     let logged = log_entries.iter().filter_map(LogEntry::as_revocation);
     let revocations = merge_recorded_revocations(directory, logged.chain(node_revocations))
         .context("cannot verify the revocations of the backup and the log")?;

@@ -126,3 +126,23 @@ fn issue_writes_a_private_file_and_overwrites_none() -> Result<()> {
     assert_eq!(names, ["crane-1", "crane-2"]);
     Ok(())
 }
+
+#[test]
+fn a_file_of_tokens_loses_no_name() -> Result<()> {
+    let directory = write_cluster_file(CREDENTIALS_KEY, "")?;
+    let get_path = |name| directory.path().join(name);
+    run_command(&directory, "credentials create")?;
+    run_command(
+        &directory,
+        "credentials issue a b c --monitor --output=old.csv",
+    )?;
+    let lines = fs::read_to_string(get_path("old.csv"))?;
+    let issue = "credentials issue --names-file=names.csv --monitor --output=new.csv";
+
+    fs::write(get_path("names.csv"), lines.replacen('\n', "", 1))?;
+    assert_command_fails(&directory, issue, "names.csv:1");
+    fs::write(get_path("names.csv"), lines.replace('\n', "\r"))?;
+    run_command(&directory, issue)?;
+    assert_eq!(fs::read_to_string(get_path("new.csv"))?.lines().count(), 3);
+    Ok(())
+}

@@ -151,3 +151,22 @@ fn prefixes_match_whole_components_and_apply_to_cache_hits() -> Result<()> {
     assert!(status.contains("\"cache_hits\":5,"), "{status}");
     cluster.wait_for_logged_failures("crane-1", "forbidden", 10)
 }
+
+#[test]
+fn tokens_issued_after_concurrent_revocations_are_valid() -> Result<()> {
+    let cluster = SecureCluster::start(&[])?;
+    let names = Vec::from_iter((0..32).map(|index| format!("monitor-{index}")));
+    let processes = names.iter().map(|name| {
+        let mut command = (cluster.local).build_command(&["credentials", "revoke", name]);
+        command.stdout(std::process::Stdio::null()).spawn()
+    });
+    for mut process in processes.collect::<Result<Vec<_>, _>>()? {
+        assert!(process.wait()?.success());
+    }
+    for name in &names {
+        let token = cluster.issue_token(name, "--monitor")?;
+        let reply = cluster.send_request("edge-0", READS[0], &token)?;
+        assert_eq!(reply.status, 200, "{name}");
+    }
+    Ok(())
+}
