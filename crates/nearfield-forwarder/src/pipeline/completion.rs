@@ -278,6 +278,7 @@ impl<O: Observer> Forwarder<O> {
                 _ => self.find_successor_target(&waiter, request, reply),
             };
             if let Some(target) = &successor {
+                let arrived_at = waiter.arrived_at;
                 let incoming = IncomingRequest {
                     waiter,
                     scope: entry.scope,
@@ -287,6 +288,9 @@ impl<O: Observer> Forwarder<O> {
                     short_hash: None,
                     last_progress: if entry.awaits_first_route {
                         entry.last_progress
+                    } else if cancellation.is_some() {
+                        // The device's progress timeout continues too.
+                        entry.last_progress.max(arrived_at)
                     } else {
                         now
                     },

@@ -406,3 +406,23 @@ fn cancellation_with_a_cutoff_spares_later_calls() {
         network.assert_tables_empty();
     }
 }
+
+#[test]
+fn call_that_a_cancellation_spares_keeps_its_progress_timeout() {
+    let (mut network, zone) = create_zone(1, 1);
+    let job = network.start_job(&zone, &Call::new(1));
+    network.advance_ms(2000);
+    let failure = nearfield_wire::Failure {
+        call_cutoff: Some(
+            CallCutoff::EdgeTime {
+                edge: "other".into(),
+                time_ns: 0,
+            }
+            .into(),
+        ),
+        ..nearfield_wire::Failure::new(ErrorCode::Cancelled, "scripted")
+    };
+    network.send_nack(&job, &failure, None);
+    network.advance_ms(1100);
+    network.assert_failure(zone.devices[0], ErrorCode::ProgressTimeout);
+}
