@@ -8,7 +8,7 @@ use crate::message::{ClaimMessage, Request};
 
 /// After this many timeouts, a claim without a quorum frees its slot, and a store whose segments
 /// come from another node looks for a new source.
-const STALLED_ROUND_TIMEOUTS: u8 = 3;
+pub(super) const STALLED_ROUND_TIMEOUTS: u8 = 3;
 
 impl Operation {
     pub fn handle_timeout(&mut self, context: &mut Context) {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use nearfield_membership::{Incarnation, Members, NodeId, QUORUM, REPLICA_COUNT};
 use smallvec::SmallVec;
 
+use super::retransmission::STALLED_ROUND_TIMEOUTS;
 use crate::message::{Reply, Request, Vote};
 use crate::outcome::OutcomeRecord;
 use crate::rule::Rule;
@@ -184,15 +185,27 @@ impl Round {
         };
         success.or_else(|| {
             if is_complete {
-                self.decide_conflict(&votes)
+                self.decide_conflict(&votes, voters)
             } else {
                 None
             }
         })
     }
 
+    /// Counts the `voters` that may still accept. One with a slow disk is silent at first, and
+    /// then abstains until its sync ends.
+    fn count_undecided_voters(&self, voters: VoterSet) -> usize {
+        let is_undecided = |vote: Option<&Vote>| match vote {
+            Some(vote) => *vote == Vote::Abstained,
+            None => self.timeout_count < STALLED_ROUND_TIMEOUTS,
+        };
+        (self.iter_members().enumerate())
+            .filter(|(index, (_, vote))| voters.contains(*index) && is_undecided(*vote))
+            .count()
+    }
+
     /// Decides a round that has not succeeded with the votes that can be expected.
-    fn decide_conflict(&self, votes: &Votes) -> Option<Decision> {
+    fn decide_conflict(&self, votes: &Votes, voters: VoterSet) -> Option<Decision> {
         let mut holders = Holders::new();
         let mut dead_attempts = SmallVec::<[u8; REPLICA_COUNT]>::new();
         let (mut outcome_count, mut full_count) = (0, 0);
@@ -227,7 +240,7 @@ impl Round {
             Some(Decision::Refused { dead_attempt })
         } else if !holders.is_empty() {
             Some(Decision::Held(holders))
-        } else if full_count > 0 && votes.len() >= QUORUM {
+        } else if full_count > 0 && votes.len() >= QUORUM && dead_attempts.len() + self.count_undecided_voters(voters) < QUORUM {
             Some(Decision::Failed(FailureReason::DiskFull))
         } else {
             None

@@ -1,7 +1,7 @@
 //! Reconfigurations while a disk hangs, or is too full to copy the outcomes that it lacks.
 
 use nearfield_membership::{NodeId, Operation};
-use nearfield_replication::{Event, Table};
+use nearfield_replication::{Event, FailureReason, Table};
 
 use crate::harness::{Call, Cluster};
 
@@ -137,4 +137,31 @@ fn restarted_replica_rejoins_beside_a_hung_disk() {
         cluster.wait_until_replicated();
         cluster.expect_outcomes(Call::Lookup, 0, 0..2 * REQUEST_COUNT);
     }
+}
+
+#[test]
+fn claims_beside_a_full_disk_wait_for_a_slow_one() {
+    for claimants in [&[1][..], &[1, 2], &[2, 1]] {
+        let mut cluster = Cluster::start(3);
+        cluster.get_engine(0).get_storage_mut().set_full(true);
+        cluster.nodes[2].is_sync_stalled = true;
+        for node in claimants {
+            cluster.start_call(Call::Claim, *node, 0);
+            cluster.run_for_millis(20);
+        }
+        cluster.run_for_millis(800);
+        cluster.nodes[2].is_sync_stalled = false;
+        for node in claimants {
+            let event = cluster.finish_call(*node, 0);
+            assert!(matches!(event, Event::Saved { .. }), "{event:?}");
+        }
+    }
+}
+
+#[test]
+fn claim_beside_a_full_disk_and_a_silent_replica_is_refused() {
+    let mut cluster = Cluster::start(3);
+    cluster.get_engine(0).get_storage_mut().set_full(true);
+    cluster.nodes[2].is_paused = true;
+    cluster.expect_failure(1, 0, FailureReason::DiskFull);
 }
