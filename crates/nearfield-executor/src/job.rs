@@ -56,6 +56,8 @@ pub(crate) enum Phase {
     Changing,
     /// Asks the replicas for a saved outcome or a holder.
     LookingUp(Option<Box<Work>>),
+    /// Has only a shed call, and shares its lookup with other such jobs. It has no operation.
+    AwaitingBatch,
     /// Follows an execution on another node.
     Attached(Option<Box<Work>>),
     /// Reads the results that its references name. It has no operation.
@@ -172,6 +174,7 @@ impl Phase {
             | Self::Deferred(work) => Some(work),
             Self::Running(running) => Some(running.work),
             Self::Changing
+            | Self::AwaitingBatch
             | Self::Reading { .. }
             | Self::Uploading { .. }
             | Self::Saving
@@ -235,7 +238,7 @@ impl Phase {
             | Self::Settling { .. }
             | Self::Granted { .. }
             | Self::Deferred(_) => Stage::Queue,
-            Self::LookingUp(_) | Self::Claiming(_) => Stage::Claim,
+            Self::LookingUp(_) | Self::AwaitingBatch | Self::Claiming(_) => Stage::Claim,
             Self::Running(_) | Self::Attached(_) | Self::HandedOff { .. } => Stage::Run,
             Self::Saving | Self::Crashed { .. } | Self::Hashing { .. } => Stage::Store,
         })
@@ -262,8 +265,13 @@ pub(crate) struct Job {
     pub is_looking_up: bool,
     /// The job has left its first lookup to a sweep, and that lookup has not ended.
     pub has_deferred_lookup: bool,
-    /// A lookup or a claim has found no saved outcome.
-    pub was_found_unsaved: bool,
+    /// When the latest lookup or claim started.
+    pub operation_started_at: Time,
+    /// The latest time at which the identity is known to have had no saved outcome. Another node
+    /// may save one at any time, so this says nothing to a waiter that has arrived since.
+    pub unsaved_at: Option<Time>,
+    /// When the job may next query the replicas for an outcome, on behalf of a submitter.
+    pub next_outcome_query: Time,
     /// The job does not stem from a delayed copy of a call that was cancelled.
     pub has_confirmed_caller: bool,
     /// When the routers were last asked for that confirmation.
@@ -296,7 +304,9 @@ impl Job {
             result_age_seconds: None,
             is_looking_up: false,
             has_deferred_lookup: false,
-            was_found_unsaved: false,
+            operation_started_at: now,
+            unsaved_at: None,
+            next_outcome_query: now,
             has_confirmed_caller: false,
             callers_checked_at: now,
             orphan_deadline: Time::ZERO,
@@ -318,12 +328,22 @@ impl Job {
     /// Returns what a lookup is told, or `None` if this node does not know of any work.
     pub fn get_request_state(&self) -> Option<RequestState> {
         match (&self.phase, self.phase.get_stage()?) {
-            (Phase::LookingUp(_) | Phase::Hashing { .. }, _) => None,
+            (Phase::LookingUp(_) | Phase::AwaitingBatch | Phase::Hashing { .. }, _) => None,
             // The job may only be waiting for a silent replica.
             (Phase::Attached(_), _) => self.advanced_at.map(|_| RequestState::Running),
             (_, Stage::Upload | Stage::Queue | Stage::Claim) => Some(RequestState::Queued),
             (_, Stage::Run | Stage::Store) => Some(RequestState::Running),
         }
+    }
+
+    /// Returns whether no outcome was saved when the latest call arrived.
+    pub fn was_found_unsaved(&self) -> bool {
+        let mut calls = self.waiters.iter_calls();
+        calls.all(|waiter| waiter.has_arrived_by(self.unsaved_at))
+    }
+
+    pub fn record_unsaved(&mut self, time: Time) {
+        self.unsaved_at = self.unsaved_at.max(Some(time));
     }
 
     pub fn end_lookup(&mut self) {

@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use nearfield_membership::ConfigurationNumber;
 use nearfield_membership::function::FunctionConfig;
 use nearfield_wire::binding::strip_binding;
 use nearfield_wire::{Channel, FaceId, IdentityRef, Key, Outbox, Sha256Digest, decode_message};
@@ -97,6 +98,16 @@ pub(crate) enum PeerMessage<'a> {
     PackageReport {
         digests: Vec<Sha256Digest>,
         is_stored: bool,
+    },
+    /// Asks a replica which keys it has no record of, each in the given configuration. It and the
+    /// next require `BATCHED_LOOKUPS`.
+    BatchedLookup {
+        id: u64,
+        keys: Vec<(Key, ConfigurationNumber)>,
+    },
+    BatchedAnswer {
+        id: u64,
+        are_absent: Vec<bool>,
     },
 }
 

@@ -41,6 +41,8 @@ pub(crate) struct Waiter {
     pub reported_advance: Option<Time>,
     /// For a lookup: no other node has the work, so only a saved outcome can answer it.
     pub has_queried_peers: bool,
+    /// For a lookup: the replicas have had no saved outcome at some time since it arrived.
+    pub was_found_unsaved: bool,
     /// For a call of cancelled work: when its sender was first asked to confirm it.
     pub checked_at: Option<Time>,
 }
@@ -66,12 +68,17 @@ impl Waiter {
             deadline: now + Duration::from_millis(interest.lifetime_ms),
             reported_advance: None,
             has_queried_peers: false,
+            was_found_unsaved: false,
             checked_at: None,
         })
     }
 
     pub fn is_call(&self) -> bool {
         self.method.may_start_work()
+    }
+
+    pub fn has_arrived_by(&self, time: Option<Time>) -> bool {
+        Some(self.received_at) <= time
     }
 
     pub fn is_submitter(&self) -> bool {

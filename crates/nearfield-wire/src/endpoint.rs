@@ -57,6 +57,9 @@ impl Capabilities {
     /// [`LinkMessage::CheckWaiter`](crate::link::LinkMessage::CheckWaiter).
     pub const REPLICA_QUERIES: Self = Self(1 << 7);
 
+    /// A replica answers a lookup of many keys in one message.
+    pub const BATCHED_LOOKUPS: Self = Self(1 << 20);
+
     /// Confirmations with a call's start time, and cancellations limited by a
     /// [`CallCutoff`](crate::link::CallCutoff).
     pub const CALL_CUTOFFS: Self = Self(1 << 18);
@@ -96,6 +99,7 @@ impl Capabilities {
     /// Every addition that this release has.
     pub const SUPPORTED: Self = Self(
         Self::CALLS.0
+            | Self::BATCHED_LOOKUPS.0
             | Self::CALL_CUTOFFS.0
             | Self::CONDITIONAL_CHANGES.0
             | Self::CLUSTER_TIME.0

@@ -1,5 +1,7 @@
 //! Answers a `submit` once its job has been admitted, and two replicas have synced a copy of it.
 
+use std::time::Duration;
+
 use nearfield_membership::QUORUM;
 use nearfield_replication::Storage;
 use nearfield_wire::link::RequestState;
@@ -8,10 +10,14 @@ use nearfield_wire::{ErrorCode, Key, Outbox, Time};
 use super::Executor;
 use super::admission::Preparation;
 use crate::job::{Job, Phase, UploadStep, Work};
+use crate::queries::{Purpose, QueryKind, QueryResult};
 use crate::reply::{Refusal, Reply};
 use crate::submission_message::Description;
 use crate::submissions::{Submission, list_replica_faces};
 use crate::waiters::Waiter;
+
+/// How long a job waits for an outcome that a replica has reported, before it asks again.
+const OUTCOME_QUERY_INTERVAL: Duration = Duration::from_millis(500);
 
 impl<S: Storage> Executor<S> {
     pub(super) fn answer_submitters(&mut self, now: Time, out: &mut impl Outbox) {
@@ -20,11 +26,72 @@ impl<S: Storage> Executor<S> {
             let is_pending =
                 (self.jobs.find_job(*key)).is_some_and(|job| job.waiters.has_submitter());
             if is_pending && let Err(reply) = self.advance_acceptance(now, *key, out) {
-                self.answer_waiters(now, *key, Waiter::is_submitter, &reply, out);
+                let unsaved_at = self.jobs.get_job(*key).unsaved_at;
+                self.answer_submitters_until(now, *key, unsaved_at, &reply, out);
             }
             is_pending
         });
         self.unanswered_submit_keys = keys;
+    }
+
+    fn answer_submitters_until(
+        &mut self,
+        now: Time,
+        key: Key,
+        time: Option<Time>,
+        reply: &Reply,
+        out: &mut impl Outbox,
+    ) {
+        let is_selected = |waiter: &Waiter| waiter.is_submitter() && waiter.has_arrived_by(time);
+        self.answer_waiters(now, key, is_selected, reply, out);
+    }
+
+    /// Asks the replicas for an outcome if a call has arrived since they last had none. Returns
+    /// whether some submitter arrived before that.
+    fn check_outcome(&mut self, now: Time, key: Key, out: &mut impl Outbox) -> bool {
+        if self.is_executing(now, key) {
+            self.jobs.get_job_mut(key).record_unsaved(now);
+        }
+        let job = self.jobs.get_job_mut(key);
+        if job.was_found_unsaved() {
+            return true;
+        } else if matches!(job.phase, Phase::Queued(_)) {
+            if !job.is_looking_up {
+                self.start_lookup(now, key);
+            }
+        } else if job.next_outcome_query <= now {
+            job.next_outcome_query = now + OUTCOME_QUERY_INTERVAL;
+            let identity = &self.jobs.get_job(key).identity;
+            let query = self.create_query(identity, QueryKind::Lookup, Default::default());
+            self.query_replicas(now, Purpose::Submit(key, now), query, out);
+        }
+        let job = self.jobs.get_job(key);
+        let mut calls = job.waiters.iter_calls();
+        calls.any(|waiter| waiter.is_submitter() && waiter.has_arrived_by(job.unsaved_at))
+    }
+
+    pub(super) fn finish_outcome_query(
+        &mut self,
+        now: Time,
+        key: Key,
+        sent_at: Time,
+        result: &QueryResult,
+        out: &mut impl Outbox,
+    ) {
+        let is_unsaved = self.is_proven_unsaved(key, result);
+        let Some(job) = self.jobs.find_job_mut(key) else {
+            return;
+        };
+        if is_unsaved {
+            job.record_unsaved(sent_at);
+            job.next_outcome_query = now;
+        } else if result.has_outcome {
+            self.fetch_outcome(now, key, out);
+        } else {
+            let message = "fewer than two replicas of the request have answered";
+            let reply = Reply::new_failure(ErrorCode::Unavailable, message);
+            self.answer_submitters_until(now, key, Some(sent_at), &reply, out);
+        }
     }
 
     fn advance_acceptance(
@@ -33,9 +100,11 @@ impl<S: Storage> Executor<S> {
         key: Key,
         out: &mut impl Outbox,
     ) -> Result<(), Reply> {
-        let job = self.jobs.get_job(key);
-        if job.has_deferred_lookup && matches!(job.phase, Phase::Queued(_)) {
-            self.start_lookup(now, key);
+        if !is_admitted(self.jobs.get_job(key))
+            || self.is_blocked(now, key)
+            || !self.check_outcome(now, key, out)
+        {
+            return Ok(());
         }
         let job = self.jobs.get_job(key);
         let id = self
@@ -43,7 +112,6 @@ impl<S: Storage> Executor<S> {
             .find_complete(key)
             .map(|submission| submission.id);
         let id = match (id, job.phase.get_work()) {
-            _ if !is_admitted(job) || self.is_blocked(now, key) => return Ok(()),
             (Some(id), _) => id,
             (None, Some(_)) => self.create_submission(now, key)?,
             (None, None) => return self.upload_for_submitter(now, key, out),
@@ -84,10 +152,9 @@ impl<S: Storage> Executor<S> {
                 }
                 _ => Reply::Status(RequestState::Queued, None),
             };
-            let is_accepted =
-                |waiter: &Waiter| waiter.is_submitter() && waiter.received_at <= confirmed_at;
             submission.is_unaccepted = false;
-            self.answer_waiters(now, key, is_accepted, &reply, out);
+            let accepted_until = job.unsaved_at.min(Some(confirmed_at));
+            self.answer_submitters_until(now, key, accepted_until, &reply, out);
         }
         availability
     }
@@ -147,22 +214,20 @@ impl<S: Storage> Executor<S> {
     }
 }
 
-/// Returns whether the job has found no saved outcome, and will not be refused for lack of capacity.
+/// Returns whether the job will not be refused for lack of capacity.
 fn is_admitted(job: &Job) -> bool {
-    match job.phase {
-        Phase::Queued(_) => {
-            !job.has_deferred_lookup && (!job.is_looking_up || job.advanced_at.is_some())
-        }
-        Phase::Attached(_)
-        | Phase::Uploading {
-            step: UploadStep::AwaitingPeer { failure: None },
-            ..
-        }
-        | Phase::Parked(_)
-        | Phase::HandedOff { .. }
-        | Phase::Granted { .. }
-        | Phase::Deferred(_)
-        | Phase::Running(_) => true,
-        _ => false,
-    }
+    matches!(
+        job.phase,
+        Phase::Queued(_)
+            | Phase::Attached(_)
+            | Phase::Uploading {
+                step: UploadStep::AwaitingPeer { failure: None },
+                ..
+            }
+            | Phase::Parked(_)
+            | Phase::HandedOff { .. }
+            | Phase::Granted { .. }
+            | Phase::Deferred(_)
+            | Phase::Running(_)
+    )
 }

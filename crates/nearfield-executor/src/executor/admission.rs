@@ -1,7 +1,5 @@
 //! Turns Interests into jobs, and decides whether a job queues, uploads, looks up or is refused.
 
-use std::time::Duration;
-
 use nearfield_replication::Storage;
 use nearfield_wire::limits::MAX_REATTACHED_BYTES;
 use nearfield_wire::{
@@ -44,10 +42,6 @@ pub(super) enum AdmissionError {
     StartError { function_index: usize },
     Refusal(Refusal),
 }
-
-/// Interests wait this long in the sockets of a node that is short of CPU time.
-const SATURATED_READ_DELAY: Duration = Duration::from_millis(5);
-const SATURATION_DURATION: Duration = Duration::from_millis(250);
 
 impl<S: Storage> Executor<S> {
     pub(super) fn handle_interest(
@@ -94,9 +88,6 @@ impl<S: Storage> Executor<S> {
         attachments: Attachments<'_>,
         out: &mut impl Outbox,
     ) {
-        if out.get_read_delay() > SATURATED_READ_DELAY {
-            self.saturated_until = now + SATURATION_DURATION;
-        }
         let reply = match self.jobs.find_job(key) {
             Some(job) if job.identity.as_ref() != identity => {
                 self.replier.counters.identity_mismatches += 1;
@@ -108,6 +99,9 @@ impl<S: Storage> Executor<S> {
                 let has_returned =
                     waiter.is_handoff && matches!(job.phase, Phase::HandedOff { .. });
                 let source = waiter.is_call().then_some((waiter.face, waiter.token));
+                if matches!(job.phase, Phase::AwaitingBatch) {
+                    self.restart_with_lookup(now, key, out);
+                }
                 self.jobs.add_waiter(key, waiter);
                 if has_returned {
                     self.readmit_job(now, key, out);
@@ -115,26 +109,28 @@ impl<S: Storage> Executor<S> {
                     self.replier.counters.merged += 1;
                     self.handle_options_change(now, key, out);
                     self.add_input_source(now, key, face, token, out);
+                    // Another node may have saved an outcome since the job's last lookup.
+                    if let Some(job) = self.jobs.find_job(key)
+                        && let Phase::Queued(work) = &job.phase
+                        && !job.is_looking_up
+                    {
+                        self.start_or_defer_lookup(now, key, work.function_index);
+                    }
                 }
                 return;
             }
             None if self.jobs.is_full() => Refusal::TooManyJobs.into(),
-            // Any replica may lag, so only one that has no CPU time for a lookup trusts its own disk.
-            None if waiter.is_shed()
-                && now < self.saturated_until
-                && self.engine.is_replica(key)
-                && !self.engine.has_local_outcome(key) =>
-            {
-                Refusal::Shed.into()
-            }
             None => {
                 let is_call = waiter.is_call() && !waiter.is_shed();
-                let is_submitter = waiter.is_submitter();
+                let (is_submitter, is_shed) =
+                    (waiter.is_submitter(), waiter.is_call() && waiter.is_shed());
                 (self.jobs).insert_job(now, key, identity.to_identity());
                 self.jobs.add_waiter(key, waiter);
                 self.schedule_sweep(now);
                 if is_call {
                     self.register_job(now, key, out);
+                } else if is_shed && self.join_lookup_batch(key) {
+                    return;
                 }
                 // A submission has been admitted before, and has its inputs.
                 if is_call
@@ -195,7 +191,7 @@ impl<S: Storage> Executor<S> {
         out: &mut impl Outbox,
     ) {
         let job = self.jobs.get_job(key);
-        let needs_lookup = preparation.needs_lookup();
+        let needs_lookup = preparation.needs_lookup() || !job.was_found_unsaved();
         let was_admitted = work.as_ref().is_some_and(|work| work.ticket.is_some());
         let options = job.waiters.compute_options();
         if !was_admitted && !job.waiters.has_call() {

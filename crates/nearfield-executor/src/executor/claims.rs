@@ -39,7 +39,9 @@ impl<S: Storage> Executor<S> {
         self.scheduler
             .begin_claim(work.function_index, work.get_ticket());
         self.set_phase(key, Phase::Claiming(work));
-        let identity = self.jobs.get_job(key).identity.clone();
+        let job = self.jobs.get_job_mut(key);
+        job.operation_started_at = now;
+        let identity = job.identity.clone();
         let has_started = self.engine.start_claim(now, key, identity, is_long);
         assert!(has_started, "a job has one operation at a time");
     }
@@ -53,7 +55,9 @@ impl<S: Storage> Executor<S> {
             self.jobs.get_job_mut(key).end_lookup();
         }
         if let Event::NotFound { key } | Event::Granted { key, .. } = event {
-            self.jobs.get_job_mut(key).was_found_unsaved = true;
+            let job = self.jobs.get_job_mut(key);
+            job.record_unsaved(job.operation_started_at);
+            self.resume_lookups(now, key, out);
         }
         match event {
             Event::Step(step) => self.steps.push(step),

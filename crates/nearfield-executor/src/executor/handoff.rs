@@ -139,6 +139,12 @@ impl<S: Storage> Executor<S> {
                 }
                 self.send_fence(key, face, out);
             }
+            PeerMessage::BatchedLookup { id, keys } => {
+                self.answer_lookup_batch(face, id, &keys, out)
+            }
+            PeerMessage::BatchedAnswer { id, are_absent } => {
+                self.finish_lookup_batch(now, id, &are_absent, out)
+            }
             PeerMessage::Fence(key, fence) => self.handle_fence(now, key, fence, out),
             PeerMessage::PackageQuery => self.packages.send_report(face, out),
             PeerMessage::PackageReport { digests, is_stored } => {

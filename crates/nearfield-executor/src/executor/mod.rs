@@ -5,6 +5,7 @@
 
 mod acceptance;
 mod admission;
+mod batched_lookups;
 mod cancellation;
 mod cancellation_rounds;
 mod claims;
@@ -35,6 +36,7 @@ use nearfield_replication::{Engine, Storage, SyncId};
 use nearfield_wire::transfer::send_to;
 use nearfield_wire::{Key, Outbox, Time};
 
+use self::batched_lookups::LookupBatches;
 use self::redundancy::CopyHandover;
 pub use self::retirement::RetirementLease;
 use crate::announcer::Announcer;
@@ -79,8 +81,7 @@ pub struct Executor<S> {
     rerun_gate: RerunGate,
     claim_deadline: Time,
     last_batch_at: Time,
-    /// Until then, this node counts as short of CPU time.
-    saturated_until: Time,
+    lookup_batches: LookupBatches,
     next_sweep: Option<Time>,
     pub(crate) announcer: Announcer,
 }
@@ -122,7 +123,7 @@ impl<S: Storage> Executor<S> {
             load: LoadMonitor::default(),
             rerun_gate: RerunGate::default(),
             claim_deadline: Time::ZERO,
-            saturated_until: Time::ZERO,
+            lookup_batches: LookupBatches::default(),
             last_batch_at: Time::ZERO,
             next_sweep: None,
             announcer: Announcer::new(config),
@@ -220,6 +221,7 @@ impl<S: Storage> Executor<S> {
             self.scheduler.poll_timeout(self.last_batch_at),
             Some(self.work_stealer.get_balancing_time()),
             self.queries.poll_timeout(),
+            self.lookup_batches.poll_timeout(),
             self.rerun_gate.poll_timeout(),
             self.inputs.fetcher.poll_timeout(),
             self.submissions.fetcher.poll_timeout(),
@@ -254,6 +256,7 @@ impl<S: Storage> Executor<S> {
     /// Starts runs only now, so that all the grants of one batch of events can share a worker.
     pub(crate) fn handle_batch_end(&mut self, now: Time, out: &mut impl Outbox) {
         self.last_batch_at = now;
+        self.advance_lookup_batches(now, out);
         loop {
             self.process_events(now, out);
             if let Some((run_id, members)) = self.scheduler.start_run(now) {

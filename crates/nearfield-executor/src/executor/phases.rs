@@ -66,10 +66,18 @@ impl<S: Storage> Executor<S> {
         self.start_lookup(now, key);
     }
 
+    /// Interrupts a job that has not started. It is admitted again unless the lookup finds something.
+    pub(super) fn restart_with_lookup(&mut self, now: Time, key: Key, out: &mut impl Outbox) {
+        let work = self.interrupt_job(now, key, out);
+        self.enter_lookup_phase(now, key, work);
+    }
+
     /// Does nothing if the job has an operation in the claims engine.
     pub(super) fn start_lookup(&mut self, now: Time, key: Key) {
         let job = self.jobs.get_job_mut(key);
-        job.is_looking_up |= self.engine.start_lookup(now, key, job.identity.clone());
+        if self.engine.start_lookup(now, key, job.identity.clone()) {
+            (job.is_looking_up, job.operation_started_at) = (true, now);
+        }
     }
 
     /// Ends a job with a saved result. A large one is hashed first.

@@ -7,14 +7,15 @@ use nearfield_wire::{
 };
 
 use super::Executor;
-use crate::job::Phase;
-use crate::queries::{Answer, Purpose, Query, QueryKind, QueryResult};
+use crate::job::{Job, Phase};
+use crate::queries::{Answer, Purpose, Query, QueryKind, QueryResult, has_replica_quorum};
 use crate::reply::{Refusal, Reply};
 use crate::waiters::Waiter;
 
 impl<S: Storage> Executor<S> {
-    /// Answers from this node's job if there is one. Otherwise the lookup asks the replicas, for
-    /// an outcome, then for a job, and then for an outcome again, in case the work has finished in between.
+    /// A lookup asks the replicas for an outcome, then for a job, and then for an outcome again, in
+    /// case the work has finished in between. If this node has a job, it starts with the second
+    /// step, because the job may not yet know that another node has saved an outcome.
     pub(super) fn handle_lookup(
         &mut self,
         now: Time,
@@ -26,8 +27,29 @@ impl<S: Storage> Executor<S> {
         let job = self.jobs.find_job(key);
         let job = job.filter(|job| job.identity.as_ref() == identity);
         match job.and_then(|job| Some(Reply::Status(job.get_request_state()?, job.fraction))) {
-            Some(reply) => self.answer_waiter(now, identity, waiter, &reply, out),
+            Some(reply) if waiter.was_found_unsaved || self.is_executing(now, key) => {
+                self.answer_waiter(now, identity, waiter, &reply, out)
+            }
+            Some(_) => self.start_request_query(now, identity.to_identity(), waiter, out),
             None => self.add_waiter(now, (key, identity), waiter, Attachments::default(), out),
+        }
+    }
+
+    /// Repeats the queries of the lookups that have waited to learn whether an outcome is saved.
+    pub(super) fn resume_lookups(&mut self, now: Time, key: Key, out: &mut impl Outbox) {
+        let job = self.jobs.get_job_mut(key);
+        for waiter in job.waiters.iter_mut().filter(|waiter| !waiter.is_call()) {
+            waiter.has_queried_peers &= waiter.was_found_unsaved;
+            waiter.was_found_unsaved |= waiter.has_arrived_by(job.unsaved_at);
+        }
+        self.query_peers_for_lookups(now, key, out);
+    }
+
+    /// A lookup waits in a job while an outcome may be saved. That must not last as long as the work.
+    pub(super) fn repeat_inconclusive_queries(&mut self, now: Time, out: &mut impl Outbox) {
+        let is_due = |job: &Job| job.waiters.has_lookup() && job.get_request_state().is_some();
+        for key in self.jobs.list_keys(is_due) {
+            self.resume_lookups(now, key, out);
         }
     }
 
@@ -58,7 +80,7 @@ impl<S: Storage> Executor<S> {
         out: &mut impl Outbox,
     ) {
         let reply = Reply::Status(RequestState::Running, self.jobs.get_job(key).fraction);
-        self.answer_waiters(now, key, |waiter| !waiter.is_call(), &reply, out);
+        self.answer_waiters(now, key, |waiter| waiter.was_found_unsaved, &reply, out);
     }
 
     /// Asks which nodes have a job for the lookup or the cancellation `waiter`.
@@ -97,9 +119,32 @@ impl<S: Storage> Executor<S> {
             Purpose::Lookup(identity, waiter) => {
                 self.finish_lookup(now, identity, waiter, result, out)
             }
+            Purpose::Submit(key, time) => self.finish_outcome_query(now, key, time, &result, out),
             Purpose::Cancellation(request, round) => {
                 self.finish_round(now, request, round, result, out)
             }
+        }
+    }
+
+    /// Returns whether the answers to a lookup show that no outcome was saved when it was sent.
+    pub(super) fn is_proven_unsaved(&self, key: Key, result: &QueryResult) -> bool {
+        !result.claim_holders.is_empty()
+            || !result.has_outcome && has_replica_quorum(&self.engine, key, result)
+    }
+
+    /// Makes the job of `key` read an outcome that a replica has, unless it is about to get one.
+    pub(super) fn fetch_outcome(&mut self, now: Time, key: Key, out: &mut impl Outbox) {
+        match self.jobs.find_job(key).map(|job| &job.phase) {
+            Some(Phase::Queued(_)) => self.start_lookup(now, key),
+            Some(
+                Phase::Reading { .. }
+                | Phase::Uploading { .. }
+                | Phase::Overflowing { .. }
+                | Phase::Parked(_)
+                | Phase::HandedOff { .. }
+                | Phase::Deferred(_),
+            ) => self.restart_with_lookup(now, key, out),
+            _ => {}
         }
     }
 
@@ -111,6 +156,21 @@ impl<S: Storage> Executor<S> {
         result: QueryResult,
         out: &mut impl Outbox,
     ) {
+        let key = identity.compute_key();
+        waiter.was_found_unsaved |= self.is_proven_unsaved(key, &result);
+        if !waiter.was_found_unsaved {
+            waiter.has_queried_peers = true;
+            if result.has_outcome {
+                self.fetch_outcome(now, key, out);
+            }
+            return self.add_waiter(
+                now,
+                (key, identity.as_ref()),
+                waiter,
+                Attachments::default(),
+                out,
+            );
+        }
         let mut answer = result.answer;
         if let Some((state, version)) = result.other_version.filter(|_| answer <= Answer::Silent) {
             (answer, identity) = (state, identity.with_version(&version));

@@ -116,7 +116,14 @@ impl<S: Storage> Executor<S> {
     ) {
         let (key, cancellation) = (query.key, &query.cancellation);
         let query_result = match query.kind {
-            QueryKind::Lookup => Some(self.find_local_state(key).into()),
+            QueryKind::Lookup => Some(QueryResult {
+                has_outcome: self.engine.has_local_outcome(key),
+                claim_holders: Vec::from_iter(
+                    self.is_executing(now, key)
+                        .then(|| self.engine.get_incarnation()),
+                ),
+                ..self.find_local_state(key).into()
+            }),
             QueryKind::MayCancel { caller } => Some(self.inspect_work(now, key, Some(caller))),
             QueryKind::Cancel {
                 caller,
@@ -150,6 +157,13 @@ impl<S: Storage> Executor<S> {
             }
             (self.queries).send_answer(&self.engine, requester, query_result, out);
         }
+    }
+
+    /// Returns whether this node has a valid claim and no outcome yet, so that none can be saved.
+    pub(super) fn is_executing(&self, now: Time, key: Key) -> bool {
+        let phase = self.jobs.find_job(key).map(|job| &job.phase);
+        now < self.claim_deadline
+            && matches!(phase, Some(Phase::Granted { .. } | Phase::Running(_)))
     }
 
     fn find_local_state(&self, key: Key) -> Answer {

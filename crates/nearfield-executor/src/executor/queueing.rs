@@ -57,7 +57,7 @@ impl<S: Storage> Executor<S> {
         let runtime = self.scheduler.get_runtime(index).unwrap_or_default();
         let is_long = self.catalog.get_installed(index).class == FunctionClass::Long
             || runtime >= MIN_LONG_RUNTIME;
-        if !job.waiters.is_abandoned(now) && !job.was_found_unsaved {
+        if !job.waiters.is_abandoned(now) && !job.was_found_unsaved() {
             // A saved outcome needs no worker. Without one, the job is admitted or refused anew.
             let mut work = self.take_work(now, key, out);
             work.ticket = None;

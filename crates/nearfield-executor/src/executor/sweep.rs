@@ -28,6 +28,9 @@ const HANDOFF_TIMEOUT: Duration = Duration::from_millis(750);
 /// Repeated lookups of thousands of queued jobs would take the CPU time that their claims need.
 const MAX_LOOKUPS_PER_SWEEP: usize = 128;
 
+/// A queued job that [`MAX_LOOKUPS_PER_SWEEP`] has kept from its lookup for this long still advances.
+const MAX_QUEUED_ADVANCE_AGE: Duration = Duration::from_millis(1500);
+
 const _: () = assert!(
     WAITER_TIMEOUT.as_millis() > PROGRESS_TIMEOUT.as_millis() + PROGRESS_INTERVAL.as_millis()
 );
@@ -42,6 +45,7 @@ impl<S: Storage> Executor<S> {
         self.process_events(now, out);
         self.start_deferred_lookups(now);
         self.review_waiting_jobs(now, out);
+        self.repeat_inconclusive_queries(now, out);
         self.sweep_submissions(now, out);
         self.process_events(now, out);
         self.report_progress(now, out);
@@ -65,9 +69,9 @@ impl<S: Storage> Executor<S> {
             match job.phase {
                 Phase::Queued(_) => {
                     // Every run ahead of a queued job ends within its function's maximum runtime.
-                    // But until its first lookup ends, it may duplicate a stalled execution.
-                    if job.advanced_at.is_some() || !job.is_looking_up {
-                        job.record_advance(now, None);
+                    // But since its last lookup, it may duplicate a stalled execution.
+                    if let Some(time) = job.unsaved_at {
+                        job.record_advance(now - MAX_QUEUED_ADVANCE_AGE.min(now - time), None);
                     }
                     // Nodes that wait for this one's upload keep waiting, and upload nothing.
                     self.engine.report_upload_progress(now, key);
@@ -185,10 +189,7 @@ impl<S: Storage> Executor<S> {
         let stride = keys.len().div_ceil(MAX_LOOKUPS_PER_SWEEP).max(1);
         let sweep_index = (u128::from(now.as_millis()) / PROGRESS_INTERVAL.as_millis()) as usize;
         for key in keys.into_iter().skip(sweep_index % stride).step_by(stride) {
-            // A replica learns of later claims without asking. If it lags, the job's claim finds them.
-            if !self.engine.is_probably_new(key) {
-                self.start_lookup(now, key);
-            }
+            self.start_lookup(now, key);
         }
     }
 }

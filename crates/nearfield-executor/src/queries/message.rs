@@ -74,7 +74,8 @@ pub(crate) struct QueryResult {
     /// That of the latest cancellation.
     pub epoch: u64,
     pub answered_nodes: Vec<Incarnation>,
-    /// The live and dead nodes that have a grant from one of `answered_nodes`.
+    /// The live and dead nodes that have a grant from one of `answered_nodes`. In a lookup: the
+    /// node that has itself answered that it has a valid claim and no outcome yet.
     pub claim_holders: Vec<Incarnation>,
     /// Some answer was [`Answer::Silent`].
     pub has_silent_node: bool,

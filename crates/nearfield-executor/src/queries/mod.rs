@@ -46,6 +46,8 @@ pub(crate) enum Purpose {
     /// Ignores it.
     Notification,
     Lookup(Identity, Waiter),
+    /// Tells the submitters that have arrived by this time whether an outcome is saved.
+    Submit(Key, Time),
     Cutoff(Key, Fence),
     Cancellation(Box<CancellationRequest>, Round),
 }
@@ -215,10 +217,12 @@ impl Queries {
             return;
         };
         query.pending_faces.retain(|pending| *pending != face);
-        let is_decided = matches!(
-            query_result.answer,
-            Answer::Running { fraction: Some(_) } | Answer::Cutoff { .. }
-        ) || query.is_stop && query_result.answer > Answer::Silent;
+        let is_decided = match query_result.answer {
+            // Any node but the executor may lag behind the end of the run.
+            Answer::Running { .. } => !query_result.claim_holders.is_empty(),
+            Answer::Cutoff { .. } => true,
+            answer => query.is_stop && answer > Answer::Silent,
+        };
         query.query_result.merge(query_result);
         if is_decided || query.pending_faces.is_empty() {
             self.finished.extend(self.pending.remove(&id));

@@ -15,6 +15,7 @@ mod progress;
 mod queries;
 mod redundancy;
 mod references;
+mod saved_outcomes;
 mod scheduling;
 mod successors;
 mod transfers;

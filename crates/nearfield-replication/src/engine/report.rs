@@ -1,6 +1,6 @@
 //! What the engine tells operators about itself and about one identity.
 
-use nearfield_membership::{Incarnation, Members, NodeId, SHARD_COUNT};
+use nearfield_membership::{ConfigurationNumber, Incarnation, Members, NodeId, SHARD_COUNT};
 use nearfield_wire::{FaceId, Key, Shard, Time};
 
 use super::Engine;
@@ -74,6 +74,18 @@ impl<S: Storage> Engine<S> {
         self.is_replica(key)
             && self.acceptor.replica.get_record(key).is_none()
             && !self.has_local_outcome(key)
+    }
+
+    /// Returns the configuration in which this replica would vote that `key` has neither a claim nor
+    /// an outcome, unless that configuration is being replaced.
+    pub fn confirm_absence(&self, key: Key) -> Option<ConfigurationNumber> {
+        let (topology, shard) = (&self.shared.topology, key.get_shard());
+        let is_absent = self.storage_error.is_none()
+            && topology.is_replica(shard)
+            && topology.get_reconfiguration(shard).is_none()
+            && self.acceptor.replica.get_record(key).is_none()
+            && matches!(self.acceptor.replica.read_live_outcome(key), Ok(None));
+        is_absent.then(|| topology.get_configuration(shard).number)
     }
 
     pub fn get_map(&self) -> &nearfield_membership::ClusterMap {

@@ -240,7 +240,10 @@ impl Round {
             Some(Decision::Refused { dead_attempt })
         } else if !holders.is_empty() {
             Some(Decision::Held(holders))
-        } else if full_count > 0 && votes.len() >= QUORUM && dead_attempts.len() + self.count_undecided_voters(voters) < QUORUM {
+        } else if full_count > 0
+            && votes.len() >= QUORUM
+            && dead_attempts.len() + self.count_undecided_voters(voters) < QUORUM
+        {
             Some(Decision::Failed(FailureReason::DiskFull))
         } else {
             None
