@@ -363,7 +363,7 @@ impl Endpoint for Device {
         self.links.pool.connections[edge] = None;
         for (id, call) in &mut self.calls {
             call.remove_edge(edge);
-            if call.is_downloading_from(edge) {
+            if call.is_downloading_from(edge) && !self.fetcher.is_fully_received(id) {
                 call.download = None;
                 self.fetcher.cancel(id, &mut send_to(out));
             }

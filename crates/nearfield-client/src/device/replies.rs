@@ -128,6 +128,9 @@ impl Device {
             Content::Reference(_) if call.is_downloading_from(call.edge) => {
                 call.remove_edge(source.edge)
             }
+            Content::Reference(_) if self.fetcher.is_fully_received(&id) => {
+                call.remove_edge(source.edge)
+            }
             Content::Reference(reference) => {
                 let download = Box::new(Download {
                     edge: source.edge,

@@ -13,7 +13,7 @@ use nearfield_client::{
 use nearfield_wire::link::{
     Announcement, LinkMessage, ProgressReport, RangeRequest, TransferMessage,
 };
-use nearfield_wire::transfer::{send_to, serve_range};
+use nearfield_wire::transfer::{WorkSpawner, send_to, serve_range};
 use nearfield_wire::{
     BlobReference, Content, Data, Endpoint, FaceId, IdentityRef, Interest, MemoryOutbox, Nack,
     Packet, Peer, Role, Signature, Time, compute_sha256,
@@ -39,6 +39,14 @@ impl Harness {
     }
 
     fn start_with_grace(names: &[&str], deadline_grace: Duration) -> (Self, FaceId) {
+        Self::start_with_options(names, deadline_grace, None)
+    }
+
+    fn start_with_options(
+        names: &[&str],
+        deadline_grace: Duration,
+        work_spawner: Option<WorkSpawner>,
+    ) -> (Self, FaceId) {
         let edges = names.iter().map(|&name| Edge {
             name: name.into(),
             address: name.into(),
@@ -46,6 +54,7 @@ impl Harness {
         let mut harness = Self {
             device: Device::new(DeviceConfig {
                 deadline_grace,
+                work_spawner,
                 ..DeviceConfig::new(edges.collect())
             }),
             out: MemoryOutbox::default(),

@@ -41,20 +41,61 @@ fn serves_large_parameters_and_blobs_only_for_their_own_call() {
     }
 }
 
+/// Answers the range requests on `face`, and returns whether there were any.
+fn serve_ranges(harness: &mut Harness, face: FaceId, result: &[u8]) -> bool {
+    let mut segments = MemoryOutbox::default();
+    for frame in harness.out.take_frames(face) {
+        if let TransferMessage::Request(range) = parse_transfer(&frame) {
+            serve_range(face, &range, Some(result), &mut send_to(&mut segments));
+        }
+    }
+    let has_segments = !segments.frames.is_empty();
+    for segment in segments.take_frames(face) {
+        harness.send_frame(face, |frame| *frame = segment);
+    }
+    has_segments
+}
+
 /// Answers the range requests on `face`, and checks that the call ends with `result`.
 fn serve_result(harness: &mut Harness, face: FaceId, result: &[u8]) {
     while harness.device.get_pending_count() > 0 {
-        let mut segments = MemoryOutbox::default();
-        for frame in harness.out.take_frames(face) {
-            if let TransferMessage::Request(range) = parse_transfer(&frame) {
-                serve_range(face, &range, Some(result), &mut send_to(&mut segments));
-            }
-        }
-        assert!(!segments.frames.is_empty(), "the fetch has stalled");
-        for segment in segments.take_frames(face) {
-            harness.send_frame(face, |frame| *frame = segment);
+        assert!(serve_ranges(harness, face, result), "the fetch has stalled");
+    }
+    assert!(harness.take_content() == result);
+}
+
+#[test]
+fn keeps_a_fully_received_download_when_its_edge_closes() {
+    let result = vec![7; 4 << 20];
+    let (sender, queued_work) = std::sync::mpsc::channel();
+    let spawner = WorkSpawner::new(move |work| drop(sender.send(work)));
+    let (mut harness, face) = Harness::start_with_options(&["a"], Duration::ZERO, Some(spawner));
+    harness.submit(1, build_request());
+    let interest = harness.take_interest(face);
+    let data = Data {
+        content: Content::Reference(BlobReference::from_content(&result)),
+        ..build_data(&interest)
+    };
+    harness.send_data(face, data);
+    let mut millis = 0;
+    let requests_last_byte = |(_, frame): &(FaceId, Vec<u8>)| {
+        matches!(parse_transfer(frame), TransferMessage::Request(range)
+            if range.offset as usize + range.length as usize >= result.len())
+    };
+    while !harness.out.frames.iter().any(requests_last_byte) {
+        if !serve_ranges(&mut harness, face, &result) {
+            queued_work.try_recv().expect("the assembly is behind")();
+            millis += 1;
+            harness.advance_responsively_to(face, millis);
         }
     }
+    serve_ranges(&mut harness, face, &result);
+    assert_eq!(harness.device.get_pending_count(), 1);
+
+    harness.close_face(face);
+    queued_work.try_iter().for_each(|work| work());
+    harness.advance_to(millis + 1);
+    assert_eq!(harness.device.get_pending_count(), 0);
     assert!(harness.take_content() == result);
 }
 

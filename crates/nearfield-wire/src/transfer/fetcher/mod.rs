@@ -255,6 +255,12 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
         self.events.pop_front()
     }
 
+    /// Whether `key` has fetches, and they need no source any more because they only await their hashes.
+    pub fn is_fully_received(&self, key: &K) -> bool {
+        let ids = self.list_fetches(key);
+        !ids.is_empty() && ids.iter().all(|id| self.fetches[id].is_fully_received())
+    }
+
     /// The number of fetches that have not ended.
     pub fn get_fetch_count(&self) -> usize {
         self.fetches.len()
