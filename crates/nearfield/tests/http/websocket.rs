@@ -17,7 +17,7 @@ use tungstenite::{Message, WebSocket};
 
 use crate::support::*;
 
-fn open_websocket(cluster: &LocalCluster) -> Result<WebSocket<TcpStream>> {
+pub fn open_websocket(cluster: &LocalCluster) -> Result<WebSocket<TcpStream>> {
     let stream = connect_to_edge(cluster)?;
     Ok(tungstenite::client(format!("ws://{}/v1/ndn", stream.peer_addr()?), stream)?.0)
 }
@@ -111,6 +111,68 @@ fn an_unacceptable_message_closes_the_connection_with_its_reason() -> Result<()>
     }
     wait_until("every face is closed", TIMEOUT, || {
         Ok(cluster.get_metric(EDGE, "nearfield_device_connections")? == 0.0)
+    })
+}
+
+#[test]
+fn pings_between_fragments_do_not_exempt_a_message_from_the_memory_limit() -> Result<()> {
+    let cluster = start_cluster(&["--set", "router.limits.max_device_bytes=100000"])?;
+    let mut websocket = open_websocket(&cluster)?;
+    for data_type in [Data::Binary].into_iter().chain([Data::Continue; 50]) {
+        let fragment = Frame::message(vec![0; 10_000], OpCode::Data(data_type), false);
+        websocket.send(Message::Frame(fragment))?;
+        websocket.send(Message::Ping("probe".into()))?;
+    }
+    loop {
+        if let Message::Close(frame) = websocket.read()? {
+            assert_eq!(frame.map(|frame| frame.code), Some(CloseCode::Again));
+            return Ok(());
+        }
+    }
+}
+
+#[test]
+fn unread_pongs_do_not_accumulate() -> Result<()> {
+    // Their 65 MB exceed the socket buffers.
+    const PING_COUNT: usize = 500_000;
+    let cluster = start_cluster(&["--set", "router.limits.max_device_bytes=100000"])?;
+    let mut websocket = open_websocket(&cluster)?;
+    let unread_ping = Message::Ping(vec![0; 125].into());
+    for _ in 0..PING_COUNT {
+        websocket.write(unread_ping.clone())?;
+    }
+    for _ in 0..PING_COUNT / 4 * 3 {
+        websocket.send(Message::Ping("last".into()))?;
+        if websocket.read()? == Message::Pong("last".into()) {
+            return Ok(());
+        }
+    }
+    bail!("the router has kept most of {PING_COUNT} unread Pongs")
+}
+
+#[test]
+fn idle_connections_release_the_memory_of_their_messages() -> Result<()> {
+    const CONNECTION_COUNT: usize = 64;
+    const MESSAGE_BYTES: usize = 8 << 20;
+    let cluster = start_cluster(&[])?;
+    let status_path = format!("/proc/{}/status", cluster.get_node(EDGE)?.pid);
+    let read_resident_bytes = || -> Result<usize> {
+        let status = std::fs::read_to_string(&status_path)?;
+        let mut words = (status.split_whitespace()).skip_while(|word| *word != "VmRSS:");
+        Ok(words.nth(1).unwrap_or_default().parse::<usize>()? << 10)
+    };
+    let max_resident_bytes = read_resident_bytes()? + CONNECTION_COUNT * MESSAGE_BYTES / 2;
+    let interest = Message::from(encode_interest(0, &(" ".repeat(MESSAGE_BYTES) + "{}"))?);
+    let mut websockets = Vec::new();
+    for _ in 0..CONNECTION_COUNT {
+        let mut websocket = open_websocket(&cluster)?;
+        websocket.send(interest.clone())?;
+        let reply = websocket.read()?.into_data();
+        assert!(matches!(Packet::parse(&reply)?, Packet::Data(_)));
+        websockets.push(websocket.into_inner());
+    }
+    wait_until("the router frees the messages", TIMEOUT, || {
+        Ok(read_resident_bytes()? < max_resident_bytes)
     })
 }
 

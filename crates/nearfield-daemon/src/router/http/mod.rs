@@ -4,6 +4,7 @@ mod body;
 mod call;
 mod event_stream;
 mod exchange;
+mod fragmenter;
 mod input;
 mod response;
 mod websocket;

@@ -18,6 +18,7 @@ use nearfield_transport::{Caller, LastArrival, spawn_task};
 use nearfield_wire::{ErrorCode, Failure, tlv};
 use nearfield_wire::{Peer, limits::MAX_FRAME_BYTES};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::task::coop::unconstrained;
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
 use tokio_tungstenite::tungstenite::protocol::frame::Frame;
@@ -26,11 +27,17 @@ use tokio_tungstenite::tungstenite::protocol::{CloseFrame, Role, WebSocketConfig
 use tokio_tungstenite::tungstenite::{Error, Message};
 use tokio_util::io::InspectReader;
 
+use super::fragmenter::fragment_frames;
 use crate::router::process::Router;
 use crate::router::upload_budget::Reservation;
 
 const PIPE_BYTES: usize = 128 << 10;
 const READ_BUFFER_BYTES: usize = 16 << 10;
+/// Replies fill about half of it at most. Once unread Pongs fill it, only the latest Ping is
+/// answered, and a reply closes the connection.
+const MAX_WRITE_BUFFER_BYTES: usize = 4 * PIPE_BYTES;
+/// With the masking key.
+const CONTROL_HEADER_BYTES: usize = 6;
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) fn accept_upgrade(router: Rc<Router>, request: Request, caller: Rc<Caller>) -> Response {
@@ -67,10 +74,13 @@ async fn serve_connection(
     });
     let config = WebSocketConfig::default()
         .read_buffer_size(READ_BUFFER_BYTES)
+        .max_write_buffer_size(MAX_WRITE_BUFFER_BYTES)
         .max_frame_size(Some(MAX_FRAME_BYTES))
         .max_message_size(Some(MAX_FRAME_BYTES));
+    let (reader, writer) = tokio::io::split(&mut socket);
+    let fragmented_socket = tokio::io::join(fragment_frames(reader), writer);
     let (mut sink, messages) =
-        WebSocketStream::from_raw_socket(&mut socket, Role::Server, Some(config))
+        WebSocketStream::from_raw_socket(fragmented_socket, Role::Server, Some(config))
             .await
             .split();
     let (face_stream, pipe) = tokio::io::duplex(PIPE_BYTES);
@@ -118,9 +128,8 @@ async fn receive_packets<'a>(
     buffered_bytes: &Cell<usize>,
     create_reservation: impl Fn() -> Reservation<'a>,
 ) -> Option<CloseFrame> {
+    let mut reservation = create_reservation();
     loop {
-        let mut reservation = create_reservation();
-        buffered_bytes.set(0);
         let message = poll_fn(|context| match messages.poll_next_unpin(context) {
             Poll::Ready(message) => Poll::Ready(Ok::<_, Failure>(message)),
             Poll::Pending => {
@@ -132,9 +141,16 @@ async fn receive_packets<'a>(
             Ok(Ok(Message::Binary(packet)))
                 if tlv::get_frame_length(&packet) == Some(packet.len()) =>
             {
-                pipe.write_all(&packet).await.ok()?
+                pipe.write_all(&packet).await.ok()?;
+                reservation = create_reservation();
+                buffered_bytes.set(0);
             }
-            Ok(Ok(Message::Ping(_) | Message::Pong(_) | Message::Close(_))) => {}
+            // These may arrive between the fragments of a message, which must stay counted.
+            Ok(Ok(Message::Ping(payload) | Message::Pong(payload))) => {
+                let frame_bytes = CONTROL_HEADER_BYTES + payload.len();
+                buffered_bytes.update(|count| count.saturating_sub(frame_bytes));
+            }
+            Ok(Ok(Message::Close(_))) => {}
             Ok(Ok(_)) => {
                 return create_close_frame(
                     CloseCode::Unsupported,
@@ -169,7 +185,8 @@ async fn send_packets(
     let mut remaining_bytes = 0;
     loop {
         buffer.reserve(remaining_bytes.clamp(READ_BUFFER_BYTES, PIPE_BYTES));
-        if pipe.read_buf(&mut buffer).await? == 0 {
+        // A drain takes a flushed connection for an empty pipe, so the task must not yield here.
+        if unconstrained(pipe.read_buf(&mut buffer)).await? == 0 {
             return Ok(());
         }
         while !buffer.is_empty() {
