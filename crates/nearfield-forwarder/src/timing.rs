@@ -34,6 +34,9 @@ pub const ROUTE_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A draining zone router serves short requests for this long. Longer ones fail over when it exits.
 pub const DRAIN_PERIOD: Duration = Duration::from_millis(500);
 
+/// A draining edge router accepts requests for this long, in which a load balancer sees `/readyz` fail.
+pub const DRAIN_GRACE_PERIOD: Duration = Duration::from_secs(5);
+
 /// The `retry_after_ms` of a busy reply from a full table.
 pub const RETRY_AFTER_MS: u32 = 100;
 

@@ -37,8 +37,9 @@ impl RouterEndpoint {
     }
 
     /// Fails the pending requests, and each one that arrives before the process exits.
-    pub fn shut_down(&mut self) {
+    pub fn shut_down(&mut self, now: Time, out: &mut impl Outbox) {
         self.is_shut_down = true;
+        self.forwarder.shut_down(now, out);
     }
 
     #[inline]

@@ -3,10 +3,12 @@
 use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use nearfield_forwarder::{Forwarder, ForwarderConfig};
-use nearfield_transport::{Reactor, create_work_spawner, read_clock};
+use nearfield_transport::{
+    Reactor, create_work_spawner, read_clock, wait_until_output_acknowledged,
+};
 use nearfield_wire::config::NodeConfig;
 use nearfield_wire::{Failure, Outbox, Role, Traceparent};
 use tokio::time::sleep;
@@ -21,7 +23,7 @@ use crate::router::recorder::ReplyRecorder;
 use crate::router::request_log::RequestLogs;
 
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// The time for the last replies to reach their sockets.
+/// The time for the last replies to reach the tasks of their connections.
 const FLUSH_DELAY: Duration = Duration::from_millis(100);
 
 pub(crate) struct Router {
@@ -32,7 +34,7 @@ pub(crate) struct Router {
     pub logs: RequestLogs,
     /// Each HTTP call holds a clone until its response is written.
     pub drain_guard: Arc<()>,
-    pub drain_start_time: Cell<Option<Instant>>,
+    pub is_draining: Cell<bool>,
 }
 
 impl Router {
@@ -66,7 +68,7 @@ impl Router {
             downloads: DownloadTable::new(config.router.limits.max_transfer_bytes),
             logs,
             drain_guard: Arc::default(),
-            drain_start_time: Cell::new(None),
+            is_draining: Cell::new(false),
             context,
         });
         let observer = router.clone();
@@ -130,21 +132,37 @@ impl Router {
         })
     }
 
-    /// Waits for pending requests. After `drain_timeout` or a second signal, it fails the rest.
+    /// Waits for pending requests, and for the delivery of their replies. After `drain_timeout` or a
+    /// second signal, it fails the rest.
     pub async fn drain(&self) -> std::io::Result<()> {
         tracing::info!("drain started");
-        self.drain_start_time.set(Some(Instant::now()));
+        self.is_draining.set(true);
         self.reactor
             .with(|endpoint, now, links| endpoint.forwarder.start_drain(now, links));
+        let deliver_replies = async {
+            self.wait_until_drained().await;
+            self.shut_down().await;
+            tracing::info!("waiting for peers to acknowledge the last replies");
+            wait_until_output_acknowledged().await;
+        };
         tokio::select! {
-            () = self.wait_until_drained() => tracing::info!("drain completed"),
-            () = sleep(self.context.config.router.drain_timeout) => tracing::warn!("drain timed out"),
-            () = self.context.watch_termination()? => tracing::warn!("drain interrupted by a signal"),
+            () = deliver_replies => tracing::info!("drain completed"),
+            () = sleep(self.context.config.router.drain_timeout) => {
+                tracing::warn!("drain timed out");
+                self.shut_down().await;
+            }
+            () = self.context.watch_termination()? => {
+                tracing::warn!("drain interrupted by a signal");
+                self.shut_down().await;
+            }
         }
-        self.reactor.with(|endpoint, _, _| endpoint.shut_down());
-        sleep(FLUSH_DELAY).await;
         self.logs.list_logs().for_each(|log| log.write_batch());
         Ok(())
+    }
+
+    async fn shut_down(&self) {
+        (self.reactor).with(|endpoint, now, links| endpoint.shut_down(now, links));
+        sleep(FLUSH_DELAY).await;
     }
 
     async fn wait_until_drained(&self) {

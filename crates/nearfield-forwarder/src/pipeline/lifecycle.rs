@@ -1,7 +1,7 @@
 //! Reports the router's readiness, drains it and shuts it down.
 
 use nearfield_wire::link::{FunctionRoute, LinkMessage};
-use nearfield_wire::{ErrorCode, Outbox, Role, Time};
+use nearfield_wire::{ErrorCode, Failure, Outbox, Role, Time};
 
 use super::Forwarder;
 use crate::Observer;
@@ -9,7 +9,7 @@ use crate::replier::Reply;
 use crate::routing::can_zone_serve;
 use crate::table::entry_id::EntryId;
 use crate::table::face::Face;
-use crate::timing::DRAIN_PERIOD;
+use crate::timing::{DRAIN_GRACE_PERIOD, DRAIN_PERIOD};
 
 impl<O: Observer> Forwarder<O> {
     /// Lists the known functions with their active versions and their costs through this router.
@@ -53,9 +53,24 @@ impl<O: Observer> Forwarder<O> {
         LinkMessage::ProbeReply(value).send(id, out);
     }
 
-    /// Asks downstream routers and native devices to use another router. Requests are still served.
+    /// Asks downstream routers and native devices to use another router. An edge router accepts new
+    /// requests for another 5 s.
     pub fn start_drain(&mut self, now: Time, out: &mut impl Outbox) {
         self.announcer.start_drain(now, &self.fib, &self.faces, out);
+        if self.config.role == Role::Edge {
+            self.admission_deadline = self.admission_deadline.min(now + DRAIN_GRACE_PERIOD);
+        }
+    }
+
+    /// Fails if a drain excludes a new request that arrives at `arrived_at`. The driver of a local
+    /// face calls this before it reads a request's body.
+    #[inline]
+    pub fn check_admission(&self, arrived_at: Time) -> Result<(), Failure> {
+        if arrived_at <= self.admission_deadline {
+            return Ok(());
+        }
+        let message = "this edge router is shutting down; use another";
+        Err(self.replier.create_failure(ErrorCode::Unavailable, message))
     }
 
     /// Whether a draining router can exit without failing a request.
@@ -89,6 +104,7 @@ impl<O: Observer> Forwarder<O> {
         if self.config.role == Role::ZoneRouter {
             return;
         }
+        self.admission_deadline = Time::ZERO;
         let failure = self
             .replier
             .create_failure(ErrorCode::Unavailable, "the router is shutting down");

@@ -72,6 +72,17 @@ impl<O: Observer> Forwarder<O> {
         let identity = request.get_identity();
         let short_hash = short_hash.unwrap_or_else(|| self.compute_short_hash(identity));
         debug_assert_eq!(short_hash, self.compute_short_hash(identity));
+        let is_compatible = |entry: &Entry| entry.can_serve(&waiter, references);
+        // An Interest for pending work may be a retransmission, whose refusal would fail the call.
+        if waiter.face.id.is_some()
+            && let Err(failure) = self.check_admission(waiter.arrived_at)
+            && (self
+                .pit
+                .find_identity(short_hash, identity, scope, is_compatible))
+            .is_none()
+        {
+            return (self.replier).send_reply(now, waiter, request, Reply::Failure(&failure), out);
+        }
         // Zone routers that answered each other from their content stores could refill one that a
         // deletion has just cleared.
         if scope != Scope::Crossed
@@ -97,7 +108,6 @@ impl<O: Observer> Forwarder<O> {
             );
         }
 
-        let is_compatible = |entry: &Entry| entry.can_serve(&waiter, references);
         let pending = self
             .pit
             .find_identity(short_hash, identity, scope, is_compatible);

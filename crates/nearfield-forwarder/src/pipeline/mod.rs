@@ -72,6 +72,8 @@ pub struct Forwarder<O = ()> {
     waiter_count: u64,
     /// After the router itself was paused, no entry times out until then.
     grace_until: Time,
+    /// An edge router refuses the new requests that arrive after this time.
+    admission_deadline: Time,
 }
 
 impl<O: Observer> Forwarder<O> {
@@ -106,6 +108,7 @@ impl<O: Observer> Forwarder<O> {
             shedder: Shedder::default(),
             waiter_count: 0,
             grace_until: Time::ZERO,
+            admission_deadline: Time::MAX,
             config,
         }
     }

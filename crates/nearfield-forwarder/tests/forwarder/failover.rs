@@ -221,6 +221,32 @@ fn draining_edge_tells_native_devices_and_answers_everyone_at_shutdown() {
 }
 
 #[test]
+fn draining_edge_admits_only_interests_for_pending_work_after_the_grace_period() {
+    let (mut network, zone) = create_zone(1, 1);
+    let (device, edge) = (zone.devices[0], zone.edges[0]);
+    let create_call = |id| Call {
+        lifetime_ms: 60_000,
+        ..Call::new_stock(encode_params(id))
+    };
+    network.run_handler(edge, |forwarder, now, out| forwarder.start_drain(now, out));
+    let cached_job = network.start_job(&zone, &create_call(1));
+    network.send_result(&cached_job);
+    network.assert_result(device, 1);
+    let job = network.start_job(&zone, &create_call(2));
+    network.run_with_progress(&job, 6000);
+
+    for call in [create_call(1), create_call(3), Call::new(4)] {
+        network.send_call(device, &call);
+        network.assert_failure(device, ErrorCode::Unavailable);
+    }
+    network.send_call(device, &create_call(2));
+    assert_eq!(network.take_replies(device), []);
+    network.send_result(&job);
+    assert!(network.take_replies(device)[0].is_ok());
+    assert!(network.get_forwarder(edge).is_drained(network.now));
+}
+
+#[test]
 fn timeout_after_unavailable_reports_it_only_if_the_work_never_began() {
     for (running_ms, code) in [
         (0, ErrorCode::Unavailable),

@@ -19,20 +19,33 @@ pub use body::{
     create_not_found_response, create_response, discard_body, read_json,
 };
 use hyper::header::{self, HeaderValue};
+use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Method, StatusCode};
 use hyper_util::rt::TokioIo;
 pub use multipart::{Blobs, MAX_MULTIPART_BYTES, find_boundary, parse_multipart};
 use nearfield_wire::config::Listener;
+use nearfield_wire::limits::MAX_REFERENCE_COUNT;
 use nearfield_wire::{ErrorCode, Failure, Traceparent};
 
 use crate::handshake::HANDSHAKE_TIMEOUT;
 use crate::security::{Grant, read_client_grant};
+use crate::socket::FlushTracker;
 use crate::tls::{accept_https, get_peer_certificates};
 use crate::{BoxedStream, Caller, LocalNode, spawn_task};
 
 /// `POST` takes a JSON array of signed revocations, and `GET` returns those that the node has.
 pub const REVOCATIONS_PATH: &str = "/v1/admin/revocations";
+
+/// Each reference may have a header line of its own.
+const MAX_HEADER_COUNT: usize = 100 + MAX_REFERENCE_COUNT;
+
+/// Returns the settings of every HTTP server that accepts calls.
+pub fn create_server_builder() -> http1::Builder {
+    let mut builder = http1::Builder::new();
+    builder.max_headers(MAX_HEADER_COUNT);
+    builder
+}
 
 /// Serves `handler` on the node's `http_address`, in background tasks.
 ///
@@ -110,6 +123,7 @@ impl Connection {
     ) -> anyhow::Result<()> {
         let socket = stream.get_socket().expect("the stream was accepted");
         let last_arrival = &socket.last_arrival.clone();
+        let output = socket.output.clone();
         let stream: BoxedStream = match &self.context.authenticator {
             None => stream,
             Some(authenticator) => {
@@ -126,10 +140,11 @@ impl Connection {
             request.extensions_mut().insert(last_arrival.clone());
             Ok::<_, Infallible>(self.respond(request, handler).await)
         });
-        let builder = hyper::server::conn::http1::Builder::new();
+        let stream = FlushTracker::new(crate::YieldingStream::new(stream), output);
+        let builder = create_server_builder();
         let mut connection = pin!(
             builder
-                .serve_connection(TokioIo::new(crate::YieldingStream::new(stream)), service)
+                .serve_connection(TokioIo::new(stream), service)
                 .with_upgrades()
         );
 

@@ -181,9 +181,11 @@ fn find_open_link(links: &mut SlotMap<FaceId, Link>, face: FaceId) -> Option<&mu
 impl Links {
     /// Returns whether any face is waiting to write the rest of its output.
     pub fn has_unwritten_output(&self) -> bool {
-        self.links
-            .values()
-            .any(|link| link.is_blocked || link.bulk_bytes > 0)
+        self.links.iter().any(|(face, link)| {
+            link.is_blocked
+                || link.bulk_bytes > 0
+                || link.is_dirty && !self.node_faces.contains(&face)
+        })
     }
 
     pub(super) fn insert(&mut self, stream: BoxedStream, is_node: bool) -> FaceId {

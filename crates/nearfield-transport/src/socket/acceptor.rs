@@ -4,7 +4,6 @@ use std::cell::Cell;
 use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use nix::sys::socket::{setsockopt, sockopt};
@@ -45,8 +44,7 @@ impl Acceptor {
     /// Returns the next connection, outlasting errors such as a full descriptor table.
     pub(crate) async fn accept_stream(&self) -> (BoxedStream, SocketAddr) {
         let (mut socket, address) = self.accept_socket().await;
-        let (descriptor, arrival) = (socket.stream.as_raw_fd(), socket.last_arrival.clone());
-        socket.table_entry = Some(register_connection(address.ip(), descriptor, arrival).await);
+        socket.table_entry = Some(register_connection(address.ip(), &socket).await);
         (Box::new(socket), address)
     }
 

@@ -3,13 +3,14 @@
 
 use std::collections::HashMap;
 use std::net::{IpAddr, Shutdown};
-use std::os::fd::{BorrowedFd, RawFd};
-use std::sync::{LazyLock, Mutex};
+use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
+use std::sync::{Arc, LazyLock, Mutex, Weak};
 
 use nix::sys::resource::{Resource, getrlimit};
 use socket2::SockRef;
 
-use super::LastArrival;
+use super::output::OutputState;
+use super::{LastArrival, Socket};
 
 /// Bounds the memory of connections where the descriptor limit is very high.
 const MAX_CONNECTIONS: usize = 131_072;
@@ -25,6 +26,7 @@ static TABLE: LazyLock<Mutex<ConnectionTable>> = LazyLock::new(|| {
 
 struct ConnectionTable {
     connections_by_ip: HashMap<IpAddr, HashMap<RawFd, LastArrival>>,
+    outputs: HashMap<RawFd, Weak<OutputState>>,
     connection_count: usize,
     limit: usize,
 }
@@ -33,6 +35,7 @@ impl ConnectionTable {
     fn new(limit: usize) -> Self {
         Self {
             connections_by_ip: HashMap::new(),
+            outputs: HashMap::new(),
             connection_count: 0,
             limit,
         }
@@ -61,6 +64,7 @@ impl ConnectionTable {
     }
 
     fn remove(&mut self, ip: IpAddr, descriptor: RawFd) {
+        self.outputs.remove(&descriptor);
         if let Some(connections) = self.connections_by_ip.get_mut(&ip) {
             self.connection_count -= usize::from(connections.remove(&descriptor).is_some());
             if connections.is_empty() {
@@ -85,14 +89,19 @@ impl Drop for Entry {
     }
 }
 
-/// Adds the socket `descriptor` to the table. If that is full, it shuts other connections down, and waits for their
+pub(super) fn list_outputs() -> HashMap<RawFd, Weak<OutputState>> {
+    TABLE.lock().expect("a panic aborts").outputs.clone()
+}
+
+/// Adds `socket` to the table. If that is full, it shuts other connections down, and waits for their
 /// tasks to close them.
-pub(super) async fn register_connection(
-    ip: IpAddr,
-    descriptor: RawFd,
-    arrival: LastArrival,
-) -> Entry {
-    let evicted = (TABLE.lock().expect("a panic aborts")).insert(ip, descriptor, arrival);
+pub(super) async fn register_connection(ip: IpAddr, socket: &Socket) -> Entry {
+    let descriptor = socket.stream.as_raw_fd();
+    let evicted = {
+        let mut table = TABLE.lock().expect("a panic aborts");
+        (table.outputs).insert(descriptor, Arc::downgrade(&socket.output));
+        table.insert(ip, descriptor, socket.last_arrival.clone())
+    };
     let entry = Entry { ip, descriptor };
     for &descriptor in &evicted {
         // SAFETY: a descriptor leaves the table when its stream is dropped, which happens on this thread.

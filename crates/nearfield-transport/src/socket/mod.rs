@@ -3,6 +3,7 @@
 mod acceptor;
 mod connection_table;
 mod last_arrival;
+mod output;
 mod stream;
 mod timestamp;
 
@@ -22,6 +23,9 @@ use tokio::time::timeout;
 #[cfg(any(feature = "server", test))]
 pub(crate) use self::acceptor::Acceptor;
 pub use self::last_arrival::LastArrival;
+#[cfg(feature = "server")]
+pub(crate) use self::output::FlushTracker;
+pub use self::output::wait_until_output_acknowledged;
 pub use self::stream::{BoxedStream, Socket, Stream};
 
 #[derive(Clone, Copy)]

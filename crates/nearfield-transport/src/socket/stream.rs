@@ -4,10 +4,10 @@ use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, SystemTime};
 
-use nix::libc::{self, c_int};
 use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg};
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, DuplexStream, Interest, ReadBuf};
@@ -15,6 +15,7 @@ use tokio::net::{TcpStream, UnixStream};
 
 use super::connection_table::Entry;
 use super::last_arrival::LastArrival;
+use super::output::{OutputState, get_unacknowledged_bytes};
 use super::timestamp::{ClockSample, TimestampConverter};
 
 /// Room for one `SCM_TIMESTAMPNS` message.
@@ -45,6 +46,7 @@ pub struct Socket {
     pub(crate) table_entry: Option<Entry>,
     pub(crate) stream: TcpStream,
     pub(crate) last_arrival: LastArrival,
+    pub(crate) output: Arc<OutputState>,
     pub(super) timestamps: TimestampConverter,
 }
 
@@ -56,16 +58,14 @@ impl Socket {
             table_entry: None,
             stream,
             last_arrival: LastArrival::new(now.time),
+            output: Arc::default(),
             timestamps: TimestampConverter::new(now),
         }
     }
 
     /// Returns the bytes in the kernel that the peer's TCP has not acknowledged.
     pub(crate) fn get_unacknowledged_bytes(&self) -> usize {
-        let mut byte_count: c_int = 0;
-        // SAFETY: `TIOCOUTQ` writes one `c_int`. On an error it leaves the zero.
-        unsafe { libc::ioctl(self.stream.as_raw_fd(), libc::TIOCOUTQ, &raw mut byte_count) };
-        byte_count as usize
+        get_unacknowledged_bytes(self.stream.as_raw_fd())
     }
 
     /// Makes the close a reset, after which the kernel retransmits nothing.
@@ -158,7 +158,9 @@ impl AsyncWrite for Socket {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write(context, bytes)
+        Pin::new(&mut self.stream)
+            .poll_write(context, bytes)
+            .map_ok(|byte_count| self.output.record_write(byte_count))
     }
 
     fn poll_write_vectored(
@@ -166,7 +168,9 @@ impl AsyncWrite for Socket {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write_vectored(context, slices)
+        Pin::new(&mut self.stream)
+            .poll_write_vectored(context, slices)
+            .map_ok(|byte_count| self.output.record_write(byte_count))
     }
 
     fn is_write_vectored(&self) -> bool {

@@ -15,7 +15,8 @@ use hyper::service::service_fn;
 use hyper::{StatusCode, Uri};
 use hyper_util::rt::TokioIo;
 use nearfield_transport::http::{
-    Request, Response, create_failure_response, discard_body, find_token, find_traceparent,
+    Request, Response, create_failure_response, create_server_builder, discard_body, find_token,
+    find_traceparent,
 };
 use nearfield_transport::{BoxedStream, YieldingStream};
 use nearfield_wire::limits::DEFAULT_DEADLINE;
@@ -72,7 +73,7 @@ pub(crate) async fn relay_connection(
         })
     });
     let serving = async {
-        let serving = hyper::server::conn::http1::Builder::new()
+        let serving = create_server_builder()
             .serve_connection(TokioIo::new(YieldingStream::new(stream)), service);
         let parts = serving.without_shutdown().await.map_err(io::Error::other)?;
         // The shutdown writes a TLS alert, which a client need not read.

@@ -4,7 +4,7 @@ use anyhow::Result;
 use nearfield_testkit::local::harness::{
     LocalCluster, OCR_FUNCTION, build_ocr_params, compute_params_sha256, send_get, wait_until,
 };
-use nearfield_wire::limits::MAX_PARAMS_BYTES;
+use nearfield_wire::limits::{MAX_PARAMS_BYTES, MAX_REFERENCE_COUNT};
 use serde_json::{Value, json};
 
 use crate::support::*;
@@ -318,5 +318,20 @@ fn equivalent_spellings_of_a_request_work_and_other_encodings_are_named() -> Res
             cause,
         );
     }
+    Ok(())
+}
+
+#[test]
+fn each_reference_may_have_its_own_header_line() -> Result<()> {
+    let cluster = start_cluster(&[])?;
+    let target = format!("{FAULT_FUNCTION}?content=false");
+    let reply = read_reply(send_call(&cluster, &target, &[], "{}")?)?;
+    let get_header = |name| reply.get_header(name).unwrap();
+    let header = format!("Nearfield-Input: {}", get_header("Nearfield-Reference"));
+    let params = json!({"blobs": [get_header("Nearfield-Content-Sha256")]}).to_string();
+    let headers = [&*header; MAX_REFERENCE_COUNT];
+    let echo = read_reply(send_call(&cluster, "/test/echo-blobs", &headers, params)?)?;
+    assert_eq!(echo.status, 200, "{}", echo.get_text());
+    assert_eq!(echo.body, cluster.call(EDGE, FAULT_FUNCTION, "{}")?.body);
     Ok(())
 }

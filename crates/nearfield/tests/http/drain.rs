@@ -6,7 +6,7 @@ use nearfield_testkit::local::harness::{LocalCluster, send_get, wait_until};
 use nearfield_wire::tlv;
 
 use crate::support::*;
-use crate::websocket::encode_interest;
+use crate::websocket::{encode_interest, open_websocket};
 
 fn start_execution(cluster: &LocalCluster, params: &str) -> Result<TcpStream> {
     let stream = send_call(cluster, FAULT_FUNCTION, &[], params)?;
@@ -55,6 +55,57 @@ fn sigterm_lets_a_stock_ndn_client_read_its_large_result() -> Result<()> {
     assert!(packet.len() > 20_000_000);
     assert_eq!(tlv::get_frame_length(&packet), Some(packet.len()));
     Ok(())
+}
+
+/// Signals the router once its reply on `stream` has begun, and gives it time to exit too early.
+fn terminate_during_reply(cluster: &LocalCluster, stream: &TcpStream) -> Result<()> {
+    stream.peek(&mut [0])?;
+    cluster.terminate_node(EDGE)?;
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    Ok(())
+}
+
+fn wait_until_drained(cluster: &LocalCluster) -> Result<()> {
+    wait_until("the drain completes", TIMEOUT, || {
+        Ok(cluster.read_log(EDGE).contains("drain completed"))
+    })
+}
+
+#[test]
+fn sigterm_delivers_a_response_that_the_http_server_has_buffered() -> Result<()> {
+    for (accept, ending) in [("Accept: */*", "}"), ("Accept: text/event-stream", "}\n\n")] {
+        let (cluster, params) = (start_cluster(&[])?, r#"{"result_bytes":380000}"#);
+        cluster.call(EDGE, FAULT_FUNCTION, params)?.into_result()?;
+        let stream = send_call(&cluster, FAULT_FUNCTION, &[accept], params)?;
+        terminate_during_reply(&cluster, &stream)?;
+        let body = read_reply(stream)?.body;
+        assert!(body.len() > 380_000, "{accept}: {} bytes", body.len());
+        assert!(body.ends_with(ending.as_bytes()));
+        wait_until_drained(&cluster)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn sigterm_delivers_a_buffered_websocket_message() -> Result<()> {
+    let cluster = start_cluster(&[])?;
+    let mut websocket = open_websocket(&cluster)?;
+    websocket.send(encode_interest(0, r#"{"result_bytes":300000}"#)?.into())?;
+    terminate_during_reply(&cluster, websocket.get_ref())?;
+    assert!(websocket.read()?.len() > 300_000);
+    wait_until_drained(&cluster)
+}
+
+#[test]
+fn sigterm_delivers_a_reply_that_only_the_kernel_holds() -> Result<()> {
+    let cluster = start_cluster(&["--set", "router.limits.max_stock_packet_bytes=200000"])?;
+    let mut stream = TcpStream::connect(cluster.get_node(EDGE)?.ndn_address)?;
+    stream.write_all(&encode_interest(0, r#"{"result_bytes":150000}"#)?)?;
+    terminate_during_reply(&cluster, &stream)?;
+    // Input to a closed socket resets the connection, which discards its unsent output.
+    stream.write_all(&encode_interest(1, "{}")?)?;
+    stream.read_exact(&mut vec![0; 150_000])?;
+    wait_until_drained(&cluster)
 }
 
 #[test]

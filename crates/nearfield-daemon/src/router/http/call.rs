@@ -28,8 +28,6 @@ use super::{parse_call_path, parse_query};
 use crate::router::call::Call;
 use crate::router::process::Router;
 
-/// A draining router accepts calls for this long, in which a load balancer sees `/readyz` fail.
-const DRAIN_GRACE_PERIOD: Duration = Duration::from_secs(5);
 /// A body that came with its headers is read within this time, however short the deadline.
 const MIN_BODY_TIMEOUT: Duration = Duration::from_millis(2);
 
@@ -97,7 +95,7 @@ pub(super) async fn serve_call(router: Rc<Router>, request: Request, peer: &Peer
     let mut response = (respond(router.clone(), peer, &head, &mut body).await)
         .unwrap_or_else(|failure| create_failure_response(&failure));
     discard_body(body);
-    if router.drain_start_time.get().is_some() {
+    if router.is_draining.get() {
         response
             .headers_mut()
             .insert(header::CONNECTION, HeaderValue::from_static("close"));
@@ -155,16 +153,7 @@ async fn start_call(
     is_streamed: bool,
 ) -> Result<Result<Call, Failure>, Failure> {
     let router = &exchange.router;
-    if router
-        .drain_start_time
-        .get()
-        .is_some_and(|time| time.elapsed() > DRAIN_GRACE_PERIOD)
-    {
-        return Err(Failure::new(
-            ErrorCode::Unavailable,
-            "this edge router is shutting down; use another",
-        ));
-    }
+    (router.reactor).inspect(|endpoint| endpoint.forwarder.check_admission(read_clock()))?;
     if let Some(encoding) = head
         .headers
         .get(header::CONTENT_ENCODING)
