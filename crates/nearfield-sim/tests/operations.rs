@@ -58,6 +58,18 @@ fn overload_keeps_goodput_and_fairness() {
     }
 }
 
+/// A known issue, in about 3 of 100 seeds. The test searches, since any protocol change redraws them.
+#[test]
+#[should_panic(expected = "a caller within its share has a p99 of")]
+fn slow_function_at_most_doubles_the_p99_of_another() {
+    // Consecutive seeds take the five kinds of overload in turn, and `slow-function` is the third.
+    let seeds = (0..1000_usize).into_par_iter().with_max_len(1);
+    let failure = (seeds.by_uniform_blocks(16)).find_map_first(|index| {
+        run_suite_seed(Suite::Overload, 5 * index as u64 + 2, false).failure
+    });
+    assert_eq!(failure, None);
+}
+
 #[test]
 fn submitted_jobs_finish_through_a_fault_or_a_rolling_restart_unless_cancelled() {
     let coverage = run_seeds(Suite::Jobs, 400);
@@ -82,24 +94,6 @@ fn cancellation_around_a_fault_kills_one_run_and_only_a_later_call_restarts_it()
     ] {
         assert!(coverage.get_count(category, name) >= 100, "{coverage}");
     }
-}
-
-#[test]
-fn job_that_returns_from_a_handoff_during_its_lookup_reports_progress() {
-    assert_eq!(run_suite_seed(Suite::Jobs, 15_045, false).failure, None);
-}
-
-#[test]
-fn cancellation_ends_a_loaded_copy_that_has_not_spread() {
-    assert_eq!(run_suite_seed(Suite::Jobs, 84_975, false).failure, None);
-}
-
-#[test]
-fn detached_call_that_is_cancelled_during_a_reset_never_runs() {
-    assert_eq!(
-        run_suite_seed(Suite::Interleavings, 2249, false).failure,
-        None
-    );
 }
 
 #[test]

@@ -79,6 +79,7 @@ pub struct Cluster {
     pub renews_leases: bool,
     /// Without them, no node learns of another's backlog, so queued jobs stay where they are.
     pub delivers_executor_messages: bool,
+    pub delivers_replica_messages: bool,
     pub election_message_count: usize,
     pub claim_message_count: usize,
     pub executor_message_count: usize,
@@ -220,6 +221,7 @@ impl Cluster {
             network,
             renews_leases: true,
             delivers_executor_messages: true,
+            delivers_replica_messages: true,
             election_message_count: 0,
             claim_message_count: 0,
             executor_message_count: 0,
@@ -412,6 +414,7 @@ impl Cluster {
                 }
             }
             (_, Packet::Message(Channel::Executor, _)) if !self.delivers_executor_messages => {}
+            (_, Packet::Message(Channel::Replica, _)) if !self.delivers_replica_messages => {}
             (_, packet) => {
                 let is_executor_message = matches!(packet, Packet::Message(Channel::Executor, _));
                 self.executor_message_count += usize::from(is_executor_message);

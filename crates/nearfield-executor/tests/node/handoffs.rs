@@ -227,3 +227,33 @@ fn handoff_of_a_stalled_request_reports_no_progress() {
             .all(|report| report.token != token)
     );
 }
+
+#[test]
+fn job_that_returns_from_a_handoff_during_its_lookup_reports_progress() {
+    let mut cluster = Cluster::new();
+    cluster.send_call(0, &create_plain_identity(1), Call::new());
+    // The lookup gets no answer before the hand-off.
+    cluster.delivers_replica_messages = false;
+    (cluster.hosts.iter_mut()).for_each(|host| host.is_paused = host.index != 0);
+    let token = cluster.send_call(0, &create_plain_identity(2), Call::new());
+    cluster.advance_time(25);
+    // The other nodes offer their workers, withdraw the function, and so refuse the job.
+    (cluster.hosts.iter_mut()).for_each(|host| host.is_paused = host.index == 0);
+    cluster.advance_time(0);
+    for host in &mut cluster.hosts[1..] {
+        host.node.set_offered(0, false, &mut host.out);
+    }
+    (
+        cluster.hosts[0].is_paused,
+        cluster.delivers_replica_messages,
+    ) = (false, true);
+    cluster.advance_time(50);
+    let statistics = cluster.hosts[0].get_statistics();
+    assert!(statistics.counters.handoffs > 0);
+    assert_eq!(statistics.short_slots.queued, 1);
+
+    cluster.advance_time(5000);
+    assert_eq!(cluster.get_reply(token), None);
+    let reports = &cluster.hosts[0].progress;
+    assert!(reports.iter().any(|report| report.token == token));
+}

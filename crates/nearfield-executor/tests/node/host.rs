@@ -209,6 +209,7 @@ impl Host {
                 Action::StartExecution(execution) => self.start_batch(vec![execution]),
                 Action::StartBatch(executions) => self.start_batch(executions),
                 Action::CancelExecution(id) => self.cancelled_ids.push(id),
+                Action::FinishReset { .. } => {}
                 action => panic!("unexpected action {action:?}"),
             }
         }

@@ -436,3 +436,25 @@ fn submitted_job_is_queued_between_its_transient_errors() {
         Some(Reply::Status(RequestState::Queued, None))
     );
 }
+
+#[test]
+fn detached_call_that_is_cancelled_during_a_reset_never_runs() {
+    let (mut cluster, _) = create_busy_cluster();
+    let identity = create_plain_identity(3);
+    // Node 1's reset waits for the other replicas, and a detached call waits for the reset.
+    (cluster.hosts.iter_mut()).for_each(|host| host.is_paused = host.index != 1);
+    let executor = cluster.hosts[1].node.get_executor_mut().unwrap();
+    assert!(executor.start_reset(cluster.now, &identity));
+    cluster.send_call(1, &identity, Call::new().with_flags(InterestFlags::DETACH));
+    (cluster.hosts.iter_mut()).for_each(|host| host.is_paused = host.index == 1);
+    cluster.hosts[1].confirms_cancellations = false;
+    let cancel = send_cancel(&mut cluster, 3, 1, InterestFlags::empty());
+    cluster.advance_time(650);
+    assert_eq!(cluster.get_reply(cancel), Some(CANCELLED));
+
+    cluster.hosts[1].is_paused = false;
+    (0..NODE_COUNT).for_each(|index| cluster.finish_execution(index, Ok(b"")));
+    cluster.advance_time(5000);
+    assert_eq!(cluster.count_executions(), 3);
+    cluster.assert_idle();
+}

@@ -333,3 +333,35 @@ fn no_job_is_accepted_during_a_retirement_lease() {
     cluster.advance_time(1000);
     cluster.submit_job(1, 1, 4);
 }
+
+/// The delays cover the time between the replicas' answers and the copy's next announcement.
+#[test]
+fn cancellation_ends_a_loaded_copy_that_has_not_spread() {
+    for delay_ms in (0..3000).step_by(100) {
+        let mut cluster = Cluster::with_settings(create_settings());
+        cluster.move_shards([1, 2]);
+        // Node 0 crashes after it has synced its copy, and before any replica has one.
+        cluster.delivers_executor_messages = false;
+        let call = Call {
+            method: Method::Submit,
+            ..Call::new()
+        };
+        cluster.send_interest(0, &create_plain_identity(100));
+        cluster.send_call(0, &create_plain_identity(0), call);
+        cluster.advance_time(50);
+        let disk = cluster.get_disk(0).clone();
+        cluster.restart_node(0, disk);
+        assert_eq!(cluster.count_job_copies(), [1, 0, 0]);
+        for index in 0..NODE_COUNT {
+            cluster.send_interest(index, &create_plain_identity(200 + index as u32));
+        }
+        cluster.send_interest(1, &create_plain_identity(0));
+        cluster.delivers_executor_messages = true;
+        cluster.advance_time(delay_ms);
+
+        cluster.cancel_queued_job();
+        cluster.advance_time(5000);
+        assert_eq!(cluster.count_job_copies(), [0; 3], "after {delay_ms} ms");
+        assert_eq!(cluster.count_executions(), 3, "after {delay_ms} ms");
+    }
+}
