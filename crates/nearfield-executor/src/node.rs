@@ -223,6 +223,8 @@ impl<S: Storage> ComputeNode<S> {
             (self.agent.get_claim_deadline(), self.agent.is_draining());
         if let Some(executor) = self.get_executor_mut() {
             executor.set_lease(now, claim_deadline, is_draining, out);
+            let latest_expiry = executor.engine.get_latest_expiry();
+            self.agent.set_latest_expiry(latest_expiry);
         }
     }
 

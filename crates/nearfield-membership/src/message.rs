@@ -29,7 +29,7 @@ pub struct Registration {
     /// The map on the node's disk.
     pub map_position: Option<MapPosition>,
     /// The disk has no label, but the outcomes of a corrupt store. Releases up to 0.5.0 omit this.
-    #[serde(deserialize_with = "deserialize_appended_flag")]
+    #[serde(deserialize_with = "deserialize_appended_field")]
     pub is_salvaged: bool,
 }
 
@@ -39,9 +39,11 @@ impl Registration {
     }
 }
 
-/// Returns false for a message that ends before the flag.
-fn deserialize_appended_flag<'de, D: Deserializer<'de>>(deserializer: D) -> Result<bool, D::Error> {
-    Ok(bool::deserialize(deserializer).unwrap_or(false))
+/// Returns the default for a message that ends before the field.
+fn deserialize_appended_field<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(deserializer).unwrap_or_default())
 }
 
 /// A node's contribution to `bootstrap --recover`.
@@ -101,8 +103,12 @@ pub struct Heartbeat {
     /// The completed steps of reconfigurations that are still pending.
     pub steps: Vec<Step>,
     /// The sender's disk is too full or too slow to receive shards. Releases up to 0.5.0 omit this.
-    #[serde(deserialize_with = "deserialize_appended_flag")]
+    #[serde(deserialize_with = "deserialize_appended_field")]
     pub is_copy_stalled: bool,
+    /// The Unix second of the latest expiry that the sender's disk has applied, or 0. Releases up
+    /// to 0.5.0 omit this.
+    #[serde(deserialize_with = "deserialize_appended_field")]
+    pub latest_expiry: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

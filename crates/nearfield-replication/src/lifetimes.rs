@@ -77,7 +77,7 @@ impl Lifetimes {
         Some(self.get_time_bounds()?.latest.as_secs())
     }
 
-    fn get_time_bounds(&self) -> Option<TimeBounds> {
+    pub fn get_time_bounds(&self) -> Option<TimeBounds> {
         let (reference, bounds) = self.reference?;
         Some(bounds.advance_by(self.now - reference))
     }

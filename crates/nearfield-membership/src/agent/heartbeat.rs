@@ -49,6 +49,7 @@ impl Agent {
             refusals: self.witness.list_refusals(now, holder, &map),
             steps: self.steps.iter().copied().collect(),
             is_copy_stalled: self.is_copy_stalled,
+            latest_expiry: self.latest_expiry,
         })));
         if !self.proposals.is_empty() {
             self.send_to_leader(ControlMessage::Proposals(self.proposals.clone()));

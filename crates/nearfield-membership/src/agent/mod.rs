@@ -78,6 +78,7 @@ pub struct Agent {
     intent: Intent,
     has_work: bool,
     is_copy_stalled: bool,
+    latest_expiry: u64,
     is_drained: bool,
     has_exited: bool,
     /// The index of the controller that last acted as the leader, unless it has missed a heartbeat.
@@ -112,6 +113,7 @@ impl Agent {
             intent: Intent::Serve,
             has_work: false,
             is_copy_stalled: false,
+            latest_expiry: 0,
             is_drained: false,
             has_exited: false,
             leader_index: None,
@@ -211,6 +213,11 @@ impl Agent {
     /// Records whether the node's disk is too full or too slow to receive shards.
     pub fn set_copy_stalled(&mut self, is_copy_stalled: bool) {
         self.is_copy_stalled = is_copy_stalled;
+    }
+
+    /// Records the Unix second of the latest expiry that the node's disk has applied.
+    pub fn set_latest_expiry(&mut self, unix_seconds: u64) {
+        self.latest_expiry = unix_seconds;
     }
 
     /// Asks the controllers to declare this incarnation dead. The node must hold no claim.

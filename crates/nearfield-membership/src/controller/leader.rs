@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use nearfield_wire::Time;
 
+use super::expiries::{Expiries, lengthens_retention};
 use super::observations::Observations;
 use super::proposals::Proposals;
 use super::reconfiguration::Reconfigurator;
@@ -45,6 +46,7 @@ pub(super) struct Leader {
     registrations: Registrations,
     operations: Vec<Operation>,
     proposals: Proposals,
+    expiries: Expiries,
     unpublished_controllers: Option<BTreeMap<String, String>>,
     /// The start of the latest successful quorum confirmation.
     confirmed_at: Option<Time>,
@@ -68,6 +70,7 @@ impl Leader {
             registrations: Registrations::default(),
             operations: Vec::new(),
             proposals: Proposals::default(),
+            expiries: Expiries::default(),
             unpublished_controllers: None,
             confirmed_at: None,
             confirming_since: None,
@@ -160,6 +163,7 @@ impl Leader {
         }
         self.reconfigurator
             .record_steps(sender, &heartbeat.steps, map);
+        self.expiries.record_heartbeat(heartbeat);
         if self.observations.record_heartbeat(now, heartbeat) {
             self.schedule_plan(now);
         }
@@ -297,6 +301,27 @@ impl Leader {
             .for_each(|operation| operation.apply_to(draft));
     }
 
+    /// Applies the nodes' proposals and the operators' operations.
+    fn apply_requests(&mut self, now: Time, draft: &mut Draft) {
+        let awaits_reports = self.expiries.awaits_reports(now, draft);
+        let delayed_operations = Vec::from_iter(self.operations.extract_if(.., |operation| {
+            awaits_reports && lengthens_retention(operation, draft)
+        }));
+        let restored_functions =
+            Vec::from_iter(
+                self.operations
+                    .iter()
+                    .filter_map(|operation| match operation {
+                        Operation::RestoreRetention { function, .. } => Some(function.clone()),
+                        _ => None,
+                    }),
+            );
+        self.proposals.plan_versions(now, !awaits_reports, draft);
+        self.apply_operations(draft);
+        self.operations = delayed_operations;
+        self.expiries.plan_deletions(draft, &restored_functions);
+    }
+
     /// Computes the next version of the map.
     fn plan_changes(
         &mut self,
@@ -316,8 +341,7 @@ impl Leader {
                         _ => None,
                     }),
             );
-        self.proposals.plan_versions(now, draft);
-        self.apply_operations(draft);
+        self.apply_requests(now, draft);
         self.observations.refresh(now, map);
         incarnations::update_liveness(
             now,

@@ -8,6 +8,7 @@ mod balancer;
 mod command;
 mod drain;
 mod endpoint;
+mod expiries;
 mod functions;
 mod incarnations;
 mod leader;

@@ -36,6 +36,12 @@ pub enum Operation {
         selector: Selector,
         map_version: u64,
     },
+    /// Like `ChangeFunction`, but for a longer retention that the map has lost, so it deletes no result
+    /// that the outdated one has ended. Requires the same capability as `RestoreDeletion`.
+    RestoreRetention {
+        function: String,
+        change: FunctionChange,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -74,7 +80,8 @@ impl Operation {
                     .map(drop)
                     .map_err(OperationError::Function);
             }
-            Self::ChangeFunction { function, change } => {
+            Self::ChangeFunction { function, change }
+            | Self::RestoreRetention { function, change } => {
                 return change
                     .apply_to(map, function)
                     .map(drop)
@@ -126,7 +133,8 @@ impl Operation {
                 draft.set_active_version(function, version);
                 return FunctionChange::SetCanary(None).apply_to_draft(draft, function);
             }
-            Self::ChangeFunction { function, change } => {
+            Self::ChangeFunction { function, change }
+            | Self::RestoreRetention { function, change } => {
                 return change.apply_to_draft(draft, function);
             }
             Self::ConfirmDead { node } => {

@@ -125,6 +125,7 @@ impl Planner {
             refusals: Vec::new(),
             steps: Vec::new(),
             is_copy_stalled,
+            latest_expiry: 0,
         }
     }
 

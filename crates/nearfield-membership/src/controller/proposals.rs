@@ -58,7 +58,7 @@ impl Proposals {
         has_changed
     }
 
-    pub fn plan_versions(&mut self, now: Time, draft: &mut Draft) {
+    pub fn plan_versions(&mut self, now: Time, may_lengthen_retention: bool, draft: &mut Draft) {
         self.0
             .retain(|_, entry| now < entry.received_at + PROPOSAL_LIFETIME);
         let nodes = draft.get_nodes().iter();
@@ -102,6 +102,12 @@ impl Proposals {
             };
             if is_accepted {
                 function.set_version(version);
+                if !may_lengthen_retention
+                    && (draft.get_functions().get(name))
+                        .is_some_and(|previous| function.lengthens_retention(previous))
+                {
+                    continue;
+                }
                 draft.set_function(name, function);
                 if *is_default && draft.find_active_version(name).is_none()
                     // A map of release 0.3.0 names an active version before any is pinned.

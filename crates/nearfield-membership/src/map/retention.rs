@@ -61,6 +61,23 @@ impl FunctionVersion {
     }
 }
 
+impl Function {
+    /// Iterates over the versions of `previous` whose results this function keeps for longer.
+    pub(crate) fn iter_lengthened_versions<'a>(
+        &'a self,
+        previous: &'a Self,
+    ) -> impl Iterator<Item = &'a FunctionVersion> {
+        previous.versions.iter().filter(|old| {
+            (self.find_version(&old.version))
+                .is_some_and(|new| new.get_retentions()[0] > old.get_retentions()[0])
+        })
+    }
+
+    pub(crate) fn lengthens_retention(&self, previous: &Self) -> bool {
+        self.iter_lengthened_versions(previous).next().is_some()
+    }
+}
+
 impl ClusterMap {
     /// Returns the entries in ascending order, without those that a later, shorter one covers.
     pub fn get_former_retentions(&self) -> &[FormerRetention] {
@@ -70,11 +87,8 @@ impl ClusterMap {
     /// Replaces the function `name`, and records each retention that `function` lengthens.
     pub(super) fn replace_function(&mut self, name: &str, function: &Arc<Function>) {
         let previous = self.functions.insert(name.to_owned(), function.clone());
-        for old in previous.iter().flat_map(|previous| &previous.versions) {
-            if let Some(retention) = old.retention
-                && let Some(new) = function.find_version(&old.version)
-                && new.retention.is_none_or(|longer| longer > retention)
-            {
+        for old in function.iter_lengthened_versions(&previous.unwrap_or_default()) {
+            if let Some(retention) = old.retention {
                 self.former_retentions.retain(|earlier| {
                     earlier.function != name
                         || earlier.version != old.version

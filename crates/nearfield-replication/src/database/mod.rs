@@ -44,6 +44,8 @@ pub(crate) enum MetadataTag {
     Sweep = 7,
     /// Followed by an outcome kind and a version's digest: the latest outcomes that have expired.
     Expirations = 12,
+    /// The Unix second of the latest expiry that the disk has applied.
+    LatestExpiry = 13,
 }
 
 #[derive(Clone, Debug)]

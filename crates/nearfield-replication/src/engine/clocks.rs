@@ -42,6 +42,11 @@ impl<S: Storage> Engine<S> {
         }
     }
 
+    /// Returns the Unix second of the latest expiry that this disk has applied, or 0.
+    pub fn get_latest_expiry(&self) -> u64 {
+        self.acceptor.replica.get_latest_expiry()
+    }
+
     pub(super) fn handle_clock_message(&mut self, sender: NodeId, message: ClockMessage) {
         let now = self.shared.now;
         match message {

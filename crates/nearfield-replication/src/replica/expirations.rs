@@ -19,6 +19,7 @@ const TAG: u8 = MetadataTag::Expirations as u8;
 /// Present if every expiry since the last comparison of keys is recorded. Releases up to 0.5.0
 /// recorded none.
 const TRACKING_KEY: [u8; 1] = [TAG];
+const LATEST_EXPIRY_KEY: [u8; 1] = [MetadataTag::LatestExpiry as u8];
 
 /// Stands for the discarded outcomes of one version and kind. It lives at least as long as each.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -47,6 +48,8 @@ impl Expiration {
 pub(super) struct Expirations {
     entries: BTreeMap<[u8; 34], Expiration>,
     is_tracked: bool,
+    /// The highest `expired_at` of any entry so far, cleared or not.
+    latest_expiry: u64,
 }
 
 impl Expirations {
@@ -55,6 +58,9 @@ impl Expirations {
         Ok(Self {
             entries: entries.into_iter().collect(),
             is_tracked: database.read(Table::Metadata, &TRACKING_KEY)? == Some(true),
+            latest_expiry: database
+                .read(Table::Metadata, &LATEST_EXPIRY_KEY)?
+                .unwrap_or(0),
         })
     }
 }
@@ -67,6 +73,11 @@ impl<S: Storage> Replica<S> {
         let Some(expired_at) = expiry.filter(|_| !self.lifetimes.is_deleted(record)) else {
             return Ok(());
         };
+        if expired_at > self.expirations.latest_expiry {
+            self.expirations.latest_expiry = expired_at;
+            self.database
+                .write(Table::Metadata, &LATEST_EXPIRY_KEY, &expired_at)?;
+        }
         let identity = record.identity.as_ref();
         let identity = IdentityRef {
             function: identity.function,
@@ -96,6 +107,13 @@ impl<S: Storage> Replica<S> {
         self.database.write(Table::Metadata, &key, &expiration)?;
         self.expirations.entries.insert(key, expiration);
         Ok(())
+    }
+
+    /// Returns the Unix second of the latest expiry, limited by a time that may have stepped back.
+    pub fn get_latest_expiry(&self) -> u64 {
+        (self.lifetimes.get_time_bounds()).map_or(0, |bounds| {
+            (self.expirations.latest_expiry).min(bounds.earliest.as_secs())
+        })
     }
 
     /// Returns whether a discarded outcome may be live under the current map and time.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use nearfield_membership::{FunctionChange, FunctionVersion, Operation};
 use nearfield_replication::{Event, FailureReason, Storage, Table};
 
 use crate::harness::{Call, Cluster};
@@ -197,4 +198,101 @@ fn neither_of_two_clocks_shortens_retention() {
         assert!(has_copy(&mut cluster, 0) && has_copy(&mut cluster, 1));
         (0..2).for_each(|node| cluster.expect_outcomes(Call::Lookup, node, 0..3));
     }
+}
+
+/// Returns version 1 of the function with `retention` and `error_retention`.
+pub fn create_version(
+    cluster: &Cluster,
+    retentions: [Option<Duration>; 2],
+) -> Box<FunctionVersion> {
+    let mut version = cluster.get_map().find_version("/ocr", "1").unwrap().clone();
+    [version.retention, version.error_retention] = retentions;
+    version.into()
+}
+
+/// Has the leader commit `change`, which `Cluster::set_retention` bypasses.
+pub fn commit_change(cluster: &mut Cluster, change: FunctionChange) {
+    let operation = Operation::ChangeFunction {
+        function: "/ocr".into(),
+        change: change.clone(),
+    };
+    cluster.wait_until(10, |cluster| {
+        cluster.submit_operation(operation.clone()).is_ok()
+    });
+    cluster.wait_until(10, |cluster| {
+        change.is_applied(cluster.get_map(), "/ocr") == Ok(true)
+    });
+}
+
+pub fn remove_retention(cluster: &mut Cluster) {
+    let version = create_version(cluster, [None; 2]);
+    commit_change(cluster, FunctionChange::Deploy(version));
+}
+
+/// Leaves node 0 down with the first result of request 0, whose second result has expired too.
+pub fn expire_two_results(error_retention: Option<Duration>) -> Cluster {
+    let mut cluster = Cluster::start(3);
+    cluster.function.retention = SHORT_RETENTION;
+    cluster.set_retention(SHORT_RETENTION);
+    let version = create_version(&cluster, [SHORT_RETENTION, error_retention]);
+    commit_change(&mut cluster, FunctionChange::Deploy(version));
+    cluster.expect_outcome(Call::Claim, 0, 0);
+    cluster.run_for_millis(300);
+    cluster.kill_node(0);
+    cluster.run_for_millis(4000);
+    cluster.history.allow_rerun(0);
+    cluster.expect_outcome(Call::Claim, 1, 0);
+    cluster.wait_until(5, |cluster| (1..3).all(|node| !has_copy(cluster, node)));
+    cluster
+}
+
+#[test]
+fn longer_retention_does_not_revive_a_superseded_result() {
+    for restarts_cluster in [false, true] {
+        let mut cluster = expire_two_results(SHORT_RETENTION);
+        if restarts_cluster {
+            cluster.restart_controller(cluster.get_map().clone());
+            (0..3).for_each(|node| cluster.restart_node(node));
+            // Without a second clock, node 0 cannot expire its copy.
+            cluster.network.blocked_links.extend([(1, 0), (2, 0)]);
+        }
+        remove_retention(&mut cluster);
+        cluster.network.blocked_links.clear();
+        cluster.restart_node(0);
+        cluster.wait_until_replicated();
+        let event = cluster.run_call(Call::Lookup, 0, 0);
+        // `History` accepts only the second result.
+        assert!(
+            matches!(event, Event::NotFound { .. } | Event::Saved { .. }),
+            "{event:?}"
+        );
+    }
+}
+
+#[test]
+fn longer_retention_keeps_every_live_result() {
+    let mut cluster = Cluster::start(3);
+    cluster.nodes[0].clock_offset_seconds = 86_400;
+    cluster.function.retention = SHORT_RETENTION;
+    cluster.set_retention(SHORT_RETENTION);
+    for request in 0..30 {
+        cluster.run_for_millis(200);
+        cluster.expect_outcome(Call::Claim, 1, request);
+    }
+    let list_live_requests = |cluster: &mut Cluster| {
+        Vec::from_iter((0..30).filter(|request| {
+            matches!(
+                cluster.run_call(Call::Lookup, 1, *request),
+                Event::Saved { .. }
+            )
+        }))
+    };
+    // Late in a second, the nodes have reported its expiries, and the next ones are not due yet.
+    cluster.wait_until(2, |cluster| cluster.now.as_millis() % 1000 == 10);
+    let expected = list_live_requests(&mut cluster);
+    cluster.wait_until(2, |cluster| cluster.now.as_millis() % 1000 == 950);
+    remove_retention(&mut cluster);
+    cluster.run_for_millis(10_000);
+    assert!((1..30).contains(&expected.len()));
+    assert_eq!(list_live_requests(&mut cluster), expected);
 }

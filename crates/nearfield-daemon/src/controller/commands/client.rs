@@ -199,6 +199,11 @@ fn downgrade_operation(operation: Operation, capabilities: Capabilities) -> Oper
             FunctionChange::Activate { version } => Operation::Activate { function, version },
             change => Operation::ChangeFunction { function, change },
         },
+        Operation::RestoreRetention { function, change }
+            if !capabilities.contains(Capabilities::RESTORED_DELETIONS) =>
+        {
+            downgrade_operation(Operation::ChangeFunction { function, change }, capabilities)
+        }
         Operation::RestoreDeletion {
             selector,
             map_version,

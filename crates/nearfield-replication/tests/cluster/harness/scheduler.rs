@@ -210,6 +210,7 @@ impl Cluster {
                 .for_each(|key| engine.report_progress(*key, Some(0.5)));
         }
         process.agent.set_copy_stalled(engine.is_copy_stalled());
+        process.agent.set_latest_expiry(engine.get_latest_expiry());
         while let Some(event) = engine.poll_event() {
             if let Event::Step(step) = event {
                 process.agent.report_step(step);

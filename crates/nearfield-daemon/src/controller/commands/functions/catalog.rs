@@ -6,7 +6,8 @@ use anstream::println;
 use anyhow::{Context, ensure};
 use futures_util::future::join_all;
 use nearfield_membership::{
-    ClusterMap, Function, FunctionChange, FunctionVersion, MapPosition, Traffic, VersionState,
+    ClusterMap, Function, FunctionChange, FunctionVersion, MapPosition, Operation, Traffic,
+    VersionState,
 };
 use nearfield_wire::{FunctionName, Sha256Digest};
 use nearfield_worker::package::{ChunkLocation, Manifest};
@@ -249,7 +250,13 @@ impl FunctionRestoration<'_> {
         };
         let lengthened = outdated.with_longer_retentions(saved);
         let change = FunctionChange::replace_version(current, &lengthened);
-        self.client.change_function(self.name, change).await?;
+        let operation = Operation::RestoreRetention {
+            function: self.name.into(),
+            change: change.clone(),
+        };
+        self.client
+            .submit_until_applied(&operation, self.name, &change)
+            .await?;
         println!(
             "{} has the backup's longer retention",
             describe_version(self.name, saved)
