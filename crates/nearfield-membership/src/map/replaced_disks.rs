@@ -19,6 +19,11 @@ impl Node {
         self.iter_absent_generations().next().is_some()
     }
 
+    /// Returns whether the latest incarnation's disk lacks what an earlier `generation` wrote.
+    pub fn lacks_generation(&self, generation: u32) -> bool {
+        (1..self.generation).contains(&generation) && !self.disk_generations.contains(&generation)
+    }
+
     fn iter_absent_generations(&self) -> impl Iterator<Item = u32> {
         (self.disk_generations.iter()).filter_map(|entry| entry.checked_sub(ABSENT_FLAG))
     }

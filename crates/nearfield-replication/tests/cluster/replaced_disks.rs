@@ -74,3 +74,39 @@ pub fn two_missing_nodes_that_return_with_empty_disks_do_not_end_a_doubt() {
     cluster.expect_outcome(Call::Lookup, scenario.survivor, 0);
     assert!(cluster.get_map().describe_shard_waits().is_empty());
 }
+
+/// The lost replicas and two other observers record the survivor's gap. Those two lose their disks.
+#[test]
+fn observers_with_empty_disks_cannot_deny_a_gap() {
+    for restarts_again in [false, true] {
+        println!("restarts_again: {restarts_again}");
+        let mut scenario = Scenario::assign_roles(Cluster::start(9));
+        let (survivor, lost_nodes) = (scenario.survivor, scenario.lost_nodes);
+        let cluster = &mut scenario.cluster;
+        cluster.run_for_millis(2000);
+        let is_observer = |node: &usize| node % 3 != survivor % 3 && !lost_nodes.contains(node);
+        let observers = Vec::from_iter((0..9).filter(is_observer));
+        for node in [survivor, observers[2], observers[3]] {
+            for lost_node in lost_nodes {
+                let links = [(node, lost_node), (lost_node, node)];
+                cluster.network.blocked_links.extend(links);
+            }
+        }
+        cluster.expect_outcome(Call::Claim, lost_nodes[0], 0);
+        scenario.kill_lost_nodes();
+        let cluster = &mut scenario.cluster;
+        cluster.network.blocked_links.clear();
+        for node in &observers[..2] {
+            cluster.replace_disk(*node, MemoryStorage::new());
+            cluster.run_for_millis(1500);
+            if restarts_again {
+                cluster.restart_node(*node);
+            }
+        }
+        cluster.run_for_millis(45_000);
+        cluster.expect_failure(survivor, 0, FailureReason::Unavailable);
+        lost_nodes.iter().for_each(|node| cluster.start_node(*node));
+        scenario.wait_for_recovery(40);
+        scenario.cluster.expect_outcome(Call::Lookup, survivor, 0);
+    }
+}

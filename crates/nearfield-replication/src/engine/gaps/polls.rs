@@ -48,6 +48,9 @@ pub(in crate::engine) struct Polls {
     pub(super) observers: Observers,
     /// Each earlier set of observers, with the time at which it was replaced.
     former_observers: Vec<(Time, Observers)>,
+    /// When this node last learned that each other had started without its previous disk, and so
+    /// without its gap reports.
+    pub(super) disk_replacement_times: BTreeMap<NodeId, Time>,
     /// The time and map version of the latest join or change of observers. A peer with an older
     /// map may still save outcomes without a report to the current observers.
     pub last_change: (Time, u64),
@@ -72,6 +75,13 @@ impl Polls {
             poll_times: RangeMap::new(),
             observers: Observers::select_for_replica(map, local.node),
             former_observers: Vec::new(),
+            disk_replacement_times: (map.get_nodes().iter())
+                .filter(|node| {
+                    node.has_absent_generations()
+                        || node.lacks_generation(node.generation.saturating_sub(1))
+                })
+                .map(|node| (node.id, now))
+                .collect(),
             last_change: (now, 0),
             stored: entries
                 .into_iter()
@@ -89,6 +99,11 @@ impl Polls {
         previous: &ClusterMap,
         map: &ClusterMap,
     ) -> bool {
+        for (previous_node, node) in previous.get_nodes().iter().zip(map.get_nodes()) {
+            if node.lacks_generation(previous_node.generation) {
+                self.disk_replacement_times.insert(node.id, now);
+            }
+        }
         let observers = Observers::select_for_replica(map, self.local.node);
         let mut has_changed = observers != self.observers;
         if has_changed {

@@ -1,7 +1,8 @@
 //! Whether a member of a shard, or its disk, knows of every outcome that was reported as saved.
 //!
 //! Any one disk that has been through a restart may be stale. A member that is alive makes the check
-//! alone. Of two disks that have returned each makes it, in case the other one is stale.
+//! alone. Of two disks that have returned each makes it, in case the other one is stale. An observer
+//! whose disk the map shows as replaced since the last poll never counts.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -111,9 +112,11 @@ impl SurvivorCheck {
         let is_steady = observer.generation == 1
             || (self.is_member_alive
                 && (restart_time <= polls.start_time || !is_after_poll(restart_time)));
+        let has_lost_reports = (polls.disk_replacement_times.get(&observer.node))
+            .is_some_and(|time| !self.is_member_alive || is_after_poll(*time));
         if is_steady {
             self.steady_observers.insert(observer.node);
-        } else if Some(observer.node) != self.returned_disk {
+        } else if Some(observer.node) != self.returned_disk && !has_lost_reports {
             self.restarted_observers.insert(observer.node);
         }
     }
