@@ -124,6 +124,27 @@ fn version_is_not_retired_until_its_jobs_have_finished() -> Result<()> {
 }
 
 #[test]
+fn restore_does_not_retire_a_version_until_its_jobs_have_finished() -> Result<()> {
+    let mut project = Project::start(&[])?;
+    let [disks, backup] = ["disks", "backup"].map(|name| project.get_shared_path(name));
+    project.deploy_program("/job", "1", "", "wait_for_file released; printf one")?;
+    project.cluster.copy_disks_to(&disks)?;
+    project.run_command("function retire /job 1 --force")?;
+    project.run_command(&format!("backup {}", backup.display()))?;
+    project.cluster.roll_back_disks(&disks)?;
+    project.run_command("submit /job --params {}")?;
+    let restore = format!("restore {}", backup.display());
+    let error = project.run_command(&restore).unwrap_err();
+    assert!(error.to_string().contains("1 accepted jobs"), "{error}");
+
+    fs::write(project.get_shared_path("released"), "")?;
+    assert_eq!(wait_for_result(&project, "/job", "{}")?, "one");
+    let output = project.run_command(&restore)?;
+    assert!(output.contains("version 1 of /job is retired"), "{output}");
+    Ok(())
+}
+
+#[test]
 fn job_whose_callee_is_retired_ends_with_an_error_that_is_not_retryable() -> Result<()> {
     let project = Project::start(&[])?;
     project.deploy_program("/child", "1", "", "printf one")?;

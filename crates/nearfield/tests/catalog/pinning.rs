@@ -179,6 +179,36 @@ fn a_restart_of_up_runs_edited_code_as_a_new_version() -> Result<()> {
 }
 
 #[test]
+fn an_edit_under_up_keeps_the_accepted_jobs_of_the_previous_version() -> Result<()> {
+    let markers = tempfile::tempdir()?;
+    let marker = markers.path().join("released");
+    let project = Project::new(&format!(
+        "version = '1'\nkind = 'program'\nfiles = ['model.txt']\n\
+         command = ['sh', '-c', '[ -e {} ] || exit 75; cat model.txt']",
+        marker.display()
+    ))?;
+    let mut cluster = project.start_cluster()?;
+    cluster.run_command(&["submit", FUNCTION, "--params={}"])?;
+    cluster.stop()?;
+    std::fs::write(marker, "")?;
+    project.write_file("model.txt", "new\n")?;
+    cluster.resume(&[])?;
+    assert_eq!(call_model(&cluster, 0)?.1, "new\n");
+    let versions = list_versions(&cluster)?;
+    assert!(
+        (versions.iter()).any(|row| row["version"] == "1" && row["state"] != "retired"),
+        "{versions:?}"
+    );
+
+    cluster.stop()?;
+    project.write_file("model.txt", "old\n")?;
+    cluster.resume(&[])?;
+    wait_until("the job has a result", TIMEOUT, || {
+        Ok((cluster.run_command(&["lookup", FUNCTION, "--params={}"])?).starts_with("old"))
+    })
+}
+
+#[test]
 fn up_starts_with_a_broken_worker_and_status_shows_its_output() -> Result<()> {
     let project = Project::new(WORKER_KEYS)?;
     project.write_file("worker.sh", "echo 'No module named cv2'; exit 1")?;

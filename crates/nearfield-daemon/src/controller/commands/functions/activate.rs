@@ -144,10 +144,12 @@ impl ControllerClient {
         let pinned = (map.get_functions().get(&function))
             .and_then(|function| function.find_version(version))
             .with_context(|| format!("{name} has no version {version:?}"))?;
-        // The controllers refuse to retire the active version.
+        // Without `force`, the controllers refuse to retire the active version.
         let checks_jobs = keeps_jobs
             && pinned.state == VersionState::Published
-            && (map.find_active_version(&function)).is_none_or(|active| active.version != version);
+            && (force
+                || (map.find_active_version(&function))
+                    .is_none_or(|active| active.version != version));
         if checks_jobs {
             self.require_no_jobs(&function, version).await?;
         }

@@ -289,7 +289,7 @@ impl FunctionRestoration<'_> {
             if map.require_published(self.name, version).is_ok() {
                 (traffic.check_unchanged(&map, self.name)).map_err(anyhow::Error::msg)?;
                 let is_function_removed = self.saved_active_version.is_none();
-                (client.retire_function(name, version, is_function_removed, false)).await?;
+                (client.retire_function(name, version, is_function_removed, true)).await?;
                 *traffic = Traffic::from_map(&client.read_map().await?, self.name);
                 println!("{description} is retired");
             }

@@ -14,7 +14,8 @@ use crate::controller::commands::client::POLL_INTERVAL;
 
 impl ControllerClient {
     /// Pins the cluster file's functions as they are on disk now, and retires the installed versions
-    /// that it no longer declares. Deployed packages stay. Returns notes for the user.
+    /// that it no longer declares and no accepted job needs. Deployed packages stay. Returns notes
+    /// for the user.
     ///
     /// It waits up to `timeout` for controllers that can change the map.
     pub async fn apply_functions_file(&self, timeout: Duration) -> anyhow::Result<Vec<String>> {
@@ -73,7 +74,12 @@ impl ControllerClient {
                         version: old.version.clone(),
                         force: true,
                     };
-                    self.change_function(name, change).await?;
+                    if let Err(error) = self.retire_without_jobs(name, &old.version, change).await {
+                        notes.push(format!(
+                            "version {} of {name} is not retired, and its jobs wait for a start with its previous files: {error:#}",
+                            old.version
+                        ));
+                    }
                 }
             }
         }

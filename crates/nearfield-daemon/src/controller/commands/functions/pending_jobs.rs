@@ -1,4 +1,4 @@
-//! Keeps `function retire` from ending accepted jobs.
+//! Keeps the retirement of a version from ending accepted jobs.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -84,7 +84,7 @@ impl ControllerClient {
             };
             ensure!(
                 start.elapsed() < timeout,
-                "{problem}; --force retires it and ends them"
+                "{problem}; `nearfield function retire {function} {version} --force` retires it and ends them"
             );
             self.report_and_wait(problem).await;
         }
