@@ -8,6 +8,7 @@ mod deletion;
 mod full_disks;
 mod harness;
 mod history;
+mod known_issues;
 mod lagging_maps;
 mod large_outcomes;
 mod node;

@@ -88,6 +88,8 @@ pub struct Node {
     pub sync_interval_ms: Option<u64>,
     /// How far the node's wall clock is ahead.
     pub clock_offset_seconds: i64,
+    /// The node whose host this one shares from its next start.
+    pub shared_host_index: Option<usize>,
 }
 
 impl Node {

@@ -125,8 +125,12 @@ impl Cluster {
             return;
         }
         node.launch_count += 1;
+        let mut descriptor = create_descriptor(index);
+        if let Some(host_index) = node.shared_host_index {
+            descriptor.address = format!("host-{host_index}:{}", index + 2);
+        }
         let config = AgentConfig {
-            descriptor: create_descriptor(index),
+            descriptor,
             controllers: vec![CONTROLLER_NAME.into()],
             launch: Launch {
                 host_lock: HostLockId([index as u8; 16]),
