@@ -1,13 +1,16 @@
 //! The endpoint that joins the membership agent to the executor, and dispatches frames by role.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use nearfield_membership::function::FunctionConfig;
-use nearfield_membership::{Agent, AgentAction, AgentConfig, VersionProposal};
-use nearfield_replication::{Engine, OpenError, Storage, Table, read_disk_label, read_stored_map};
+use nearfield_membership::{Agent, AgentAction, AgentConfig, ControlMessage, VersionProposal};
+use nearfield_replication::{
+    Engine, OpenError, Storage, Table, TimeBounds, read_disk_label, read_stored_map,
+};
 use nearfield_wire::{
-    Channel, Endpoint, FaceId, Outbox, Packet, Peer, Role, Sha256Digest, Time, decode_message,
+    Capabilities, Channel, Endpoint, FaceId, Outbox, Packet, Peer, Role, Sha256Digest, Time,
+    decode_message,
 };
 
 use crate::catalog::{Catalog, propose_versions};
@@ -23,6 +26,8 @@ struct Startup<S> {
     scheduler: Scheduler,
     /// A monotonic time, and the time since the Unix epoch at that instant.
     unix_time: Option<(Time, Duration)>,
+    /// The latest reading of each controller's wall clock, with its arrival time.
+    controller_clocks: BTreeMap<String, (Time, TimeBounds)>,
 }
 
 /// One incarnation of a compute node.
@@ -34,6 +39,7 @@ pub struct ComputeNode<S> {
     executor: Option<Executor<S>>,
     peers: Peers,
     kill_timer: Option<Time>,
+    is_clock_query_due: bool,
     has_moved_shards: bool,
     has_exited: bool,
     actions: VecDeque<Action>,
@@ -57,6 +63,7 @@ impl<S: Storage> ComputeNode<S> {
                 catalog: Catalog::with_functions(&config.functions, &config.descriptor.name),
                 scheduler: Scheduler::new(&config.settings),
                 unix_time: None,
+                controller_clocks: BTreeMap::new(),
             }),
             config,
             agent: Agent::new(agent_config, now),
@@ -64,6 +71,7 @@ impl<S: Storage> ComputeNode<S> {
             executor: None,
             peers: Peers::default(),
             kill_timer: None,
+            is_clock_query_due: false,
             has_moved_shards: false,
             has_exited: false,
             actions: VecDeque::new(),
@@ -83,8 +91,9 @@ impl<S: Storage> ComputeNode<S> {
         self.process_agent_actions(now, out);
     }
 
-    /// Relates `now` to the wall clock, which only retention needs.
+    /// Relates `now` to the wall clock, which only retention needs. The node then reads the controllers'.
     pub fn set_unix_time(&mut self, now: Time, since_epoch: Duration) {
+        self.is_clock_query_due = true;
         if let Some(startup) = &mut self.startup {
             startup.unix_time = Some((now, since_epoch));
         } else if let Some(executor) = &mut self.executor {
@@ -200,6 +209,23 @@ impl<S: Storage> ComputeNode<S> {
         .find_map(|(applies, reason)| applies.then_some(reason))
     }
 
+    fn handle_control_message(&mut self, now: Time, face: FaceId, message: ControlMessage) {
+        let name = self.peers.select_control_face(face);
+        let ControlMessage::ClockReading {
+            sent_at_nanos,
+            unix_time,
+        } = message
+        else {
+            return self.agent.handle_message(now, name, message);
+        };
+        let clock = TimeBounds::from_reading(unix_time, now - Time::from_nanos(sent_at_nanos));
+        if let Some(startup) = &mut self.startup {
+            startup.controller_clocks.insert(name.into(), (now, clock));
+        } else if let Some(executor) = &mut self.executor {
+            executor.engine.set_controller_clock(now, name, clock);
+        }
+    }
+
     fn process_agent_actions(&mut self, now: Time, out: &mut impl Outbox) {
         while let Some(action) = self.agent.poll_action() {
             match action {
@@ -246,6 +272,7 @@ impl<S: Storage> ComputeNode<S> {
             catalog,
             scheduler,
             unix_time,
+            controller_clocks,
         }) = self.startup.take()
         {
             let settings = nearfield_replication::Settings {
@@ -261,6 +288,9 @@ impl<S: Storage> ComputeNode<S> {
             )?;
             if let Some((time, since_epoch)) = unix_time {
                 engine.set_unix_time(time, since_epoch);
+            }
+            for (name, (time, clock)) in controller_clocks {
+                engine.set_controller_clock(now, &name, clock.advance_by(now - time));
             }
             let executor =
                 self.executor
@@ -292,6 +322,15 @@ impl<S: Storage> ComputeNode<S> {
     }
 }
 
+fn query_controller_clock(now: Time, face: FaceId, peer: &Peer, out: &mut impl Outbox) {
+    if peer.role == Role::Controller && peer.capabilities.contains(Capabilities::CLUSTER_TIME) {
+        let query = ControlMessage::ClockQuery {
+            sent_at_nanos: now.as_nanos(),
+        };
+        out.send_message(face, Channel::Control, &query);
+    }
+}
+
 impl<S: Storage> Endpoint for ComputeNode<S> {
     fn handle_open(&mut self, now: Time, face: FaceId, peer: &Peer, out: &mut impl Outbox) {
         if !matches!(
@@ -301,6 +340,8 @@ impl<S: Storage> Endpoint for ComputeNode<S> {
             return out.close(face);
         }
         self.peers.add_face(face, peer);
+        // The reading then precedes the reply to the registration, and so every outcome.
+        query_controller_clock(now, face, peer, out);
         self.agent.handle_peer_up(now, &peer.name);
         // After a pause of the process, this event can precede every timer.
         self.announce_lease_expiry(now, out);
@@ -328,8 +369,7 @@ impl<S: Storage> Endpoint for ComputeNode<S> {
             }
             (Role::Compute | Role::Controller, Packet::Message(Channel::Control, payload), _) => {
                 if let Ok(message) = decode_message(payload) {
-                    let name = self.peers.select_control_face(face);
-                    self.agent.handle_message(now, name, message);
+                    self.handle_control_message(now, face, message);
                     self.process_agent_actions(now, out);
                 }
             }
@@ -366,6 +406,10 @@ impl<S: Storage> Endpoint for ComputeNode<S> {
     fn handle_batch_end(&mut self, now: Time, out: &mut impl Outbox) {
         if self.has_exited {
             return;
+        }
+        if std::mem::take(&mut self.is_clock_query_due) {
+            (self.peers.iter_faces())
+                .for_each(|(face, peer)| query_controller_clock(now, face, peer, out));
         }
         if let Some(executor) = &mut self.executor {
             executor.handle_batch_end(now, out);

@@ -1,6 +1,7 @@
 //! The messages on the control channel.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -153,5 +154,15 @@ pub enum ControlMessage {
     WitnessRenewal {
         request: LeaseRequest,
         witness: Incarnation,
+    },
+
+    /// Asks a controller with [`CLUSTER_TIME`](nearfield_wire::Capabilities::CLUSTER_TIME) for its
+    /// wall clock.
+    ClockQuery {
+        sent_at_nanos: u64,
+    },
+    ClockReading {
+        sent_at_nanos: u64,
+        unix_time: Duration,
     },
 }

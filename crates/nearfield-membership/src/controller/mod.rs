@@ -28,6 +28,7 @@ mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use nearfield_wire::Time;
 
@@ -81,6 +82,8 @@ pub struct Controller {
     recovery: MapRecovery,
     /// The names of the connected compute nodes.
     peers: BTreeSet<String>,
+    /// A monotonic time, and the time since the Unix epoch at that instant.
+    unix_time: Option<(Time, Duration)>,
     actions: Actions,
 }
 
@@ -95,6 +98,7 @@ impl Controller {
             verification: Verification::default(),
             recovery: MapRecovery::default(),
             peers: BTreeSet::new(),
+            unix_time: None,
             actions: Actions::default(),
         }
     }
@@ -102,6 +106,11 @@ impl Controller {
     /// Returns the committed map, or `None` before bootstrap.
     pub fn get_map(&self) -> Option<&Arc<ClusterMap>> {
         self.map.as_ref()
+    }
+
+    /// Relates `now` to the wall clock, which only compute nodes read, for the cluster time.
+    pub fn set_unix_time(&mut self, now: Time, unix_time: Duration) {
+        self.unix_time = Some((now, unix_time));
     }
 
     pub fn is_leader(&self) -> bool {
@@ -190,6 +199,9 @@ impl Controller {
     pub fn handle_message(&mut self, now: Time, from: &str, message: ControlMessage) {
         let position = match message {
             ControlMessage::MapReport(report) => return self.recovery.handle_report(from, report),
+            ControlMessage::ClockQuery { sent_at_nanos } => {
+                return self.send_clock_reading(now, from, sent_at_nanos);
+            }
             ControlMessage::Register(ref registration) => Some(registration.map_position),
             ControlMessage::Heartbeat(ref heartbeat) => Some(Some(heartbeat.map_position)),
             _ => None,
@@ -321,6 +333,16 @@ impl Controller {
 
     pub fn poll_action(&mut self) -> Option<ControllerAction> {
         self.actions.0.pop_front()
+    }
+
+    fn send_clock_reading(&mut self, now: Time, to: &str, sent_at_nanos: u64) {
+        if let Some((reference, unix_time)) = self.unix_time {
+            let reading = ControlMessage::ClockReading {
+                sent_at_nanos,
+                unix_time: unix_time + (now - reference),
+            };
+            self.actions.send(to, reading);
+        }
     }
 
     fn find_new_controllers(&self, previous_map: Option<&ClusterMap>) -> Option<ControllerSet> {

@@ -1,4 +1,5 @@
-//! Reads the peers' wall clocks, and gives the replica the [cluster time](crate::cluster_time).
+//! Reads the peers' wall clocks, adds the controllers', and gives the replica the
+//! [cluster time](crate::cluster_time).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,6 +17,8 @@ pub(super) struct Clocks {
     /// The latest reading of each node's wall clock, this node's included, with its arrival time.
     /// The monotonic clock advances it, so a node that is cut off or stopped keeps its vote.
     readings: BTreeMap<NodeId, (Time, TimeBounds)>,
+    /// Likewise for the controllers, by name.
+    controller_readings: BTreeMap<String, (Time, TimeBounds)>,
     last_queried: Option<NodeId>,
     has_warned: bool,
 }
@@ -40,6 +43,12 @@ impl<S: Storage> Engine<S> {
                 TimeBounds::from_reading(unix_time, Duration::ZERO),
             );
         }
+    }
+
+    /// Records the wall clock of the controller `name` at `now`. It votes while the map lists `name`.
+    pub fn set_controller_clock(&mut self, now: Time, name: &str, clock: TimeBounds) {
+        (self.clocks.controller_readings).insert(name.into(), (now, clock));
+        self.update_cluster_time(now);
     }
 
     /// Returns the Unix second of the latest expiry that this disk has applied, or 0.
@@ -101,6 +110,11 @@ impl<S: Storage> Engine<S> {
                 has_old_peer |= self.supports_clock_messages(node.id) == Some(false);
             }
         }
+        for (name, address) in &topology.map.get_controllers().addresses {
+            if let Some((time, clock)) = self.clocks.controller_readings.get(name) {
+                readings.add_node(address, Some(clock.advance_by(now - *time)));
+            }
+        }
         let bounds = readings.compute_bounds().unwrap_or(local_clock);
         // The first upgraded node expires outcomes as its peers still do, by its own clock.
         let is_confirmed = readings.has_second_clock() || has_old_peer;
@@ -112,7 +126,7 @@ impl<S: Storage> Engine<S> {
         if self.clocks.has_warned && !has_warned {
             tracing::warn!(
                 offset_seconds = offset.as_secs(),
-                "this node's wall clock differs from other compute nodes' clocks"
+                "this node's wall clock differs from other hosts' clocks"
             );
         }
     }

@@ -1,6 +1,7 @@
 //! `delete`, and `reset` and `inspect` without parameters.
 
-use std::process::Command;
+use std::net::TcpListener;
+use std::process::{Command, Stdio};
 use std::time::UNIX_EPOCH;
 
 use std::time::Duration;
@@ -12,7 +13,7 @@ use nearfield_testkit::local::harness::{
     LocalCluster, compute_params_sha256, wait_for_value, wait_until,
 };
 use serde_json::Value;
-use tempfile::NamedTempFile;
+use tempfile::{NamedTempFile, TempPath};
 
 use crate::BINARY;
 
@@ -21,13 +22,17 @@ const PROGRAM: &str = "/test/program";
 const EDGES: [&str; 2] = ["edge-0", "edge-1"];
 
 fn start_cluster() -> Result<(NamedTempFile, LocalCluster)> {
+    start_cluster_with_arguments(&["--compute-nodes=3"])
+}
+
+fn start_cluster_with_arguments(arguments: &[&str]) -> Result<(NamedTempFile, LocalCluster)> {
     let functions_file = NamedTempFile::new()?;
     std::fs::write(
         &functions_file,
         format!("[[function]]\nname = '{FUNCTION}'\nversion = '1'\nkind = 'fault'"),
     )?;
     let functions = format!("--functions={}", functions_file.path().display());
-    let cluster = LocalCluster::start(BINARY, &["--compute-nodes=3", &functions])?;
+    let cluster = LocalCluster::start(BINARY, &[arguments, &[&functions]].concat())?;
     Ok((functions_file, cluster))
 }
 
@@ -163,8 +168,18 @@ fn run_with_clock_offset(
     offset_seconds: i64,
     arguments: &[&str],
 ) -> Result<String> {
-    let directory = tempfile::tempdir()?;
-    let library = directory.path().join("wall_clock_offset.so");
+    let library = build_clock_library(offset_seconds)?;
+    let output = cluster
+        .build_command(arguments)
+        .env("LD_PRELOAD", &library)
+        .output()?;
+    ensure!(output.status.success(), "{arguments:?} failed: {output:?}");
+    Ok(String::from_utf8(output.stdout)?)
+}
+
+/// Compiles a library whose preloading shifts the wall clock by `offset_seconds`.
+fn build_clock_library(offset_seconds: i64) -> Result<TempPath> {
+    let library = NamedTempFile::new()?.into_temp_path();
     let status = Command::new("cc")
         .args([
             "-shared",
@@ -179,12 +194,48 @@ fn run_with_clock_offset(
         ))
         .status()?;
     ensure!(status.success(), "cc failed with {status}");
-    let output = cluster
-        .build_command(arguments)
-        .env("LD_PRELOAD", library)
-        .output()?;
-    ensure!(output.status.success(), "{arguments:?} failed: {output:?}");
-    Ok(String::from_utf8(output.stdout)?)
+    Ok(library)
+}
+
+/// The controllers' host is the third clock.
+#[test]
+fn fast_clock_of_one_of_two_compute_hosts_hides_no_result_from_a_deletion() -> Result<()> {
+    let listener = TcpListener::bind("127.0.0.1:0")?;
+    let port = listener.local_addr()?.port();
+    let [first, second] = [0, 1].map(|index| {
+        format!(
+            "--set=node.compute-{index}.ndn_address='127.0.0.{}:{port}'",
+            index + 2
+        )
+    });
+    let (_file, cluster) = start_cluster_with_arguments(&[
+        "--compute-nodes=2",
+        "--zones=1",
+        "--edge-routers=2",
+        &first,
+        &second,
+    ])?;
+    cluster.apply_fault(Kill, "compute-0")?;
+    let library = build_clock_library(86_400)?;
+    let mut node = Command::new(BINARY)
+        .args(["compute", "--node=compute-0", "--config"])
+        .arg(cluster.get_directory().join("cluster.toml"))
+        .env("LD_PRELOAD", &library)
+        .stderr(Stdio::null())
+        .spawn()?;
+    let delete_results = || {
+        cluster.wait_until_ready("compute-0")?;
+        cluster.run_command(&["status", "--wait=1m"])?;
+        let result_ids = read_execution_ids(&cluster)?;
+        wait_until("the results are deleted", Duration::from_secs(60), || {
+            cluster.run_command(&["delete", FUNCTION, "--older-than=1s", "--yes"])?;
+            Ok(list_changes(&result_ids, &read_execution_ids(&cluster)?) == [true; 5])
+        })
+    };
+    let result = delete_results();
+    node.kill()?;
+    node.wait()?;
+    result
 }
 
 #[test]

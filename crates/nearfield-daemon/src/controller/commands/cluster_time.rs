@@ -42,19 +42,20 @@ impl RemoteClock {
 }
 
 impl ControllerClient {
-    /// Reads the compute nodes' clocks. If those leave the time open, the other nodes' clocks vote
+    /// Reads the clocks of compute nodes and controllers. If those leave the time open, routers vote
     /// too. The local clock votes only if there is no second one, as with nodes of release 0.5.0.
     pub async fn read_cluster_clock(&self) -> RemoteClock {
-        let mut clocks = self.read_clocks(|role| role == Role::Compute).await;
+        let is_voter = |role| matches!(role, Role::Compute | Role::Controller);
+        let mut clocks = self.read_clocks(is_voter).await;
         match combine_clocks(&clocks, false) {
             Some(clock) if clock.bounds.is_precise() => return clock,
             Some(RemoteClock { bounds, .. }) => eprintln!(
-                "warning: the compute nodes' clocks differ by {} s and none has a majority, so outcomes may be dated too late",
+                "warning: the hosts' clocks differ by {} s and none has a majority, so outcomes may be dated too late",
                 (bounds.latest - bounds.earliest).as_secs()
             ),
             None => {}
         }
-        clocks.extend(self.read_clocks(|role| role != Role::Compute).await);
+        clocks.extend(self.read_clocks(|role| !is_voter(role)).await);
         combine_clocks(&clocks, true).expect("the local clock is known")
     }
 
