@@ -10,7 +10,8 @@ Interest whose `cancelled` was on its way, and failed with it.
 
 - A lock's time counts only if the commit names it, because a paused node takes its lock late. A node without one asks the replicas.
 - A confirmation carries the call's start time. A native client supplies it, so it survives a move to another edge router.
-- Each `cancelled` carries the cutoff. Routers fail the calls before it, and forward the others again.
+- Each `cancelled` carries the cutoff. Routers fail the calls before it, and forward the others again. Those keep their progress timeout: at first it
+  restarted, and the simulator showed a device that timed out before its router.
 - Each conversion between clocks uses a reading that was taken earlier on the other host, and allows 2,000 ppm of drift. Errors can thus only spare a call.
   A confirmation that was too slow to decide is repeated, for up to 1 s after the cutoff.
 - Once a job has resumed, its cutoff moves back by a confirmation's delay. Without that, a second and faster confirmation cancelled the call that had just started

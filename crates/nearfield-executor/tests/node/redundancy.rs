@@ -218,28 +218,6 @@ fn draining_node_finishes_its_cancellation_and_starts_no_other() {
     assert!(cluster.hosts[0].has_left);
 }
 
-/// An open bug: see `journal/restored-cancelled-job.md`.
-#[test]
-#[should_panic(expected = "the cancelled job has returned")]
-fn cancelled_job_stays_cancelled_when_every_disk_is_rolled_back() {
-    let mut cluster = Cluster::with_settings(create_settings());
-    cluster.submit_queued_job();
-    let disks = [0, 1, 2].map(|index| cluster.get_disk(index).clone());
-    cluster.cancel_queued_job();
-    // No record passes from a current disk to a restored one.
-    cluster.delivers_executor_messages = false;
-    for (index, disk) in disks.into_iter().enumerate() {
-        cluster.restart_node(index, disk);
-    }
-    cluster.delivers_executor_messages = true;
-    cluster.advance_time(5000);
-    assert_eq!(
-        cluster.count_executions(),
-        0,
-        "the cancelled job has returned"
-    );
-}
-
 #[test]
 fn cancellation_outlasts_the_disks_that_committed_it() {
     let mut cluster = Cluster::with_settings(create_settings());
@@ -363,5 +341,31 @@ fn cancellation_ends_a_loaded_copy_that_has_not_spread() {
         cluster.advance_time(5000);
         assert_eq!(cluster.count_job_copies(), [0; 3], "after {delay_ms} ms");
         assert_eq!(cluster.count_executions(), 3, "after {delay_ms} ms");
+    }
+}
+
+mod known_issues {
+    use super::*;
+
+    /// An open bug: see `journal/restored-cancelled-job.md`.
+    #[test]
+    #[should_panic(expected = "the cancelled job has returned")]
+    fn cancelled_job_stays_cancelled_when_every_disk_is_rolled_back() {
+        let mut cluster = Cluster::with_settings(create_settings());
+        cluster.submit_queued_job();
+        let disks = [0, 1, 2].map(|index| cluster.get_disk(index).clone());
+        cluster.cancel_queued_job();
+        // No record passes from a current disk to a restored one.
+        cluster.delivers_executor_messages = false;
+        for (index, disk) in disks.into_iter().enumerate() {
+            cluster.restart_node(index, disk);
+        }
+        cluster.delivers_executor_messages = true;
+        cluster.advance_time(5000);
+        assert_eq!(
+            cluster.count_executions(),
+            0,
+            "the cancelled job has returned"
+        );
     }
 }
