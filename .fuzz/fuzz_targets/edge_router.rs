@@ -81,6 +81,8 @@ fn encode_event(event: Event, function: &FunctionName) -> Option<Vec<u8>> {
 
 fn encode_announcement(function: &FunctionName) -> Vec<u8> {
     let route = FunctionRoute {
+        deletion_number: 0,
+        is_unconfirmed: false,
         function: function.clone(),
         version: "1".into(),
         epoch: 1,
