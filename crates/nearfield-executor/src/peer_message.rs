@@ -109,6 +109,12 @@ pub(crate) enum PeerMessage<'a> {
         id: u64,
         are_absent: Vec<bool>,
     },
+    /// The sender holds a submitted job that it cannot run. A node that can run it answers at once
+    /// with an [`Self::Offer`] of no jobs, and then gets a copy. It requires `READMISSION`.
+    HolderQuery {
+        #[serde(borrow)]
+        name: VersionName<'a>,
+    },
 }
 
 impl<'a> PeerMessage<'a> {

@@ -96,6 +96,10 @@ impl Capabilities {
     /// Announcements have a [`deletion_number`](crate::link::FunctionRoute::deletion_number).
     pub const DELETION_NUMBERS: Self = Self(1 << 15);
 
+    /// Accepted work that moves regains a queue position: Interests may have
+    /// [`ADMITTED`](crate::InterestFlags::ADMITTED), and a busy compute node answers a holder query.
+    pub const READMISSION: Self = Self(1 << 24);
+
     /// Every addition that this release has.
     pub const SUPPORTED: Self = Self(
         Self::CALLS.0
@@ -104,6 +108,7 @@ impl Capabilities {
             | Self::CONDITIONAL_CHANGES.0
             | Self::CLUSTER_TIME.0
             | Self::DELETION_NUMBERS.0
+            | Self::READMISSION.0
             | Self::REFERENCES.0
             | Self::LOAD_REPORTS.0
             | Self::PACKAGE_REPORTS.0

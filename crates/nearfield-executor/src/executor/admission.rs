@@ -3,7 +3,8 @@
 use nearfield_replication::Storage;
 use nearfield_wire::limits::MAX_REATTACHED_BYTES;
 use nearfield_wire::{
-    Attachments, ErrorCode, FaceId, IdentityRef, Interest, Key, Method, Outbox, Time, format_name,
+    Attachments, Capabilities, ErrorCode, FaceId, IdentityRef, Interest, InterestFlags, Key,
+    Method, Outbox, Time, format_name,
 };
 
 use super::Executor;
@@ -228,8 +229,12 @@ impl<S: Storage> Executor<S> {
 
         let config = self.catalog.get_installed(index);
         // Workers of other nodes that serve this queue lengthen it like this node's own. A job that
-        // the node has already accepted needs no space.
-        let remote_count = match was_admitted || preparation.has_fetched_inputs() {
+        // this node or a draining one has already accepted needs no space.
+        let was_moved = (self.jobs.get_job(key).waiters.iter_calls()).any(|waiter| {
+            waiter.flags.contains(InterestFlags::ADMITTED)
+                && !(self.engine).lacks_capability(waiter.face, Capabilities::READMISSION)
+        });
+        let remote_count = match was_admitted || was_moved || preparation.has_fetched_inputs() {
             true => usize::MAX,
             false => self.work_stealer.get_donor(index).handoff_count,
         };

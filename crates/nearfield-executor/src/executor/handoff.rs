@@ -96,6 +96,14 @@ impl<S: Storage> Executor<S> {
                     self.work_stealer.get_receiver(index).add_donor(face);
                 }
             }
+            // A submitted job waits in the queue by its priority, so it needs no spare capacity.
+            PeerMessage::HolderQuery { name } => {
+                if self.find_runnable_function(now, name.to_identity()).is_ok()
+                    && self.load.reaches_replicas
+                {
+                    PeerMessage::Offer { name, job_count: 0 }.send(face, out);
+                }
+            }
             PeerMessage::Offer { name, job_count } => {
                 let (engine, cancellations) = (&self.engine, &self.cancellations);
                 (self.submissions).add_offering_holder(now, face, name, engine, cancellations, out);

@@ -1,7 +1,7 @@
 //! Keeps a job for each submission until it has an outcome, and its copies on the replicas.
 
 use nearfield_replication::Storage;
-use nearfield_wire::{ErrorCode, FaceId, Key, Outbox, Time};
+use nearfield_wire::{Capabilities, ErrorCode, FaceId, Key, Outbox, Time};
 
 use super::Executor;
 use super::admission::Preparation;
@@ -206,13 +206,19 @@ impl<S: Storage> Executor<S> {
         if is_retired && self.engine.get_map_version() >= description.map_version {
             return self.end_submission(now, id, out);
         } else if !is_runnable {
-            let message = PeerMessage::Backlog {
-                name: VersionName::from_identity(identity),
-                has_jobs: true,
-            };
-            (self.work_stealer.iter_peers())
-                .filter(|face| can_hold_copies(&self.engine, *face))
-                .for_each(|face| message.send(face, out));
+            let name = VersionName::from_identity(identity);
+            let peers = self.work_stealer.iter_peers();
+            for face in peers.filter(|face| can_hold_copies(&self.engine, *face)) {
+                // A node that cannot run the function yet answers this one later.
+                PeerMessage::Backlog {
+                    name,
+                    has_jobs: true,
+                }
+                .send(face, out);
+                if !(self.engine).lacks_capability(face, Capabilities::READMISSION) {
+                    PeerMessage::HolderQuery { name }.send(face, out);
+                }
+            }
         }
         let work = self.restore_work(key);
         if is_runnable && work.is_none() || self.jobs.is_full() {

@@ -1,6 +1,6 @@
 //! Merging, slots, queues and refusals.
 
-use nearfield_wire::{ErrorCode, InterestFlags};
+use nearfield_wire::{ErrorCode, InterestFlags, Method, Priority};
 
 use crate::cluster::*;
 
@@ -53,6 +53,23 @@ fn node_without_a_slot_serves_saved_results_and_joins_other_executions() {
             BUSY
         ]
     );
+}
+
+#[test]
+fn full_queue_takes_a_request_that_a_draining_node_has_admitted() {
+    let mut cluster = Cluster::without_handoffs();
+    let tokens = [1, 2, 3, 4].map(|number| {
+        let mut flags = InterestFlags::MAY_QUEUE;
+        flags.set(InterestFlags::ADMITTED, number == 3);
+        cluster.send_flagged_interest(0, &create_plain_identity(number), flags)
+    });
+    cluster.advance_time(1000);
+    let replies = tokens.map(|token| cluster.get_reply(token));
+    assert_eq!(replies, [None, None, None, BUSY]);
+
+    (0..3).for_each(|_| cluster.finish_execution(0, Ok(b"answer")));
+    let expected = Reply::Result(b"answer".into());
+    assert_eq!(cluster.get_reply(tokens[2]), Some(expected));
 }
 
 #[test]
@@ -267,4 +284,42 @@ fn node_whose_workers_are_starting_queues_the_request() {
         cluster.get_reply(token),
         Some(Reply::Result(b"answer".into()))
     );
+}
+
+#[test]
+fn accepted_job_joins_the_queue_of_a_busy_node_if_no_holder_can_run_it() {
+    let create_call = |method, priority| Call {
+        method,
+        priority,
+        ..Call::new()
+    };
+    // Node 0 is not a replica of a quarter of the identities.
+    let submit_without_first_node = |identity| {
+        let mut cluster = Cluster::with_absent_node();
+        // Each node runs eight of these and queues one.
+        for number in 100..127 {
+            let node_index = number as usize % NODE_COUNT;
+            let call = create_call(Method::Call, Priority::Low).with_flags(InterestFlags::DETACH);
+            cluster.send_call(node_index, &create_plain_identity(number), call);
+        }
+        cluster.advance_time(1000);
+        let token = cluster.send_call(1, &identity, create_call(Method::Submit, Priority::High));
+        cluster.advance_time(1000);
+        assert!(matches!(cluster.get_reply(token), Some(Reply::Status(..))));
+        (cluster.hosts[0].get_statistics().submission_count == 0).then_some((cluster, identity))
+    };
+    let mut identities = (0..20).map(create_plain_identity);
+    let (mut cluster, identity) = identities.find_map(submit_without_first_node).unwrap();
+    for host in &mut cluster.hosts[1..] {
+        host.node.set_offered(0, false, &mut host.out);
+    }
+    for step in 0..15 {
+        cluster.report_progress(0, step as f32 / 15.0);
+        cluster.advance_time(1000);
+    }
+
+    cluster.finish_execution(0, Ok(b"low"));
+    cluster.advance_time(500);
+    let next_params = &cluster.hosts[0].executions.last().unwrap().params;
+    assert_eq!(*next_params, identity.as_ref().params);
 }

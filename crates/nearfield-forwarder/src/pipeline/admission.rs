@@ -7,8 +7,8 @@ use std::time::Duration;
 use nearfield_wire::limits::MAX_INLINE_PARAMS_BYTES;
 use nearfield_wire::link::decode_token;
 use nearfield_wire::{
-    BlobReference, ErrorCode, Interest, InterestFlags, Method, Outbox, Role, Time, compute_sha256,
-    format_name,
+    BlobReference, Capabilities, ErrorCode, Interest, InterestFlags, Method, Outbox, Role, Time,
+    compute_sha256, format_name,
 };
 
 use super::Forwarder;
@@ -218,6 +218,9 @@ impl<O: Observer> Forwarder<O> {
             interest.token,
             NameDigest::Canonical(digest),
         );
+        if face.peer.capabilities.contains(Capabilities::READMISSION) {
+            waiter.flags |= interest.flags & InterestFlags::ADMITTED;
+        }
         waiter.deadline = now + Duration::from_millis(interest.lifetime_ms);
         waiter.method = interest.options.method;
         waiter.priority = interest.options.priority;

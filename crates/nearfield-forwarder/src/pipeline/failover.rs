@@ -1,6 +1,6 @@
 //! Moves entries whose next hop has closed, fallen silent or withdrawn their route.
 
-use nearfield_wire::{ErrorCode, Outbox, Time};
+use nearfield_wire::{ErrorCode, InterestFlags, Outbox, Time};
 
 use super::Forwarder;
 use super::forwarding::Cause;
@@ -11,6 +11,18 @@ use crate::table::entry_id::EntryId;
 use crate::table::next_hop::{HopIndex, Locality};
 
 impl<O: Observer> Forwarder<O> {
+    /// Lets the requests that `hop` has admitted pass a full queue, once its drain has moved them.
+    pub(super) fn mark_admitted_entries(&mut self, hop: HopIndex) {
+        for id in self.pit.list_entries(Some(hop)) {
+            let entry = self.pit.get_mut(id);
+            if entry.has_progress {
+                for waiter in entry.iter_waiters_mut() {
+                    waiter.flags |= InterestFlags::ADMITTED;
+                }
+            }
+        }
+    }
+
     /// Moves the entries of a closed next hop. One without an alternative waits for a route until
     /// its progress timeout, which lets it outlast a restart.
     pub(super) fn remove_next_hop(&mut self, now: Time, hop: HopIndex, out: &mut impl Outbox) {

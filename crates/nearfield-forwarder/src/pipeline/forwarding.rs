@@ -125,6 +125,13 @@ impl<O: Observer> Forwarder<O> {
             InterestFlags::NO_CONTENT,
             entry.omits_content() && hop.capabilities.contains(Capabilities::REFERENCES),
         );
+        if hop.capabilities.contains(Capabilities::READMISSION) {
+            flags.extend(
+                entry
+                    .iter_waiters()
+                    .map(|waiter| waiter.flags & InterestFlags::ADMITTED),
+            );
+        }
         let interest = OutgoingInterest {
             token: &id.to_token().to_be_bytes(),
             flags,

@@ -237,6 +237,9 @@ impl<O: Observer> Forwarder<O> {
             }
             (LinkMessage::Announcement(announcement), Some(hop)) => {
                 self.clear_outdated_results(&announcement);
+                if announcement.draining && !self.fib.get_hop(hop).announcement.draining {
+                    self.mark_admitted_entries(hop);
+                }
                 self.fib.set_announcement(hop, announcement);
                 self.route_changes.record_change(now);
             }

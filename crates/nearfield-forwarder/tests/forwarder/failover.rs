@@ -1,7 +1,7 @@
 //! Closed, silent and draining next hops.
 
-use nearfield_wire::ErrorCode;
 use nearfield_wire::link::{Announcement, LinkMessage};
+use nearfield_wire::{ErrorCode, InterestFlags};
 
 use crate::network::{Network, NodeId, parse_link_message};
 use crate::peers::*;
@@ -188,6 +188,22 @@ fn draining_nodes_finish_their_entries_and_get_no_new_ones() {
     network.send_result(&job);
     network.assert_result(zone.devices[0], 1);
     assert!(network.get_forwarder(router).is_drained(network.now));
+}
+
+#[test]
+fn request_that_a_draining_node_has_admitted_moves_as_admitted() {
+    let (mut network, zone) = create_zone(1, 2);
+    let job = network.start_job(&zone, &Call::new_long(1));
+    assert!(!job.flags.contains(InterestFlags::ADMITTED));
+    network.run_with_progress(&job, 1000);
+    let announcement = Announcement {
+        draining: true,
+        ..create_announcement("1", 1)
+    };
+    network.send_announcement(job.node, announcement);
+    network.send_failure(&job, ErrorCode::Busy);
+    let moved_job = expect_one(network.take_jobs(&zone.computes));
+    assert!(moved_job.flags.contains(InterestFlags::ADMITTED));
 }
 
 #[test]
