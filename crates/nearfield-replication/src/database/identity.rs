@@ -67,7 +67,7 @@ impl<S: Storage> Database<S> {
     /// Checks that `storage` belongs to this node, stores `map`, and appends `incarnation` to its lineage.
     pub fn open(storage: S, map: &ClusterMap, incarnation: Incarnation) -> Result<Self, OpenError> {
         let cluster_id = map.get_cluster_id();
-        let header = read_header(&storage)?.unwrap_or(DiskHeader {
+        let mut header = read_header(&storage)?.unwrap_or(DiskHeader {
             cluster_id,
             node: incarnation.node,
             node_name: map[incarnation.node].name.clone(),
@@ -79,14 +79,17 @@ impl<S: Storage> Database<S> {
                 actual: header.cluster_id,
             });
         }
+        // A recovered map may lack the node's first join, and give its name another identifier.
+        let is_same_node = header.node_name == map[incarnation.node].name;
         if let Some(last) = header.lineage.last()
-            && (header.node != incarnation.node || last.generation >= incarnation.generation)
+            && (!is_same_node || last.generation >= incarnation.generation)
         {
             return Err(OpenError::WrongIncarnation {
                 previous: Incarnation::new(header.node, last.generation),
                 current: incarnation,
             });
         }
+        header.node = incarnation.node;
         let mut database = Self {
             storage,
             header,
@@ -141,5 +144,31 @@ mod tests {
                 "{surviving_count} writes survive"
             );
         }
+    }
+
+    #[test]
+    fn a_disk_follows_its_node_name_to_another_identifier() {
+        let create_map = |names: [&str; 3]| {
+            let descriptors = names.map(|name| nearfield_membership::NodeDescriptor {
+                name: name.into(),
+                zone: name.into(),
+                address: name.into(),
+            });
+            ClusterMap::new_running(descriptors.into(), 2).unwrap()
+        };
+        let (lost_map, recovered_map) = (create_map(["a", "b", "c"]), create_map(["a", "c", "b"]));
+        let database = Database::open(
+            MemoryStorage::new(),
+            &lost_map,
+            Incarnation::new(NodeId(1), 1),
+        )
+        .unwrap();
+        let open_as = |id, generation| {
+            let incarnation = Incarnation::new(NodeId(id), generation);
+            Database::open(database.storage.clone(), &recovered_map, incarnation)
+                .map(|database| database.header.node)
+        };
+        assert_eq!(open_as(2, 2), Ok(NodeId(2)));
+        assert!(open_as(1, 2).is_err() && open_as(2, 1).is_err());
     }
 }
