@@ -113,7 +113,9 @@ fn get_leader(process: &Process) -> Option<String> {
 fn find_map_problem(process: &Process) -> Option<MapProblem> {
     let raft = process.raft.get()?;
     let is_comparable = raft.voter_ids().next().is_none()
-        || raft.is_leader() && process.has_applied_initial_log(raft);
+        || raft.is_leader()
+            && get_leader(process).is_some()
+            && process.has_applied_initial_log(raft);
     is_comparable.then(|| {
         process
             .reactor
@@ -122,6 +124,10 @@ fn find_map_problem(process: &Process) -> Option<MapProblem> {
 }
 
 fn get_not_ready_reason(process: &Process) -> Option<String> {
+    // Raft's metrics keep their last values while it waits for the disk.
+    if let Some(error) = process.file.get_save_error() {
+        return Some(error);
+    }
     if let Some(problem) = find_map_problem(process) {
         return Some(problem.to_string());
     }

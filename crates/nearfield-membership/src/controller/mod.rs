@@ -217,8 +217,8 @@ impl Controller {
                 .is_some_and(|position| map.conflicts_with(position))
         };
         let Some(map) = self.map.as_ref().filter(|map| !conflicts(map)) else {
-            // A follower's map, or that of a leader whose term has just begun, may merely lag.
-            let is_current = |leader: &Leader| leader.is_map_current() || self.map.is_none();
+            // A follower's map, or that of a leader without a recent quorum, may merely lag.
+            let is_current = |leader: &Leader| leader.has_recent_quorum(now) || self.map.is_none();
             if self.leader.as_ref().is_some_and(is_current)
                 && let Some(problem) = self.find_map_problem()
             {

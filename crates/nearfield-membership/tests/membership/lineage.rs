@@ -374,3 +374,32 @@ fn the_seal_is_abandoned_without_that_rule() {
         .set(Some(nearfield_membership::Rule::KeepSealOfUnheardReceivers));
     a_new_controller_keeps_a_seal_until_it_has_heard_from_the_receivers();
 }
+
+#[test]
+fn a_leader_without_a_recent_quorum_advises_no_recovery() {
+    let mut cluster = Cluster::start(3, 3);
+    let map = copy_map(&cluster).unwrap();
+    let node = &map.get_nodes()[0];
+    let registration = Registration {
+        descriptor: NodeDescriptor {
+            name: node.name.clone(),
+            zone: node.zone.clone(),
+            address: node.address.clone(),
+        },
+        launch: Launch::default(),
+        dead_host_locks: Vec::new(),
+        disk_label: None,
+        map_position: Some(MapPosition {
+            version: map.get_version() + 1,
+            ..map.get_position()
+        }),
+        is_salvaged: false,
+    };
+    let message = ControlMessage::Register(registration.into());
+    cluster
+        .controller
+        .handle_message(cluster.now + seconds(5), &node.name, message);
+    while let Some(action) = cluster.controller.poll_action() {
+        assert!(!format!("{action:?}").contains("--recover"), "{action:?}");
+    }
+}

@@ -79,6 +79,8 @@ impl RaftState {
 #[derive(Clone)]
 pub struct StateFile {
     state: Rc<RefCell<RaftState>>,
+    /// Why the latest write failed, until one succeeds.
+    save_error: Rc<RefCell<Option<String>>>,
     /// Locked for the duration of a write.
     directory: Rc<Mutex<PathBuf>>,
 }
@@ -103,6 +105,7 @@ impl StateFile {
         };
         Ok(Self {
             state: Rc::new(RefCell::new(state)),
+            save_error: Rc::default(),
             directory: Rc::new(Mutex::new(directory.to_owned())),
         })
     }
@@ -111,14 +114,24 @@ impl StateFile {
         self.state.borrow()
     }
 
+    /// Returns why Raft is blocked in [`Self::update_state`], if it is.
+    pub fn get_save_error(&self) -> Option<String> {
+        self.save_error.borrow().clone()
+    }
+
     /// Applies `change` and returns once it is synced. It waits while the disk is full or failing.
     pub async fn update_state(&self, change: impl FnOnce(&mut RaftState)) {
         change(&mut self.state.borrow_mut());
         let directory = self.directory.lock().await;
         while let Err(error) = self.save_state(directory.clone()).await {
             tracing::error!(%error, directory = %directory.display(), "cannot save the Raft state");
+            self.save_error.replace(Some(format!(
+                "the controller cannot save its state in {}: {error}",
+                directory.display()
+            )));
             tokio::time::sleep(WRITE_RETRY_INTERVAL).await;
         }
+        self.save_error.take();
     }
 
     async fn save_state(&self, directory: PathBuf) -> io::Result<()> {
