@@ -180,11 +180,14 @@ impl OutcomeRecord {
     /// Returns whether any of `deletions`, which are ordered by number, applies to this record.
     pub fn is_deleted_by(&self, deletions: &[Deletion]) -> bool {
         let stamp = self.header.stamp;
+        let (identity, params_sha256) = (self.identity.as_ref(), std::cell::OnceCell::new());
         deletions
             .iter()
             .rev()
             .take_while(|deletion| deletion.number > stamp.map_version)
-            .any(|deletion| (deletion.selector).matches(self.identity.as_ref(), stamp.saved_at))
+            .any(|deletion| {
+                (deletion.selector).matches_with_digest(identity, stamp.saved_at, &params_sha256)
+            })
     }
 
     pub fn get_segmented_body(&self) -> Option<SegmentedBody> {

@@ -1,5 +1,6 @@
 //! The set of saved outcomes that an operator's command applies to.
 
+use std::cell::OnceCell;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -43,6 +44,17 @@ impl Selector {
     }
 
     pub fn matches(&self, identity: IdentityRef, saved_at: Option<u64>) -> bool {
+        self.matches_with_digest(identity, saved_at, &OnceCell::new())
+    }
+
+    /// Like [`Self::matches`]. `params_sha256` caches the digest of `identity` between selectors.
+    #[inline]
+    pub fn matches_with_digest(
+        &self,
+        identity: IdentityRef,
+        saved_at: Option<u64>,
+        params_sha256: &OnceCell<Sha256Digest>,
+    ) -> bool {
         let matches_time = match saved_at {
             Some(time) => self.get_times().contains(&time),
             None => self.matches_undated(),
@@ -53,9 +65,9 @@ impl Selector {
                 .version
                 .as_ref()
                 .is_none_or(|version| covers_version(version.as_bytes(), identity.version))
-            && self
-                .params_sha256
-                .is_none_or(|digest| digest == identity.compute_params_sha256())
+            && self.params_sha256.is_none_or(|digest| {
+                digest == *params_sha256.get_or_init(|| identity.compute_params_sha256())
+            })
     }
 
     /// Returns whether every outcome that `other` selects is selected by this one.

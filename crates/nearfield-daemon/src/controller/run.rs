@@ -103,6 +103,7 @@ async fn run_raft(process: &Process, trust_disk: bool) -> anyhow::Result<()> {
     let raft = process.raft.get_or_init(|| raft);
     tokio::select! {
         outcome = follow_leadership(process, raft) => outcome,
+        outcome = raft::compact_log(raft, &process.file) => outcome,
         () = group::publish_controllers(process, raft) => Ok(()),
     }
 }

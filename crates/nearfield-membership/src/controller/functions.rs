@@ -136,6 +136,7 @@ impl FunctionChange {
                 return change.apply_to(map, name);
             }
         }
+        map.check_function_size(name, &function)?;
         Ok(function)
     }
 

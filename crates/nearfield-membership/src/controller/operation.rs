@@ -53,7 +53,7 @@ pub enum OperationError {
     #[error("the cluster map has no compute node named {0:?}")]
     UnknownNode(String),
     #[error(
-        "the cluster map holds {MAX_DELETIONS} deletions, which is its limit; deleting a whole version or function frees those within it"
+        "the cluster map holds {MAX_DELETIONS_BYTES} bytes of deletions, which is its limit; deleting a whole version or function frees those within it"
     )]
     TooManyDeletions,
     #[error("{0}")]

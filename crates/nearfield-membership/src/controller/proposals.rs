@@ -108,6 +108,10 @@ impl Proposals {
                 {
                     continue;
                 }
+                if let Err(error) = draft.check_function_size(name, &function) {
+                    tracing::warn!(error, "cannot pin an installed version");
+                    continue;
+                }
                 draft.set_function(name, function);
                 if *is_default && draft.find_active_version(name).is_none()
                     // A map of release 0.3.0 names an active version before any is pinned.

@@ -3,10 +3,10 @@
 use nearfield_wire::Selector;
 use serde::{Deserialize, Serialize};
 
-use super::ClusterMap;
+use super::{ClusterMap, count_encoded_bytes};
 
-/// Every node stores the list with each map, and checks old outcomes against it.
-pub const MAX_DELETIONS: usize = 1_000;
+/// The list's share of the map, which a node receives in one message. An entry has about 60 bytes.
+pub const MAX_DELETIONS_BYTES: usize = 6 << 20;
 
 /// Deletes the selected outcomes whose executors had a map version below `number`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -34,17 +34,84 @@ impl ClusterMap {
     pub(crate) fn has_capacity_for_deletion(&self, selector: &Selector) -> bool {
         let has_restored_form =
             |selector: &Selector| selector.saved_before.is_some() && selector.includes_undated;
-        self.deletions
+        let remaining = self
+            .deletions
             .iter()
             .filter(|deletion| has_restored_form(&deletion.selector) == has_restored_form(selector))
-            .filter(|deletion| !selector.covers(&deletion.selector))
-            .count()
-            < MAX_DELETIONS
+            .filter(|deletion| !selector.covers(&deletion.selector));
+        count_encoded_bytes(&Vec::from_iter(remaining)) < MAX_DELETIONS_BYTES
     }
 
     pub(super) fn append_deletion(&mut self, deletion: Deletion) {
         self.deletions
             .retain(|earlier| !deletion.selector.covers(&earlier.selector));
         self.deletions.push(deletion);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use nearfield_wire::compute_sha256;
+
+    use super::*;
+    use crate::{MapRecord, NodeDescriptor};
+
+    fn create_deletion(number: u64) -> Deletion {
+        let selector = Selector {
+            params_sha256: Some(compute_sha256(&number.to_be_bytes())),
+            ..Selector::new("/ocr".parse().unwrap())
+        };
+        Deletion { number, selector }
+    }
+
+    fn create_map(deletion_count: u64) -> ClusterMap {
+        let descriptors = ["a", "b", "c"].map(|name| NodeDescriptor {
+            name: name.into(),
+            zone: name.into(),
+            address: name.into(),
+        });
+        ClusterMap {
+            deletions: (0..deletion_count).map(create_deletion).collect(),
+            ..ClusterMap::new_running(descriptors.into(), 2).unwrap()
+        }
+    }
+
+    #[test]
+    fn only_the_size_of_the_map_limits_deletions() {
+        let selector = create_deletion(u64::MAX).selector;
+        assert!(create_map(100_000).has_capacity_for_deletion(&selector));
+        let mut full_map = create_map(200_000);
+        assert!(!full_map.has_capacity_for_deletion(&selector));
+        assert!(full_map.has_capacity_for_deletion(&Selector::new(selector.function.clone())));
+
+        for deletion in &mut full_map.deletions {
+            deletion.selector = deletion.selector.restrict_to_saved_before(1);
+        }
+        assert!(
+            full_map.has_capacity_for_deletion(&selector),
+            "restored deletions count separately"
+        );
+    }
+
+    #[test]
+    fn a_stored_record_omits_the_deletions_of_its_base() {
+        let base = Arc::new(create_map(5_000));
+        // The second selector replaces an earlier entry.
+        for index in [5_000, 4_990] {
+            let mut map = ClusterMap::clone(&base);
+            map.append_deletion(Deletion {
+                number: 5_000,
+                ..create_deletion(index)
+            });
+            let json = serde_json::to_vec(&MapRecord::new(&map, Some(&base))).unwrap();
+            assert!(json.len() < 10_000, "the record has {} bytes", json.len());
+            let mut state = Some(Arc::clone(&base));
+            serde_json::from_slice::<MapRecord>(&json)
+                .unwrap()
+                .apply_to(&mut state);
+            assert!(*state.unwrap() == map);
+        }
     }
 }

@@ -13,6 +13,7 @@ mod rebuild;
 mod record;
 mod replaced_disks;
 mod retention;
+mod size;
 mod waits;
 
 use std::collections::BTreeMap;
@@ -21,7 +22,7 @@ use std::sync::Arc;
 
 pub use controllers::ControllerSet;
 pub use copyset::*;
-pub use deletion::{Deletion, MAX_DELETIONS};
+pub use deletion::{Deletion, MAX_DELETIONS_BYTES};
 pub(crate) use draft::Draft;
 pub use former_members::FormerMembers;
 pub use function::*;
@@ -33,6 +34,7 @@ pub(crate) use rebuild::{choose_base_map, rebuild_map};
 pub use record::MapRecord;
 pub use retention::FormerRetention;
 use serde::{Deserialize, Serialize};
+pub use size::count_encoded_bytes;
 
 use crate::rules::Rule;
 

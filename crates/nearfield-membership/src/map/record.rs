@@ -7,12 +7,18 @@ use serde::{Deserialize, Serialize};
 use super::draft::select_changed;
 use super::{ClusterMap, MapPosition, replace_or_push};
 
+/// Releases up to 0.5.0 hold at most this many deletions, and expect all of them in each record.
+const MAX_REPEATED_DELETIONS: usize = 1_000;
+
 /// Its encoding must be self-describing, so that the map can gain fields.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MapRecord {
     /// The map that has the nodes and copysets which `changes` leaves out.
     base: Option<MapPosition>,
     changes: ClusterMap,
+    /// The number of first deletions of the base that precede those of `changes`.
+    #[serde(default)]
+    inherited_deletion_count: usize,
 }
 
 impl MapRecord {
@@ -28,7 +34,15 @@ impl MapRecord {
             changes.nodes = select_changed(&base.nodes, changes.nodes);
             changes.copysets = select_changed(&base.copysets, changes.copysets);
         }
+        let inherited_deletion_count = base
+            .filter(|_| map.deletions.len() > MAX_REPEATED_DELETIONS)
+            .map_or(0, |base| {
+                let pairs = base.deletions.iter().zip(&map.deletions);
+                pairs.take_while(|(old, new)| old == new).count()
+            });
+        changes.deletions.drain(..inherited_deletion_count);
         Self {
+            inherited_deletion_count,
             base: base.map(ClusterMap::get_position),
             changes,
         }
@@ -48,6 +62,8 @@ impl MapRecord {
             else {
                 return;
             };
+            let inherited = base.deletions.iter().take(self.inherited_deletion_count);
+            map.deletions.splice(..0, inherited.cloned());
             for node in std::mem::replace(&mut map.nodes, base.nodes.clone()) {
                 replace_or_push(&mut map.nodes, node.id.0, &node);
             }

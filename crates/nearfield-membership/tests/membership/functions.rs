@@ -213,3 +213,32 @@ fn a_change_commits_only_while_its_precondition_holds() {
     });
     assert_only_first_commits(&mut cluster, activations);
 }
+
+#[test]
+fn neither_a_deployment_nor_a_proposal_grows_the_map_without_bound() {
+    let mut cluster = Cluster::start(3, 3);
+    let [first, second] = ["1", "2"].map(|version| FunctionVersion {
+        declaration: "x".repeat(5 << 20),
+        ..create_version(version, 1)
+    });
+    let submit_change = |cluster: &mut Cluster, change| {
+        let function = NAME.into();
+        let outcome = cluster.submit_operation(Operation::ChangeFunction { function, change });
+        cluster.run_for(seconds(1));
+        outcome
+    };
+    submit_change(&mut cluster, FunctionChange::Deploy(first.into())).unwrap();
+    let error =
+        submit_change(&mut cluster, FunctionChange::Deploy(second.clone().into())).unwrap_err();
+    assert!(error.to_string().contains("function retire"), "{error}");
+    propose_version(&mut cluster, &[0, 1, 2], &second);
+    cluster.run_for(seconds(3));
+    assert!(cluster.get_map().find_version(NAME, "2").is_none());
+
+    let retirement = FunctionChange::Retire {
+        version: "1".into(),
+        force: true,
+    };
+    submit_change(&mut cluster, retirement).unwrap();
+    assert!(cluster.get_map().find_version(NAME, "2").is_some());
+}

@@ -61,7 +61,7 @@ impl<E: Endpoint> Core<E> {
             face,
             is_node,
             has_endpoint_frame: false,
-            framer: Framer::default(),
+            framer: Framer::new(is_node),
             last_arrival,
         }
     }

@@ -3,12 +3,16 @@
 use std::borrow::Cow;
 
 use nearfield_wire::limits::MAX_FRAME_BYTES;
-use nearfield_wire::{ErrorCode, Failure, Nack, Packet, Signature, Time, tlv};
+use nearfield_wire::{Channel, ErrorCode, Failure, Nack, Packet, Signature, Time, tlv};
 
 use crate::yielding_stream::{BYTES_PER_TURN, grow_buffer};
 
 /// The most that all faces together buffer of incomplete frames before large ones are refused.
 const MAX_PARTIAL_BYTES: usize = 256 << 20;
+/// The limit for a node's control message, which may hold a whole map or a controller's whole log.
+const MAX_CONTROL_FRAME_BYTES: usize = 256 << 20;
+/// Replaces `MAX_PARTIAL_BYTES` for those. A starting controller reads four peers' logs at once.
+const MAX_PARTIAL_CONTROL_BYTES: usize = 4 * MAX_CONTROL_FRAME_BYTES;
 /// Frames up to this size are never refused for lack of buffer space.
 const SMALL_FRAME_BYTES: usize = 1 << 20;
 /// A refusal waits for the Interest's name until this much of the frame has arrived.
@@ -23,6 +27,7 @@ pub(super) enum FramerEvent<'a> {
 
 #[derive(Default)]
 pub(super) struct Framer {
+    is_node: bool,
     partial: Vec<u8>,
     /// When the first bytes of `partial` arrived.
     partial_arrival: Time,
@@ -31,6 +36,14 @@ pub(super) struct Framer {
 }
 
 impl Framer {
+    /// `is_node` is true for a link between nodes.
+    pub fn new(is_node: bool) -> Self {
+        Self {
+            is_node,
+            ..Self::default()
+        }
+    }
+
     pub fn get_partial_bytes(&self) -> usize {
         self.partial.len()
     }
@@ -81,10 +94,17 @@ impl Framer {
         let Some(length) = tlv::get_frame_length(&self.partial) else {
             return count;
         };
+        let (max_frame_bytes, max_partial_bytes) =
+            if self.is_node && self.partial[0] == Channel::Control as u8 {
+                (MAX_CONTROL_FRAME_BYTES, MAX_PARTIAL_CONTROL_BYTES)
+            } else {
+                (MAX_FRAME_BYTES, MAX_PARTIAL_BYTES)
+            };
+        let free_bytes = max_partial_bytes.saturating_sub(other_partial_bytes);
         if self.partial.len() == length {
             let frame = std::mem::take(&mut self.partial).into();
             emit(FramerEvent::Frame(frame), self.partial_arrival);
-        } else if let Some(failure) = check_frame_length(length, other_partial_bytes)
+        } else if let Some(failure) = check_frame_length(length, max_frame_bytes, free_bytes)
             && (self.partial.len() >= HEAD_BYTES
                 || !Packet::recover_token_and_name(&self.partial).1.is_empty())
         {
@@ -94,20 +114,20 @@ impl Framer {
         } else {
             let next_read_bytes = (length - self.partial.len()).min(BYTES_PER_TURN);
             // An oversized `length` also gets here, until the head for its refusal is complete.
-            let max_bytes = length.min(MAX_FRAME_BYTES);
+            let max_bytes = length.min(max_frame_bytes);
             grow_buffer(&mut self.partial, next_read_bytes, max_bytes);
         }
         count
     }
 }
 
-fn check_frame_length(length: usize, other_partial_bytes: usize) -> Option<Failure> {
-    if length > MAX_FRAME_BYTES {
+fn check_frame_length(length: usize, max_frame_bytes: usize, free_bytes: usize) -> Option<Failure> {
+    if length > max_frame_bytes {
         Some(Failure::new(
             ErrorCode::TooLarge,
-            format!("the packet has {length} bytes; the limit is {MAX_FRAME_BYTES}"),
+            format!("the packet has {length} bytes; the limit is {max_frame_bytes}"),
         ))
-    } else if length > SMALL_FRAME_BYTES && other_partial_bytes + length > MAX_PARTIAL_BYTES {
+    } else if length > SMALL_FRAME_BYTES && length > free_bytes {
         Some(Failure::new_busy(
             "the router's buffer for large packets is full",
             500,
@@ -190,6 +210,25 @@ mod tests {
                 split_in_chunks(&stream, 60_000, other_bytes),
                 [Err(code), Ok(create_frame(9))]
             );
+        }
+    }
+
+    #[test]
+    fn only_a_control_message_of_a_node_may_exceed_the_frame_limit() {
+        for (is_node, channel, expected) in [
+            (true, Channel::Control, true),
+            (true, Channel::Link, false),
+            (false, Channel::Control, false),
+        ] {
+            let (mut framer, mut total, mut frame) = (Framer::new(is_node), 0, Vec::new());
+            tlv::write_element(&mut frame, channel as u64, &vec![7; MAX_FRAME_BYTES]);
+            let mut is_accepted = false;
+            for chunk in frame.chunks(60_000) {
+                framer.split_frames(chunk, Time::ZERO, &mut total, |event, _| {
+                    is_accepted = matches!(event, FramerEvent::Frame(_));
+                });
+            }
+            assert_eq!(is_accepted, expected, "is_node={is_node}, {channel:?}");
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Controllers that are down, cut off, or back with the wrong disk.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::thread::sleep;
 use std::time::Duration;
@@ -12,9 +12,13 @@ use nearfield_membership::{ClusterMap, FENCING_DELAY};
 use nearfield_testkit::local::FaultAction::{
     Heal, Isolate, Kill, Pause, Restart, RestartEmpty, Resume,
 };
-use nearfield_testkit::local::harness::{LocalCluster, wait_for_value, wait_until};
+use nearfield_testkit::local::harness::{
+    LocalCluster, build_ocr_params, wait_for_value, wait_until,
+};
+use nearfield_wire::compute_sha256;
+use nearfield_wire::limits::MAX_FRAME_BYTES;
 
-use crate::load::run_under_load;
+use crate::load::{call_ocr, run_under_load};
 use crate::support::*;
 
 const CONTROLLERS: [&str; 3] = ["controller-0", "controller-1", "controller-2"];
@@ -181,4 +185,103 @@ fn two_of_three_controllers_start_once_the_operator_trusts_their_disks() -> Resu
     assert_eq!(map.get_cluster_id(), expected.get_cluster_id());
     assert!(map.get_version() > expected.get_version());
     Ok(())
+}
+
+#[test]
+fn a_disk_from_before_a_recovery_does_not_replace_the_recovered_map() -> Result<()> {
+    let cluster = start_cluster(&["--compute-nodes", "3"])?;
+    let path = get_state_path(&cluster, CONTROLLERS[0])?;
+    let old_state = fs::read(&path)?;
+    apply_faults(&cluster, Kill, &CONTROLLERS)?;
+    apply_faults(&cluster, RestartEmpty, &CONTROLLERS)?;
+    cluster.run_command(&["bootstrap", "--recover"])?;
+    let expected = change_map(&cluster)?;
+    check_map_continues(&cluster, &expected)?;
+
+    cluster.apply_fault(Kill, CONTROLLERS[0])?;
+    fs::write(&path, old_state)?;
+    // The earlier group has held more elections than the recovered one.
+    edit_state_file(&path, |json| json.replace(r#""term":"#, r#""term":100"#))?;
+    cluster.apply_fault(Restart, CONTROLLERS[0])?;
+    cluster.wait_until_ready(CONTROLLERS[0])?;
+    check_map_continues(&cluster, &expected)
+}
+
+/// Replaces the JSON of the `raft-state` file at `path`, and updates the checksum.
+fn edit_state_file(path: &Path, edit: impl FnOnce(&str) -> String) -> Result<()> {
+    let content = fs::read(path)?;
+    let json = edit(str::from_utf8(&content[33..])?);
+    let body = [&content[32..33], json.as_bytes()].concat();
+    Ok(fs::write(
+        path,
+        [&compute_sha256(&body)[..], &body].concat(),
+    )?)
+}
+
+#[test]
+fn every_role_restarts_with_a_map_above_the_frame_limit() -> Result<()> {
+    let mut cluster = start_cluster(&["--compute-nodes", "3"])?;
+    let params = build_ocr_params(1, 1).to_string();
+    let expected = call_ocr(&cluster, &params)?;
+    let paths = CONTROLLERS.map(|name| get_state_path(&cluster, name));
+    cluster.stop()?;
+    // Only an earlier release accepts deployments of this size.
+    let padding = format!(
+        r#"]],"active_versions":{{"/padding":"{}","#,
+        "x".repeat(MAX_FRAME_BYTES)
+    );
+    for path in paths {
+        edit_state_file(&path?, |json| {
+            json.replacen(r#"]],"active_versions":{"#, &padding, 1)
+                .replace(",}", "}")
+        })?;
+    }
+    cluster.resume(&[])?;
+    assert!(
+        read_map(&cluster)?
+            .get_active_versions()
+            .contains_key("/padding")
+    );
+    assert_eq!(call_ocr(&cluster, &params)?, expected);
+    Ok(())
+}
+
+#[test]
+fn a_controller_is_not_ready_while_it_cannot_save_its_state() -> Result<()> {
+    let cluster = start_cluster(&["--compute-nodes", "3"])?;
+    let temporary_path = get_state_path(&cluster, CONTROLLERS[2])?.with_extension("new");
+    wait_until("a directory blocks the temporary file", TIMEOUT, || {
+        Ok(fs::create_dir(&temporary_path).is_ok())
+    })?;
+    cluster.apply_fault(Restart, "compute-0")?;
+    wait_until("the controller reports its disk", TIMEOUT, || {
+        let reason = cluster.get_status(CONTROLLERS[2])?.not_ready_reason;
+        Ok(reason.is_some_and(|reason| reason.contains("cannot save its state")))
+    })?;
+    fs::remove_dir(temporary_path)?;
+    cluster.wait_until_ready(CONTROLLERS[2])
+}
+
+#[test]
+fn large_entries_leave_the_log_before_their_count_requires_it() -> Result<()> {
+    let cluster = start_cluster(&["--compute-nodes", "3"])?;
+    let directory = tempfile::tempdir()?;
+    let functions_path = directory.path().join("functions.toml");
+    let declaration = format!(
+        "[[function]]\nname = '/large'\nkind = 'program'\ncommand = ['cat']\nblobs = ['{}']",
+        "x".repeat(3 << 20)
+    );
+    for version in 1..=2 {
+        fs::write(
+            &functions_path,
+            format!("{declaration}\nversion = '{version}'"),
+        )?;
+        cluster.run_command(&["function", "deploy", &functions_path.to_string_lossy()])?;
+    }
+    let path = get_state_path(&cluster, CONTROLLERS[0])?;
+    wait_until(
+        "the entries of both deployments are purged",
+        TIMEOUT,
+        || Ok(fs::metadata(&path)?.len() < 16 << 20),
+    )
 }

@@ -9,13 +9,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use nearfield_membership::ClusterMap;
 use nearfield_wire::Outbox;
 use tokio::time::{Instant, sleep};
 
+use super::network::RPC_TIMEOUT;
 use super::state_file::RaftState;
-use super::{Network, RpcRequest, RpcResponse, StateFile};
+use super::{Network, RpcRequest, RpcResponse, StateFile, Vote};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+/// The timeout for a peer's state doubles up to this value, so a large state crosses a slow link.
+const MAX_READ_TIMEOUT: Duration = Duration::from_secs(32);
 /// A leader that does not answer may still count an acknowledgement that this controller has
 /// forgotten. Within this time the others either receive that entry or elect another leader.
 const SILENT_PEER_DELAY: Duration = Duration::from_secs(5);
@@ -31,21 +35,22 @@ pub async fn catch_up_with_peers(
     trust_disk: bool,
 ) {
     let mut majority_since = None;
+    let mut read_timeout = RPC_TIMEOUT;
     loop {
+        let started_at = Instant::now();
         // The group may have changed since the cluster file and the disk were written.
         let peers = network.list_connected_controllers();
         let responses = peers.iter().map(async |peer| {
-            match network.call_peer(peer, RpcRequest::ReadState).await? {
+            let call = network.call_peer_with_timeout(peer, RpcRequest::ReadState, read_timeout);
+            match call.await? {
                 RpcResponse::State(state) => Some((peer.as_str(), *state)),
                 _ => None,
             }
         });
         let mut states = BTreeMap::from_iter(join_all(responses).await.into_iter().flatten());
+        let has_timed_out = started_at.elapsed() >= read_timeout;
         let own = file.get_state().clone();
-        let mut merged = own.clone();
-        states
-            .values()
-            .for_each(|state| merge_state(&mut merged, state.clone()));
+        let mut merged = merge_states(&own, &Vec::from_iter(states.values()));
         for (peer, address) in merged
             .compute_latest_map()
             .iter()
@@ -82,6 +87,9 @@ pub async fn catch_up_with_peers(
             }
             return file.update_state(|state| *state = merged).await;
         }
+        if has_timed_out && majority_since.is_none() {
+            read_timeout = MAX_READ_TIMEOUT.min(2 * read_timeout);
+        }
         sleep(RETRY_INTERVAL).await;
     }
 }
@@ -92,6 +100,47 @@ fn has_majority<'a>(states: impl Iterator<Item = &'a RaftState>, controller_coun
         .filter(|state| state.get_last_log_id().is_some())
         .count()
         > controller_count / 2
+}
+
+/// Returns the highest vote and the newest log of `own` and `peers`.
+///
+/// A recovery on empty disks restarts terms and indexes, so an earlier log may have the highest
+/// position. A log is therefore ignored if its map precedes a recovery that a majority holds.
+fn merge_states(own: &RaftState, peers: &[&RaftState]) -> RaftState {
+    let states = [own].into_iter().chain(peers.iter().copied());
+    let states = Vec::from_iter(states.map(|state| (state, state.compute_latest_map())));
+    let is_superseded = |old_map: &ClusterMap| {
+        let successors = states.iter().enumerate().filter(|(index, (_, map))| {
+            map.as_ref().is_some_and(|map| {
+                // `own` may be an old disk with a recovery that never committed, unless a version follows it.
+                let is_reliable = *index > 0 || map.find_position(map.get_version() - 1).is_some();
+                is_reliable
+                    && map.get_cluster_id() == old_map.get_cluster_id()
+                    && map.find_position(old_map.get_version()).is_none()
+            })
+        });
+        let successors = successors.map(|(_, (state, _))| *state);
+        successors.clone().any(|state| {
+            let voter_count = state.list_voter_sets().iter().map(BTreeSet::len).max();
+            voter_count.is_some_and(|count| has_majority(successors.clone(), count))
+        })
+    };
+    let mut merged = RaftState::default();
+    for (state, map) in &states {
+        let mut state = RaftState::clone(state);
+        if map.as_deref().is_some_and(is_superseded) {
+            // The vote stays binding, but the quorum that granted it may be that of the earlier group.
+            state = RaftState {
+                vote: state.vote.map(|vote| Vote {
+                    committed: false,
+                    ..vote
+                }),
+                ..RaftState::default()
+            };
+        }
+        merge_state(&mut merged, state);
+    }
+    merged
 }
 
 fn merge_state(own: &mut RaftState, other: RaftState) {
@@ -119,7 +168,7 @@ mod tests {
     use openraft::entry::RaftEntry;
 
     use super::*;
-    use crate::controller::raft::{Entry, LogId, Vote};
+    use crate::controller::raft::{Entry, LogId};
 
     /// Creates a state with one log entry for each of `entry_terms`.
     fn create_state(vote_term: u64, entry_terms: &[u64]) -> RaftState {

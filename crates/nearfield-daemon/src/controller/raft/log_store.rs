@@ -3,10 +3,13 @@
 use std::io;
 use std::ops::RangeBounds;
 
+use nearfield_membership::count_encoded_bytes;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogState, RaftLogReader};
 
 use super::{Entry, LogId, StateFile, Types, Vote};
+
+const MAX_APPEND_BYTES: usize = 2 << 20;
 
 impl RaftLogReader<Types> for StateFile {
     async fn try_get_log_entries<R: RangeBounds<u64>>(
@@ -20,6 +23,18 @@ impl RaftLogReader<Types> for StateFile {
             .filter(|entry| range.contains(&entry.log_id.index))
             .cloned()
             .collect())
+    }
+
+    /// Returns the entries of one append request: the first, and more up to `MAX_APPEND_BYTES`.
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        let mut entries = self.try_get_log_entries(start..end).await?;
+        let mut total_bytes = 0;
+        let fitting = entries.iter().take_while(|entry| {
+            total_bytes += count_encoded_bytes(entry);
+            total_bytes <= MAX_APPEND_BYTES
+        });
+        entries.truncate(fitting.count().max(1));
+        Ok(entries)
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<Vote>> {

@@ -1,6 +1,7 @@
 //! The replicated log: openraft with Nearfield's storage, network and state machine.
 
 mod catch_up;
+mod compaction;
 mod endpoint;
 mod format_1;
 mod log_store;
@@ -15,6 +16,7 @@ use nearfield_membership::{ClusterMap, Command};
 use openraft::{Config, EmptyNode, SnapshotPolicy};
 
 pub use self::catch_up::catch_up_with_peers;
+pub use self::compaction::compact_log;
 pub use self::endpoint::{ControllerEndpoint, Job, RaftAdapter};
 pub use self::network::Network;
 pub use self::rpc::{Rpc, RpcRequest, RpcResponse};

@@ -14,7 +14,7 @@ use openraft::{AnyError, EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 use super::rpc::{RpcRequest, RpcResponse};
 use super::{ControllerEndpoint, Snapshot, SnapshotData, Types, Vote};
 
-const RPC_TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const RPC_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub struct Network(pub Reactor<ControllerEndpoint>);
@@ -27,11 +27,21 @@ impl Network {
 
     /// Returns `None` if the controller named `peer` gives no answer.
     pub async fn call_peer(&self, peer: &str, request: RpcRequest) -> Option<RpcResponse> {
+        self.call_peer_with_timeout(peer, request, RPC_TIMEOUT)
+            .await
+    }
+
+    pub(super) async fn call_peer_with_timeout(
+        &self,
+        peer: &str,
+        request: RpcRequest,
+        timeout: Duration,
+    ) -> Option<RpcResponse> {
         let response = self.0.with(|endpoint, _, links| {
             let face = endpoint.find_face(peer)?;
             Some(endpoint.log.start_call(face, request, links))
         })?;
-        tokio::time::timeout(RPC_TIMEOUT, response).await.ok()?.ok()
+        tokio::time::timeout(timeout, response).await.ok()?.ok()
     }
 }
 
