@@ -13,6 +13,8 @@ use super::{FunctionConfig, FunctionKind};
 /// Ends a declaration whose `calls` are complete. Nodes of release 0.4.0 must still read it during an
 /// upgrade, and they reject every new key but not whitespace.
 const COMPLETE_CALLS_SUFFIX: char = '\n';
+/// Follows the JSON of a declaration with `relocates_embedded_paths`, for the same reason.
+const EMBEDDED_PATHS_MARKER: char = '\t';
 
 impl FunctionConfig {
     /// Encodes the declaration for the cluster map.
@@ -25,15 +27,20 @@ impl FunctionConfig {
             ..self.clone()
         };
         let mut text = serde_json::to_string(&config).expect("every key is text");
+        text.extend(
+            self.relocates_embedded_paths
+                .then_some(EMBEDDED_PATHS_MARKER),
+        );
         text.extend((!self.predates_calls).then_some(COMPLETE_CALLS_SUFFIX));
         text
     }
 
     /// Encodes the declaration to replace `pinned`, which declares the same version. A change of
-    /// settings does not end the calls of a version that predates `calls`.
+    /// settings does not end the calls of a version that predates `calls`, or change its relocation.
     pub fn to_redeclaration(&self, pinned: &str) -> String {
         let config = Self {
             predates_calls: !pinned.ends_with(COMPLETE_CALLS_SUFFIX),
+            relocates_embedded_paths: pinned.contains(EMBEDDED_PATHS_MARKER),
             ..self.clone()
         };
         config.to_declaration()
@@ -43,6 +50,7 @@ impl FunctionConfig {
     pub fn from_declaration(text: &str) -> Result<Self, serde_json::Error> {
         Ok(Self {
             predates_calls: !text.ends_with(COMPLETE_CALLS_SUFFIX),
+            relocates_embedded_paths: text.contains(EMBEDDED_PATHS_MARKER),
             ..serde_json::from_str(text)?
         })
     }
@@ -75,6 +83,7 @@ impl FunctionConfig {
             error_retention: source.error_retention,
             max_batch_size: source.max_batch_size,
             predates_calls: source.predates_calls,
+            relocates_embedded_paths: source.relocates_embedded_paths,
             ..self.clone()
         }
     }

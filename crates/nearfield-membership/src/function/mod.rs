@@ -147,6 +147,10 @@ pub struct FunctionConfig {
     /// A release without `calls` has pinned the version, so it may call any function, unbound.
     #[serde(skip)]
     pub predates_calls: bool,
+    /// Paths to pinned files are also relocated inside longer text and under other names of `directory`.
+    /// Pinning sets it if the declaration has a path in `directory`. Releases up to 0.5.0 never did.
+    #[serde(skip)]
+    pub relocates_embedded_paths: bool,
     /// How long outcomes are stored, or `None` for ever.
     #[serde(default, with = "duration")]
     pub retention: Option<Duration>,
@@ -211,6 +215,7 @@ impl FunctionConfig {
             blobs: Vec::new(),
             calls: Vec::new(),
             predates_calls: false,
+            relocates_embedded_paths: false,
             retention: None,
             error_retention: None,
             max_requests_per_worker: None,

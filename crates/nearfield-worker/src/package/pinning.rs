@@ -12,7 +12,7 @@ use nearfield_wire::config::NodeConfig;
 use nearfield_wire::limits::MAX_VERSION_BYTES;
 
 use crate::package::originals::check_original_references;
-use crate::package::relocation::align_directory;
+use crate::package::relocation::{align_directory, refers_to_directory};
 use crate::package::requirements::check_search_path;
 use crate::package::selection::CommandFiles;
 use crate::package::{FileScanner, Manifest, Requirements, format_short_digest};
@@ -76,7 +76,8 @@ impl Assignment {
 
 impl LocalDeclaration {
     /// Reads the files of `config`. It blocks.
-    pub fn scan(config: FunctionConfig, scanner: &FileScanner) -> Self {
+    pub fn scan(mut config: FunctionConfig, scanner: &FileScanner) -> Self {
+        config.relocates_embedded_paths = refers_to_directory(&config);
         let requirements = Requirements::load(&config).ok().flatten();
         let (manifest, refusal) = match scanner.scan_files(&config) {
             Ok((manifest, refusal)) => {
@@ -326,9 +327,10 @@ impl FunctionPlan {
             (Some(pinned), _) if pinned.is_package() => {}
             (Some(pinned), Ok(own)) if pinned.digest == own.digest => {}
             (Some(pinned), Ok(own))
-                if pinned.files_digest.is_none() && pinned.declaration == own.declaration =>
+                if pinned.files_digest.is_none() && pinned.declaration == local.apply_settings(pinned).declaration =>
             {
-                self.add_proposal(local, own, is_default);
+                let declaration = pinned.declaration.clone();
+                self.add_proposal(local, FunctionVersion { declaration, ..own }, is_default);
             }
             (Some(pinned), _) => {
                 let problem = local

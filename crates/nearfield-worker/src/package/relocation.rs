@@ -13,20 +13,28 @@ use crate::package::{Manifest, PackageError};
 const SHELL_METACHARACTERS: &str = "\"'`\\$;|&<>()";
 
 /// Makes `config` run in `directory`, which holds the files of `manifest`. An absolute path to one of
-/// them, anywhere in `command` or `environment`, then names the copy.
+/// them, in `command` or `environment`, then names the copy.
 pub fn relocate_function(
     config: &mut FunctionConfig,
     directory: PathBuf,
     manifest: &Manifest,
 ) -> Result<(), PackageError> {
     let host_executable = find_host_executable(config, manifest);
-    align_directory(config, manifest);
+    if config.relocates_embedded_paths {
+        align_directory(config, manifest);
+    }
     relocate_paths(config, &directory, manifest)?;
     config.directory = directory;
     if let Some(path) = host_executable {
         config.command[0] = path.to_string_lossy().into();
     }
     Ok(())
+}
+
+/// Returns whether `command` or `environment` has an absolute path in the function's directory.
+pub(crate) fn refers_to_directory(config: &FunctionConfig) -> bool {
+    (config.command.iter().chain(config.environment.values()))
+        .any(|text| !find_paths(text, |_, path| make_relative(&config.directory, path)).is_empty())
 }
 
 /// Gives `config.directory` the name under which the declaration refers to the files of `manifest`. A
@@ -54,13 +62,15 @@ pub(crate) fn relocate_paths(
     directory: &Path,
     manifest: &Manifest,
 ) -> Result<(), PackageError> {
+    if !config.relocates_embedded_paths {
+        relocate_whole_paths(config, directory, manifest);
+        return Ok(());
+    }
     let source = &config.directory;
-    // The directory itself may be meant for output, unless it is on a search path.
     let relocate_text = |text: &mut String, is_search_path: bool| {
         let references = find_paths(text, |_, path| {
-            strip_directory(source, path).filter(|relative| {
-                contains_path(manifest, relative) || (is_search_path && relative == Path::new(""))
-            })
+            strip_directory(source, path)
+                .filter(|relative| is_relocated(manifest, relative, is_search_path))
         });
         for (range, relative) in references.iter().rev() {
             let mut path = directory.join(relative);
@@ -90,6 +100,34 @@ pub(crate) fn relocate_paths(
         relocate_text(value, name.ends_with("PATH"));
     }
     Ok(())
+}
+
+/// The rule of releases up to 0.5.0, on which their versions' results depend. A path is an argument, the
+/// value of `--key=value`, or a part of a variable between colons.
+fn relocate_whole_paths(config: &mut FunctionConfig, directory: &Path, manifest: &Manifest) {
+    let relocate_path = |text: &str, is_search_path: bool| {
+        let relative = strip_directory(&config.directory, Path::new(text)).filter(|relative| {
+            text.starts_with('/') && is_relocated(manifest, relative, is_search_path)
+        });
+        relative.map_or(text.to_owned(), |relative| {
+            directory.join(relative).to_string_lossy().into()
+        })
+    };
+    for argument in &mut config.command {
+        let start = argument.find("=/").map_or(0, |position| position + 1);
+        argument.replace_range(start.., &relocate_path(&argument[start..], false));
+    }
+    for (name, value) in &mut config.environment {
+        let paths = value
+            .split(':')
+            .map(|path| relocate_path(path, name.ends_with("PATH")));
+        *value = Vec::from_iter(paths).join(":");
+    }
+}
+
+/// The directory itself may be meant for output, unless it is on a search path.
+fn is_relocated(manifest: &Manifest, relative: &Path, is_search_path: bool) -> bool {
+    contains_path(manifest, relative) || (is_search_path && relative == Path::new(""))
 }
 
 /// An interpreter such as `.venv/bin/python` works only where it is installed. Any other executable

@@ -29,6 +29,7 @@ fn declare_function(directory: &Path, command: &[&str], files: Option<&[&str]>) 
         directory: directory.into(),
         command: to_strings(command),
         files: files.map(to_strings),
+        relocates_embedded_paths: true,
         ..FunctionConfig::new("/f".parse().unwrap(), "1", FunctionKind::Worker)
     }
 }

@@ -174,3 +174,30 @@ fn a_function_without_files_may_enter_its_directory_only_for_output() {
         );
     }
 }
+
+#[test]
+fn a_version_keeps_the_relocation_rule_of_the_release_that_pinned_it() {
+    let directory = create_directory(&["src/a.py"]);
+    let source = directory.path().to_str().unwrap();
+    let (script, option) = (format!("cd {source}/src"), format!("--x={source}/src"));
+    let config = declare_function(directory.path(), &["sh", &script, &option], Some(&["src"]));
+    let local = scan_declaration(&config);
+    let declaration = local.to_package_version().unwrap().declaration;
+    let earlier_declaration = format!("{}\n", declaration.trim_end());
+    for (declaration, expected) in [
+        (declaration, "cd /copy/src"),
+        (earlier_declaration, &script),
+    ] {
+        assert_eq!(local.config.to_redeclaration(&declaration), declaration);
+        let package = FunctionConfig::from_declaration(&declaration).unwrap();
+        for mut config in [local.config.with_cluster_settings(&package), package] {
+            relocate_function(
+                &mut config,
+                "/copy".into(),
+                local.manifest.as_ref().unwrap(),
+            )
+            .unwrap();
+            assert_eq!(config.command, ["sh", expected, "--x=/copy/src"]);
+        }
+    }
+}

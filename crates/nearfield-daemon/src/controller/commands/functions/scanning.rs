@@ -64,12 +64,19 @@ pub(super) fn scan_package(
     }
     let version = local.to_version().map_err(anyhow::Error::msg)?;
     let manifest = local.manifest.as_ref().expect("the scan has succeeded");
+    let directory = local.config.directory.clone();
     align_directory(&mut local.config, manifest);
     if let Some(deployed) = map.find_version(&name, &version.version)
         && deployed.is_package()
         && deployed.digest == version.digest
         && let Ok(deployed) = FunctionConfig::from_declaration(&deployed.declaration)
     {
+        if !deployed.relocates_embedded_paths
+            && map.require_published(&name, &version.version).is_ok()
+        {
+            local.config.relocates_embedded_paths = false;
+            local.config.directory = directory;
+        }
         check_redeployment(&local.config, &deployed, manifest).context(name)?;
     }
     Ok(local)
