@@ -1,5 +1,6 @@
 //! Compares a node's own declarations with the versions in the cluster map.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::path::Path;
 
@@ -14,7 +15,7 @@ use nearfield_wire::limits::MAX_VERSION_BYTES;
 use crate::package::originals::check_original_references;
 use crate::package::relocation::{align_directory, refers_to_directory};
 use crate::package::requirements::check_search_path;
-use crate::package::selection::CommandFiles;
+use crate::package::selection::{CommandFiles, list_pinned_paths};
 use crate::package::{FileScanner, Manifest, Requirements, format_short_digest};
 
 /// The most files of one version whose own digests are in the map.
@@ -137,6 +138,41 @@ impl LocalDeclaration {
     /// Returns whether nodes run the installed version `pinned` from this declaration.
     pub fn is_installed_as(&self, pinned: &FunctionVersion) -> bool {
         self.match_files(pinned).is_ok() || self.match_direct_files(pinned).is_ok()
+    }
+
+    /// Returns whether this declares the published package `deployed`. If a release up to 0.5.0 pinned it
+    /// without the files that `command` names through a link or `..`, they leave the manifest.
+    pub fn adopt_package(&mut self, deployed: &FunctionVersion) -> bool {
+        let Ok(mut manifest) = self.manifest.clone() else {
+            return false;
+        };
+        let is_deployed = |manifest: &Manifest| {
+            deployed.is_package()
+                && deployed.state == VersionState::Published
+                && deployed.digest == self.config.compute_digest(manifest.compute_digest())
+        };
+        if is_deployed(&manifest) {
+            return true;
+        }
+        let without_command = FunctionConfig {
+            command: Vec::new(),
+            ..self.config.clone()
+        };
+        let listed_paths =
+            LazyCell::new(|| list_pinned_paths(&without_command).unwrap_or_default());
+        manifest.files.retain(|path, _| {
+            !self.command_files.indirect_paths.contains(Path::new(path))
+                || listed_paths.contains(path)
+        });
+        // Without `version`, the complete manifest defines a new version.
+        let is_adopted = !self.config.version.is_empty() && is_deployed(&manifest);
+        if is_adopted {
+            self.manifest = Ok(manifest);
+            self.refusal.get_or_insert_with(|| {
+                "a file that `command` names through a link or `..` is not pinned; set a new `version`".into()
+            });
+        }
+        is_adopted
     }
 
     /// Returns the declaration as a package that `function deploy` stages.

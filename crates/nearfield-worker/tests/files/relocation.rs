@@ -201,3 +201,22 @@ fn a_version_keeps_the_relocation_rule_of_the_release_that_pinned_it() {
         }
     }
 }
+
+#[test]
+fn only_a_published_package_with_the_same_files_is_adopted() {
+    let directory = create_directory(&["settings"]);
+    let config = declare_function(directory.path(), &["./tool", "settings"], None);
+    // Without the link, the scan gives the version that release 0.5.0 pinned.
+    let mut deployed = scan_declaration(&config).to_package_version().unwrap();
+    symlink("/bin/sh", directory.path().join("tool")).unwrap();
+    let mut local = scan_declaration(&config);
+    assert!(!local.adopt_package(&deployed));
+    assert_ne!(local.to_version().unwrap().digest, deployed.digest);
+
+    deployed.state = nearfield_membership::VersionState::Published;
+    assert!(local.adopt_package(&deployed));
+    assert_eq!(local.to_version().unwrap().digest, deployed.digest);
+
+    fs::write(directory.path().join("settings"), "edited").unwrap();
+    assert!(!scan_declaration(&config).adopt_package(&deployed));
+}

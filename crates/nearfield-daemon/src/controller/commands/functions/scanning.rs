@@ -1,9 +1,9 @@
 //! Reads the files of a declaration that a command is about to pin.
 
 use anstream::eprintln;
-use anyhow::{Context, anyhow, bail};
-use nearfield_membership::ClusterMap;
+use anyhow::{Context, anyhow, ensure};
 use nearfield_membership::function::FunctionConfig;
+use nearfield_membership::{ClusterMap, FunctionVersion};
 use nearfield_worker::package::{
     FileScanner, LocalDeclaration, Requirements, align_directory, check_redeployment,
     write_lock_file,
@@ -12,7 +12,7 @@ use nearfield_worker::package::{
 /// Returns a declaration whose manifest is `Ok`. If a requirement lacks a hash, this first writes a
 /// lock file, unless `map` has the version already, whose digest must not change. It also rewrites a
 /// lock file whose local wheels have been rebuilt.
-pub(super) fn scan_declaration(
+fn scan_and_lock(
     config: FunctionConfig,
     scanner: &FileScanner,
     map: &ClusterMap,
@@ -26,7 +26,7 @@ pub(super) fn scan_declaration(
         anyhow::Ok((local, version.digest))
     };
     let (mut local, digest) = scan(config)?;
-    let versions = (map.get_functions().get(&name)).map_or(&[][..], |function| &function.versions);
+    let versions = list_versions(map, &name);
     let needs_lock = match Requirements::load(&local.config)? {
         Some(requirements) if requirements.is_stale_lock(&local.config)? => true,
         _ => {
@@ -42,12 +42,34 @@ pub(super) fn scan_declaration(
         );
         local = scan(local.config)?.0;
     }
+    Ok(local)
+}
+
+fn list_versions<'a>(map: &'a ClusterMap, name: &str) -> &'a [FunctionVersion] {
+    (map.get_functions().get(name)).map_or(&[], |function| &function.versions)
+}
+
+/// A refusal stops only a new version.
+fn check_refusal(local: &LocalDeclaration, is_pinned: bool) -> anyhow::Result<()> {
     if let Some(refusal) = &local.refusal {
-        if !versions.iter().any(|pinned| local.is_installed_as(pinned)) {
-            bail!("{name}: {refusal}");
-        }
-        eprintln!("warning: {name}: {refusal}");
+        ensure!(is_pinned, "{}: {refusal}", local.config.name);
+        eprintln!("warning: {}: {refusal}", local.config.name);
     }
+    Ok(())
+}
+
+/// Returns a declaration that may be installed, whose manifest is `Ok`.
+pub(super) fn scan_declaration(
+    config: FunctionConfig,
+    scanner: &FileScanner,
+    map: &ClusterMap,
+) -> anyhow::Result<LocalDeclaration> {
+    let versions = list_versions(map, &config.name.to_string());
+    let local = scan_and_lock(config, scanner, map)?;
+    check_refusal(
+        &local,
+        versions.iter().any(|pinned| local.is_installed_as(pinned)),
+    )?;
     Ok(local)
 }
 
@@ -58,10 +80,10 @@ pub(super) fn scan_package(
     map: &ClusterMap,
 ) -> anyhow::Result<LocalDeclaration> {
     let name = config.name.to_string();
-    let mut local = scan_declaration(config, scanner, map)?;
-    if let Some(refusal) = &local.refusal {
-        bail!("{name}: {refusal}");
-    }
+    let mut local = scan_and_lock(config, scanner, map)?;
+    let is_deployed =
+        (list_versions(map, &name).iter()).any(|deployed| local.adopt_package(deployed));
+    check_refusal(&local, is_deployed)?;
     let version = local.to_version().map_err(anyhow::Error::msg)?;
     let manifest = local.manifest.as_ref().expect("the scan has succeeded");
     let directory = local.config.directory.clone();
