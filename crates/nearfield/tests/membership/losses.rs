@@ -1,10 +1,11 @@
 //! Losses of several nodes at once.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use nearfield_daemon::controller::ControllerClient;
-use nearfield_membership::{ClusterMap, Copyset, QUORUM};
+use nearfield_membership::{ClusterMap, QUORUM};
 use nearfield_testkit::local::FaultAction::{Heal, Isolate, Kill, Pause, Restart};
 use nearfield_testkit::local::harness::{LocalCluster, wait_until};
 use nearfield_transport::create_runtime;
@@ -30,14 +31,32 @@ fn list_replicas(cluster: &LocalCluster) -> Result<Vec<String>> {
         .collect())
 }
 
-/// Returns whether a shard waits because a running node could not exclude a gap.
+/// Lists the running nodes for which a shard waits, because they could not exclude a gap.
+fn list_failed_sources(map: &ClusterMap) -> BTreeSet<&str> {
+    (map.get_copysets().iter())
+        .filter(|copyset| copyset.next.is_none() && map.count_live_members(copyset) < QUORUM)
+        .flat_map(|copyset| &copyset.incomplete_members)
+        .filter(|source| map.is_live(**source))
+        .map(|source| map[source.node].name.as_str())
+        .collect()
+}
+
 fn has_failed_check(map: &ClusterMap) -> bool {
-    let has_failed = |copyset: &Copyset| {
-        copyset.next.is_none()
-            && map.count_live_members(copyset) < QUORUM
-            && (copyset.incomplete_members.iter()).any(|source| map.is_live(*source))
-    };
-    map.count_shards(has_failed) > 0
+    !list_failed_sources(map).is_empty()
+}
+
+/// Requires that each failed check has found an open gap report. No other cause, such as a missing
+/// poll or an observer's missing answer, allows a test to repeat.
+fn check_gaps_are_open(cluster: &LocalCluster) -> Result<()> {
+    for name in list_failed_sources(&read_map(cluster)?) {
+        let log = cluster.read_log(name);
+        let checks = Vec::from_iter(log.lines().filter(|line| line.contains("has_found_gap")));
+        ensure!(
+            !checks.is_empty() && (checks.iter()).all(|line| line.contains("has_found_gap: true")),
+            "shards wait for {name} without an open gap report: {checks:#?}"
+        );
+    }
+    Ok(())
 }
 
 /// Repeats `test` until it breaks. A replica that is slow just when the others stop has an open gap,
@@ -58,6 +77,7 @@ fn return_lost_nodes(
     history: LoadHistory,
 ) -> Result<ControlFlow<()>> {
     println!("a remaining replica has failed its check");
+    check_gaps_are_open(cluster)?;
     apply_faults(cluster, Restart, names)?;
     wait_until_replicated(cluster)?;
     names
