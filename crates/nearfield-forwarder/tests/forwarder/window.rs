@@ -107,26 +107,32 @@ impl Load {
     }
 }
 
+fn check_overload(capacity: u64, rates: &[u64], min_percent: u64) {
+    let mut load = Load::new(rates.len(), capacity);
+    load.run_seconds(1, &[5]);
+    load.run_seconds(4, rates);
+    let outcome = load.run_seconds(6, rates);
+    let result_count: u64 = outcome.result_counts.iter().sum();
+    assert!(
+        result_count >= 6 * capacity * min_percent / 100,
+        "goodput is below {min_percent}% of the capacity: {outcome:?}"
+    );
+    assert!(outcome.max_backlog <= 12 + capacity / 4, "{outcome:?}");
+}
+
 #[test]
 fn overload_keeps_the_capacity_in_use_and_the_backlog_short() {
-    for (capacity, rates, min_percent) in [
-        (1000, vec![1500], 95),
-        (1000, vec![3000], 95),
-        (1000, vec![30; 100], 95),
-        // The target delay is less than two service times.
-        (14, vec![2; 10], 85),
-    ] {
-        let mut load = Load::new(rates.len(), capacity);
-        load.run_seconds(1, &[5]);
-        load.run_seconds(4, &rates);
-        let outcome = load.run_seconds(6, &rates);
-        let result_count: u64 = outcome.result_counts.iter().sum();
-        assert!(
-            result_count >= 6 * capacity * min_percent / 100,
-            "{outcome:?}"
-        );
-        assert!(outcome.max_backlog <= 12 + capacity / 4, "{outcome:?}");
+    for rates in [&[1500][..], &[3000], &[30; 100]] {
+        check_overload(1000, rates, 95);
     }
+    check_overload(14, &[2; 10], 85);
+}
+
+/// A known issue: the target delay is less than two service times, so the window idles the worker.
+#[test]
+#[should_panic(expected = "goodput is below 95% of the capacity")]
+fn overload_keeps_a_small_capacity_in_use() {
+    check_overload(14, &[2; 10], 95);
 }
 
 #[test]
@@ -176,7 +182,7 @@ fn path_that_becomes_slow_stops_counting_as_a_backlog() {
     let mut load = Load::new(10, 1000);
     load.run_seconds(1, &[10; 10]);
     load.latency = Duration::from_millis(400);
-    load.run_seconds(9, &[10; 10]);
+    load.run_seconds(6, &[10; 10]);
     assert_eq!(load.run_seconds(3, &[10; 10]).failure_counts, [0; 10]);
 }
 
@@ -218,7 +224,7 @@ fn window_closes_while_results_stop_and_opens_afterwards() {
     load.network.set_paused(load.zone.computes[0], false);
     load.network.set_paused(load.zone.routers[0], false);
     let outcome = load.run_seconds(1, &rates);
-    assert!(outcome.max_backlog <= 60 / 2, "{outcome:?}");
+    assert!(outcome.max_backlog <= 60 / 3, "{outcome:?}");
     assert_eq!(load.run_seconds(2, &rates).failure_counts, [0; 10]);
 }
 
