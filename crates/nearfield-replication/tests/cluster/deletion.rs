@@ -81,7 +81,7 @@ fn deleted_results_never_return_from_a_replica_that_was_down() {
 }
 
 #[test]
-fn rerun_on_a_node_that_has_missed_the_deletion_is_kept() {
+pub fn rerun_on_a_node_that_has_missed_the_deletion_is_kept() {
     let mut cluster = Cluster::start(4);
     let executor = cluster.find_non_replica(0);
     cluster.expect_outcome(Call::Claim, executor, 0);

@@ -19,6 +19,12 @@ expect_detection! {
     without_ended_store_keeps_attempts: nearfield_replication::EndedStoreKeepsAttempts,
         crate::deletion::late_store_of_an_expired_result_keeps_the_attempts_made_since,
         "attempt: 1";
+    without_rerun_outlives_deletion: nearfield_replication::RerunOutlivesDeletion,
+        crate::deletion::rerun_on_a_node_that_has_missed_the_deletion_is_kept,
+        "ended with NotFound";
+    without_reset_clears_once: nearfield_replication::ResetClearsOnce,
+        crate::worker_failures::reset_whose_acknowledgements_are_lost_clears_only_once,
+        "attempt: 1";
     without_refuse_late_gap_reports: nearfield_replication::RefuseLateGapReports,
         crate::lagging_maps::survivor_cannot_be_bypassed_once_it_has_excluded_a_gap,
         "after it was saved";

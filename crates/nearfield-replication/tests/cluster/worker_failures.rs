@@ -66,7 +66,7 @@ fn two_worker_crashes_exhaust_an_identity_until_it_is_reset() {
 }
 
 #[test]
-fn reset_whose_acknowledgements_are_lost_clears_only_once() {
+pub fn reset_whose_acknowledgements_are_lost_clears_only_once() {
     let mut cluster = Cluster::start(4);
     let (executor, operator_node) = (cluster.get_replicas(0)[0], cluster.find_non_replica(0));
     for _ in 0..2 {
