@@ -181,6 +181,8 @@ class Probe:
     name: str
     expected: str
     actual: str
+    # If a request that had to run got `attempts-exhausted`: the times of its first call and reply.
+    exhaustion_interval: Sequence[float] = ()
 
 
 @dataclass(slots=True)

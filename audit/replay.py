@@ -15,6 +15,8 @@ CONCURRENCY = 32
 ACTIVE_VERSION = "1"
 # The requests that an overload left without a result overload their function again, for minutes.
 BUSY_TIMEOUT = 600
+# A function that answers only `busy` for this many seconds is blocked, which fails check 2c.
+NO_RESULT_TIMEOUT = 60
 
 
 def select_requests(history_directory: Path) -> list[tuple[str, str]]:
@@ -36,18 +38,29 @@ def select_requests(history_directory: Path) -> list[tuple[str, str]]:
     ]
 
 
+async def replay_request(
+    client: Client, key: str, version: str, result_times: dict[str, float]
+) -> None:
+    """Retries `busy` while the function has results, whose latest times are in `result_times`."""
+    start_time = client.clock.get_time()
+    while client.clock.get_time() < start_time + BUSY_TIMEOUT:
+        call = await client.call_with_retries(key, 120, 8, replayed=True, version=version)
+        if call.code == "result":
+            result_times[call.function] = call.ended_at
+        progress_time = max(start_time, result_times.get(call.function, 0))
+        if call.code != "busy" or call.ended_at > progress_time + NO_RESULT_TIMEOUT:
+            return
+
+
 def replay_requests(
     target: Target, history_directory: Path, requests: list[tuple[str, str]]
 ) -> None:
     remaining = iter(requests)
+    result_times: dict[str, float] = {}
 
     async def send_requests(client: Client) -> None:
         for key, version in remaining:
-            deadline = client.clock.get_time() + BUSY_TIMEOUT
-            while client.clock.get_time() < deadline:
-                call = await client.call_with_retries(key, 120, 8, replayed=True, version=version)
-                if call.code != "busy":
-                    break
+            await replay_request(client, key, version, result_times)
 
     async def run_senders() -> None:
         client = Client(target, history_directory)

@@ -6,6 +6,7 @@ import json
 import re
 import secrets
 import tempfile
+from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -18,7 +19,7 @@ from audit.functions import (
     format_functions_file,
 )
 from audit.records import Probe
-from audit.scenarios.scenario import Scenario
+from audit.scenarios.scenario import Scenario, ScenarioOptions
 from audit.transport import CONNECTION_ERRORS, open_connection
 
 CALLER_FUNCTION = "/audit/caller"
@@ -29,12 +30,14 @@ CONSUMERS = [IMAGE_PATH, f"call{PARENT_FUNCTION}", f"submit{JOB_FUNCTION}"]
 RESULT_SIZES = [100, 100_000, 600_000]
 RETRYABLE_STATUSES = (202, 429, 503, 504)
 RETRY_TIMEOUT = 90
+BINDINGS = {version: f"1,{CALLEE_FUNCTION}@{version}" for version in ("1", "2")}
 
 
 class Response(NamedTuple):
     status: int
     headers: dict[str, str]
     body: str
+    exhaustion_interval: Sequence[float]  # As in `Probe`.
 
 
 class ProbeScenario(Scenario):
@@ -42,8 +45,15 @@ class ProbeScenario(Scenario):
 
     topic: str
 
-    def record_probe(self, name: str, expected: object, actual: object) -> None:
-        self.client.recorder.append_record(Probe(self.topic, name, str(expected), str(actual)))
+    def __init__(self, options: ScenarioOptions) -> None:
+        super().__init__(options)
+        self._first_sent_at: dict[bytes, float] = {}
+
+    def record_probe(
+        self, name: str, expected: object, actual: object, exhaustion_interval: Sequence[float] = ()
+    ) -> None:
+        probe = Probe(self.topic, name, str(expected), str(actual), exhaustion_interval)
+        self.client.recorder.append_record(probe)
 
     async def call_function(self, function: str, params: object) -> Response:
         """`function` may end in a query string."""
@@ -55,6 +65,7 @@ class ProbeScenario(Scenario):
         headers = {"Authorization": f"Bearer {target.tokens[0]}"}
         headers |= {"Nearfield-Input": reference} if reference else {}
         body, deadline = json.dumps(params).encode(), get_time() + RETRY_TIMEOUT
+        first_sent_at = self._first_sent_at.setdefault(body, get_time())
         while get_time() < deadline:
             with contextlib.suppress(asyncio.TimeoutError, *CONNECTION_ERRORS):
                 edge = self.random.choice(target.edges)
@@ -64,7 +75,9 @@ class ProbeScenario(Scenario):
                     status, response_headers = await connection.read_head()
                     content = await connection.read_body(response_headers)
                 if status not in RETRYABLE_STATUSES:
-                    return Response(status, response_headers, content.decode())
+                    is_exhausted = status == 500 and b'"attempts-exhausted"' in content
+                    interval = (first_sent_at, get_time()) if is_exhausted else ()
+                    return Response(status, response_headers, content.decode(), interval)
             await asyncio.sleep(0.3)
         raise TimeoutError(f"{path} {params} had no final reply within {RETRY_TIMEOUT} s")
 
@@ -76,6 +89,7 @@ class ReferenceDeletionScenario(ProbeScenario):
 
     async def run_steps(self) -> None:
         self._first_index = self.random.randrange(len(RESULT_SIZES) * len(CONSUMERS))
+        self._saved_requests: set[tuple[str, str, str]] = set()
         await self.repeat_step(0.7, self._delete_referenced_result)
 
     async def _delete_referenced_result(self, index: int) -> None:
@@ -83,7 +97,9 @@ class ReferenceDeletionScenario(ProbeScenario):
         consumer = CONSUMERS[consumer_index]
         size = RESULT_SIZES[size_index % len(RESULT_SIZES)]
         params = {"name": secrets.token_hex(6), "padding_bytes": size}
-        source = await self.call_function(f"{PROGRAM_FUNCTION}?content=false", params)
+        source = await self._compute_source(params)
+        if source.status != 200:
+            return
 
         async def use_source(probe: str, name: str, status: int, path: str = IMAGE_PATH) -> None:
             probe = f"{probe}, of {size} bytes, after {consumer}"
@@ -98,10 +114,16 @@ class ReferenceDeletionScenario(ProbeScenario):
         await use_source("digest of a deleted result", "digest", 424)
         await use_source("reference to a deleted result", "after", 424)
         await use_source("result of a deleted input", "before", 200, consumer)
-        renewed = await self.call_function(f"{PROGRAM_FUNCTION}?content=false", params)
+        renewed = await self._compute_source(params)
         await use_source("reference to replaced bytes", "after", 424)
         source = renewed
-        await use_source("reference to a recomputed result", "after", 200)
+        if source.status == 200:
+            await use_source("reference to a recomputed result", "after", 200)
+
+    async def _compute_source(self, params: object) -> Response:
+        source = await self.call_function(f"{PROGRAM_FUNCTION}?content=false", params)
+        self.record_probe(f"source {params}", 200, source.status, source.exhaustion_interval)
+        return source
 
     async def _use_input(
         self, probe: str, path: str, source: Response, name: str, status: int
@@ -115,7 +137,11 @@ class ReferenceDeletionScenario(ProbeScenario):
         response = await self.send_request(path, params, reference)
         expected = (status, digest if status == 200 else "")
         actual = (response.status, response.body if response.status == 200 else "")
-        self.record_probe(f"{probe}: {params}", expected, actual)
+        must_run = status == 200 and (path, digest, name) not in self._saved_requests
+        interval = response.exhaustion_interval if must_run else ()
+        self.record_probe(f"{probe}: {params}", expected, actual, interval)
+        if response.status == 200:
+            self._saved_requests.add((path, digest, name))
 
 
 class RollbackScenario(ProbeScenario):
@@ -143,19 +169,23 @@ class RollbackScenario(ProbeScenario):
             name = self._choose_name()
             for version, *share in (["2"], ["1"], ["2", "--share", "50%"], ["1"]):
                 await self.repeat_command("function", "activate", CALLEE_FUNCTION, version, *share)
-                bindings = await asyncio.gather(*(self._call_caller(name) for _ in range(4)))
-                for binding in [] if share else bindings:
-                    expected = f"1,{CALLEE_FUNCTION}@{version}"
-                    self.record_probe(f"binding of {name} after activation", expected, binding)
+                binding = "" if share else BINDINGS[version]
+                await asyncio.gather(*(self._call_caller(name, binding) for _ in range(4)))
 
-    async def _call_caller(self, name: str) -> str:
-        """Returns the binding, or a failure's body. Activations fall between the two stages."""
+    async def _call_caller(self, name: str, expected_binding: str = "") -> None:
+        """Activations fall between the two stages."""
         stages = [{"name": name, "stage": stage, "run_ms": 150} for stage in range(2)]
         params = {"callee": CALLEE_FUNCTION, "callee_params": stages}
-        _, headers, body = await self.call_function(CALLER_FUNCTION, params)
-        binding = headers.get("nearfield-version", body)
+        bindings = [expected_binding] if expected_binding else list(BINDINGS.values())
+        is_saved = all((name, binding) in self._first_results for binding in bindings)
+        status, headers, body, interval = await self.call_function(CALLER_FUNCTION, params)
+        if status != 200:
+            self.record_probe(f"reply to {name}", "a result", body, () if is_saved else interval)
+            return
+        binding = headers["nearfield-version"]
+        if expected_binding:
+            self.record_probe(f"binding of {name} after activation", expected_binding, binding)
         versions = re.findall(r"version=(\w+);", body)
         self.record_probe(f"callees of {name}", [binding.rpartition("@")[2]] * 2, versions)
         first_result = self._first_results.setdefault((name, binding), body)
         self.record_probe(f"result of {name} under {binding}", first_result, body)
-        return binding
