@@ -50,7 +50,8 @@ _MAX_MESSAGE_LENGTH = 2048
 _READ_BUFFER_BYTES = 128 << 10
 _STEP_REPORT_INTERVAL = 0.1
 _UNREACHABLE_ERRNOS = {errno.EHOSTDOWN, errno.EHOSTUNREACH, errno.ENETDOWN, errno.ENETUNREACH}
-# A full or failing disk, or a lack of descriptors, is a fault of the host and not of the request.
+# A full or failing disk, or a lack of descriptors, is not the request's fault. It may be the
+# worker's, as after a leak.
 _HOST_FAULT_ERRNOS = {
     errno.EDQUOT,
     errno.EIO,
@@ -391,11 +392,16 @@ def _is_transient(error: BaseException) -> bool:
     replies = sys.modules.get("nearfield._replies")
     return any(
         isinstance(cause, (TransientError, socket.gaierror))
-        or (isinstance(cause, OSError) and cause.errno in _UNREACHABLE_ERRNOS | _HOST_FAULT_ERRNOS)
+        or (isinstance(cause, OSError) and cause.errno in _UNREACHABLE_ERRNOS)
+        or _is_host_fault(cause)
         or (replies is not None and isinstance(cause, replies.CallError) and cause.retryable)
         or any(_TRANSIENT_CLASS_NAME.search(base.__name__) for base in type(cause).__mro__)
         for cause in _list_causes(error)
     )
+
+
+def _is_host_fault(error: BaseException) -> bool:
+    return isinstance(error, OSError) and error.errno in _HOST_FAULT_ERRNOS
 
 
 def _list_causes(error: BaseException) -> list[BaseException]:
@@ -664,6 +670,8 @@ def _encode_error(request_id: int, error: Exception) -> bytes:
     # A message may quote a file name with lone surrogates, which the node's parser refuses.
     text = f"{type(error).__name__}: {error}"[:_MAX_MESSAGE_LENGTH]
     message = {"type": "error", "id": request_id, "message": text.encode(errors="replace").decode()}
+    if any(_is_host_fault(cause) for cause in _list_causes(error)):
+        message["local_fault"] = True
     return _encode_line(message | {"transient": True} if _is_transient(error) else message)
 
 

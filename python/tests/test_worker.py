@@ -106,6 +106,7 @@ class Node:
             self.progress_messages.append(message)
         if message["type"] == "error":
             prefix = "transient " if message.get("transient") else ""
+            prefix += "local " if message.get("local_fault") else ""
             return message["id"], prefix + str(message["message"])
         return message["id"], self._reader.read(message["length"])
 
@@ -222,6 +223,12 @@ def test_only_errors_that_a_retry_may_avoid_are_transient(node: Node) -> None:
     }.items():
         message = str(node.run_request(action="evaluate", code=code))
         assert message.startswith("transient ") == is_transient, message
+
+
+def test_a_lack_of_descriptors_is_a_local_fault_and_an_outage_is_not(node: Node) -> None:
+    for name, prefix in [("EMFILE", "transient local OSError"), ("ENETDOWN", "transient OSError")]:
+        message = node.run_request(action="evaluate", code=f"OSError(errno.{name}, '')")
+        assert str(message).startswith(prefix)
 
 
 def test_each_request_of_a_batch_has_its_own_outcome() -> None:

@@ -31,6 +31,8 @@ pub(crate) struct Run {
     pub params: Bytes,
     pub blobs: Vec<([u8; 32], Bytes)>,
     pub traceparent: Option<Traceparent>,
+    /// The worker has reported that its own state may have caused the run's transient error.
+    pub has_local_fault: bool,
     context: Rc<RunnerContext>,
     fraction: Cell<Option<f32>>,
     /// How much longer the function's last report counts as progress.
@@ -51,6 +53,7 @@ impl Run {
             params,
             blobs,
             traceparent,
+            has_local_fault: false,
             context,
             fraction: Cell::new(None),
             remaining_heartbeat: Cell::default(),

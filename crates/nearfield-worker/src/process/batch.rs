@@ -112,13 +112,16 @@ impl PendingBatch {
                     id,
                     mut message,
                     transient,
+                    local_fault,
                 } => {
                     message.truncate(message.floor_char_boundary(MAX_MESSAGE_BYTES));
                     let execution_result = match transient {
                         true => ExecutionResult::Transient(message),
                         false => ExecutionResult::Error(message),
                     };
-                    return Ok((self.take_run(id)?, execution_result));
+                    let mut run = self.take_run(id)?;
+                    run.has_local_fault = local_fault;
+                    return Ok((run, execution_result));
                 }
                 WorkerMessage::Ready { .. } => {
                     return Err(ProtocolError::Violation(

@@ -16,7 +16,7 @@ const MIN_ERROR_RATE: f32 = 0.4;
 /// How many times its peers' error rate a worker must have.
 const MIN_PEER_RATE_RATIO: f32 = 8.0;
 const MIN_PEER_WEIGHT: f32 = 1.5;
-/// This many consecutive saved errors need no comparison with a peer.
+/// This many consecutive saved errors or local faults need no comparison with a peer.
 const MAX_CONSECUTIVE_ERRORS: u32 = 16;
 /// A replacement whose first requests all succeed shows that its predecessor was at fault.
 const CONFIRMING_RESULT_COUNT: u32 = 4;
@@ -53,7 +53,12 @@ impl PoolHealth {
         self.histories[index] = History::default();
     }
 
-    pub fn record_result(&mut self, index: usize, execution_result: &ExecutionResult) {
+    pub fn record_result(
+        &mut self,
+        index: usize,
+        execution_result: &ExecutionResult,
+        has_local_fault: bool,
+    ) {
         let history = &mut self.histories[index];
         history.total_weight = history.total_weight * DECAY + 1.0;
         history.error_weight *= DECAY;
@@ -68,7 +73,7 @@ impl PoolHealth {
             history.unconfirmed_count = 0;
             // An outage of a database fails every request on every worker.
             history.consecutive_errors +=
-                u32::from(matches!(execution_result, ExecutionResult::Error(_)));
+                u32::from(has_local_fault || matches!(execution_result, ExecutionResult::Error(_)));
         }
     }
 
@@ -120,7 +125,7 @@ mod tests {
         let mut generations = vec![0; worker_count];
         let is_followed_by_replacement = |request_index: &usize| {
             let index = request_index % worker_count;
-            health.record_result(index, &choose_ending(index, generations[index]));
+            health.record_result(index, &choose_ending(index, generations[index]), false);
             let now = Time::ZERO + Duration::from_millis(10 * *request_index as u64);
             let is_replaced = health.decide_replacement(index, now);
             generations[index] += u32::from(is_replaced);

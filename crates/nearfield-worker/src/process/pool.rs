@@ -153,10 +153,10 @@ impl WorkerPool {
             true => self.set_state(index, WorkerState::Restarting),
             false => self.set_state(index, WorkerState::Starting),
         };
-        let record_result = |execution_result: &ExecutionResult| {
+        let record_result = |run: &Run, execution_result: &ExecutionResult| {
             self.health
                 .borrow_mut()
-                .record_result(index, execution_result)
+                .record_result(index, execution_result, run.has_local_fault)
         };
         self.accepts_batches.set(worker.accepts_batches);
         self.set_state(index, WorkerState::Idle);
@@ -184,7 +184,7 @@ impl WorkerPool {
             };
             let is_queue_empty = self.queue.borrow().is_empty();
             let on_reply = |run: Run, execution_result| {
-                record_result(&execution_result);
+                record_result(&run, &execution_result);
                 run.end(execution_result)
             };
             match worker
@@ -194,7 +194,7 @@ impl WorkerPool {
                 BatchEnd::Answered(run, execution_result) => {
                     // A condemned worker's last request says nothing about its replacement.
                     if !is_unhealthy {
-                        record_result(&execution_result);
+                        record_result(&run, &execution_result);
                         is_unhealthy =
                             (self.health.borrow_mut()).decide_replacement(index, read_clock());
                     }

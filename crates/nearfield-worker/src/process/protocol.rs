@@ -47,6 +47,8 @@ pub(super) enum WorkerMessage {
         message: String,
         #[serde(default)]
         transient: bool,
+        #[serde(default)]
+        local_fault: bool,
     },
 }
 

@@ -85,6 +85,19 @@ fn a_faulty_worker_is_replaced_and_its_neighbour_continues() {
 }
 
 #[test]
+fn transient_errors_replace_a_lone_worker_only_if_they_are_local_faults() {
+    for is_local in [true, false] {
+        let handler = format!(
+            r#"echo '{{"type":"error","id":'$id',"message":"'$$'","transient":true,"local_fault":{is_local}}}' >&0"#
+        );
+        let mut runner = TestRunner::new(Worker, &build_worker_script("", &handler), |_| {});
+        let messages = [(); 17].map(|()| runner.run_execution("{}").unwrap_err());
+        assert_eq!(messages[0], messages[15]);
+        assert_eq!(messages[0] != messages[16], is_local);
+    }
+}
+
+#[test]
 fn max_runtime_replaces_a_hung_worker_and_excludes_startup() {
     let script = format!("sleep 1.2; {}", build_faulty_worker());
     let mut runner = TestRunner::new(Worker, &script, |function| {
