@@ -15,7 +15,7 @@ curl's timeout as their outcome. The Python client did so in 2 of 300.
 **Rejected.** Settling only on outcomes that were saved before the call. Every real error of a parent would first be `unavailable` and
 run twice, with no fault. Nacks and event streams also do not say whether their outcome was saved earlier.
 
-**Cost.** A parent that never reads an HTTP reply never has its error saved. Each HTTP connection uses one more descriptor, and a few
+**Cost.** A parent that never reads an HTTP reply needs [more runs](parent-error-never-saved.md) to have its error saved. Each HTTP connection uses one more descriptor, and a few
 system calls at a run's end, which were not measured. A client that reads a timely reply and then discards it on a private timer cannot be
 told from a function that fails on the reply's content. That includes curl over TLS when it times out just before the last record, which it
 reads while it closes. With callees of 180 to 200 ms and a 200 ms timeout, 1 of 840 such requests still had a saved error, against 60 before.

@@ -11,7 +11,7 @@ does. For HTTP clients in any language, a connection that has delivered no reque
 **Rejected.** Counting unfinished NDN handshakes. The clients connect before any call, so a program that refuses its input at once
 would never have its error saved.
 
-**Cost.** A parent that opens an HTTP connection to the gateway and never uses it has no error saved. A Rust program, or a Python program
+**Cost.** A parent that opens an HTTP connection to the gateway and never uses it needs [more runs](parent-error-never-saved.md) to have its error saved. A Rust program, or a Python program
 that catches the exception, must still exit with 75 itself.
 
 **Tests.** `python/tests/test_exit_status.py`, and `an_error_is_not_saved_after_a_connection_that_delivered_no_request` in

@@ -199,7 +199,8 @@ fn begin_run(driver: &Driver, executions: &[nearfield_executor::Execution]) {
         executor.get_routes(),
         (executions.iter()).flat_map(|execution| execution.blobs.iter().cloned()),
     );
-    (driver.gateway).begin_run(executions.iter().map(|execution| execution.id), run);
+    let members = (executions.iter()).map(|execution| (execution.id, execution.identity.clone()));
+    driver.gateway.begin_run(members, run);
 }
 
 /// Must precede every execution, which then waits in the runner for a stopped version's workers.

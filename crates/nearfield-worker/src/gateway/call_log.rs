@@ -42,7 +42,9 @@ struct OpenCall {
 #[derive(Default)]
 pub(crate) struct CallLog {
     open_calls: RefCell<BTreeMap<CallId, OpenCall>>,
-    call_count: Cell<u64>,
+    pub call_count: Cell<u64>,
+    /// The HTTP connections that have delivered no request.
+    pub unused_connection_count: Cell<usize>,
     /// No later reply clears it, since the function may already have acted on it.
     unsettled_call: RefCell<Option<UnsettledCall>>,
     receipts: RefCell<Vec<Weak<ReplyReceipt>>>,
@@ -112,6 +114,15 @@ impl CallLog {
         if let Some(OpenCall { callee, .. }) = self.open_calls.borrow().values().next() {
             let description = format!("its call of {callee:.200} had no outcome yet");
             return Some(UnsettledCall::new(description));
+        }
+        None
+    }
+
+    /// Returns a sign of an HTTP client's timeout that some clients also leave without one.
+    pub fn find_suspected_timeout(&self) -> Option<UnsettledCall> {
+        if self.unused_connection_count.get() > 0 {
+            let description = "it connected for a call that had no outcome yet";
+            return Some(UnsettledCall::new(description.into()));
         }
         (self.receipts.borrow().iter()).find_map(|receipt| receipt.upgrade()?.find_unread_reply())
     }

@@ -18,7 +18,7 @@ use nearfield_transport::http::{
     Request, Response, create_failure_response, create_server_builder, discard_body, find_token,
     find_traceparent,
 };
-use nearfield_transport::{BoxedStream, YieldingStream};
+use nearfield_transport::{BoxedStream, YieldingStream, spawn_task};
 use nearfield_wire::limits::DEFAULT_DEADLINE;
 use nearfield_wire::{ErrorCode, Failure, FunctionName, Lineage, Reference, Traceparent};
 use percent_encoding::percent_decode_str;
@@ -50,7 +50,7 @@ pub(crate) async fn relay_connection(
     mut stream: BoxedStream,
 ) -> io::Result<()> {
     let run = session.run.borrow().clone();
-    let expected_call = Cell::new(run.upgrade().and_then(|run| run.expect_call()));
+    let is_unused = Cell::new(run.upgrade().is_some_and(|run| run.expect_call()));
     let receipt = ReplyReceipt::new(stream.get_socket().expect("the stream was accepted"))?;
     if let Some((tls, _)) = session.get_credentials() {
         stream = tls.accept_https(stream).await?;
@@ -62,8 +62,10 @@ pub(crate) async fn relay_connection(
         truncation: Notify::new(),
     });
     let service = service_fn(|request| {
-        if let Some((run, id)) = run.upgrade().zip(expected_call.take()) {
-            run.calls.close_call(&id);
+        if is_unused.take()
+            && let Some(run) = run.upgrade()
+        {
+            (run.calls.unused_connection_count).update(|count| count - 1);
         }
         Box::pin(async move {
             let response = connection.relay_request(request).await;
@@ -116,9 +118,8 @@ impl Connection {
             Ok(response) => response,
             Err(failure) => return Err(call.fail(failure)),
         };
-        let content_type = response.headers().get(header::CONTENT_TYPE);
         Ok(match response.status() {
-            StatusCode::OK if content_type.is_some_and(|value| value == "text/event-stream") => {
+            StatusCode::OK if is_event_stream(&response) => {
                 let mut filter = EventFilter::new(call);
                 self.relay_body(response, move |chunk| filter.filter_chunk(chunk))
             }
@@ -214,6 +215,17 @@ impl Connection {
         (health.fail_on_silence(body.edge_index, body.read_chunk())).await
     }
 
+    /// Reads the rest of `body` in the background, which returns its connection to the pool.
+    fn drain_body(&self, mut body: EdgeBody) {
+        let health = self.session.gateway.edge_health.clone();
+        spawn_task(async move {
+            while let Ok(Some(_)) = health
+                .fail_on_silence(body.edge_index, body.read_chunk())
+                .await
+            {}
+        });
+    }
+
     async fn read_failure(&self, mut body: EdgeBody) -> Failure {
         let mut content = Vec::new();
         loop {
@@ -246,10 +258,12 @@ impl Connection {
         response: EdgeResponse,
         filter: impl FnMut(Bytes) -> Option<Bytes> + 'static,
     ) -> Response {
+        let is_event_stream = is_event_stream(&response);
         response.map(|body| {
             let relay = BodyRelay {
                 connection: self.clone(),
-                body,
+                body: Some(body),
+                is_event_stream,
                 filter,
                 last_part: None,
             };
@@ -263,7 +277,9 @@ impl Connection {
 
 struct BodyRelay<F> {
     connection: Rc<Connection>,
-    body: EdgeBody,
+    /// `None` after an event stream's last event.
+    body: Option<EdgeBody>,
+    is_event_stream: bool,
     filter: F,
     /// The end of a reply, which gets a TLS record of its own. A client that has timed out reads one
     /// record while it closes the connection, and must not seem to have read the reply.
@@ -279,7 +295,7 @@ impl<F: FnMut(Bytes) -> Option<Bytes>> BodyRelay<F> {
         }
         let connection = &self.connection;
         loop {
-            let Ok(chunk) = connection.read_chunk(&mut self.body).await else {
+            let Ok(chunk) = connection.read_chunk(self.body.as_mut()?).await else {
                 connection.truncation.notify_one();
                 return std::future::pending().await;
             };
@@ -288,10 +304,18 @@ impl<F: FnMut(Bytes) -> Option<Bytes>> BodyRelay<F> {
                 if is_last && connection.session.get_credentials().is_some() {
                     self.last_part = Some(chunk.split_off(chunk.len() / 2));
                 }
+                // A client may stop at the last event, so the body's terminator shares its write.
+                if let Some(body) = self.body.take_if(|_| is_last && self.is_event_stream) {
+                    connection.drain_body(body);
+                }
                 return Some(chunk);
             }
         }
     }
+}
+
+fn is_event_stream(response: &EdgeResponse) -> bool {
+    (response.headers().get(header::CONTENT_TYPE)).is_some_and(|value| value == "text/event-stream")
 }
 
 fn add_deadline(

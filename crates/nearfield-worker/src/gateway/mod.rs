@@ -22,6 +22,7 @@ mod ndn;
 mod parent;
 mod reply_receipt;
 mod session;
+mod suspected_timeouts;
 mod websocket;
 
 use std::cell::RefCell;
@@ -31,6 +32,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use nearfield_transport::LoopbackTls;
+use nearfield_wire::Identity;
 
 use crate::gateway::body_budget::BodyBudget;
 pub use crate::gateway::call_log::UnsettledCall;
@@ -40,6 +42,7 @@ pub use crate::gateway::edges::Edges;
 pub use crate::gateway::endpoint::Endpoint;
 use crate::gateway::http_pool::HttpPool;
 pub use crate::gateway::parent::ParentRun;
+use crate::gateway::suspected_timeouts::SuspectedTimeouts;
 
 pub struct Gateway {
     edges: Rc<Edges>,
@@ -50,6 +53,9 @@ pub struct Gateway {
     tls: Option<(LoopbackTls, PathBuf)>,
     /// By execution ID. The members of a batch share one.
     runs: RefCell<HashMap<u64, Rc<ParentRun>>>,
+    /// By execution ID.
+    identities: RefCell<HashMap<u64, Identity>>,
+    suspected_timeouts: RefCell<SuspectedTimeouts>,
 }
 
 impl Gateway {
@@ -64,13 +70,17 @@ impl Gateway {
             body_budget: BodyBudget::new(),
             tls,
             runs,
+            identities: RefCell::default(),
+            suspected_timeouts: RefCell::default(),
         })
     }
 
-    pub fn begin_run(&self, execution_ids: impl IntoIterator<Item = u64>, run: ParentRun) {
+    pub fn begin_run(&self, executions: impl IntoIterator<Item = (u64, Identity)>, run: ParentRun) {
         let run = Rc::new(run);
-        let entries = execution_ids.into_iter().map(|id| (id, run.clone()));
-        self.runs.borrow_mut().extend(entries);
+        for (id, identity) in executions {
+            self.runs.borrow_mut().insert(id, run.clone());
+            self.identities.borrow_mut().insert(id, identity);
+        }
     }
 
     /// Returns whether a call of the execution has advanced within the last `interval`.
@@ -93,7 +103,11 @@ impl Gateway {
     /// Returns a call that may have caused the execution's failure, and need not do so again.
     pub fn end_execution(&self, execution_id: u64) -> Option<UnsettledCall> {
         let run = self.runs.borrow_mut().remove(&execution_id)?;
-        let unsettled_call = run.find_unsettled_call();
+        let identity =
+            (self.identities.borrow_mut().remove(&execution_id)).expect("each run has an identity");
+        let unsettled_call = run.find_unsettled_call(|| {
+            (self.suspected_timeouts.borrow_mut()).record_run(&identity, run.calls.call_count.get())
+        });
         // The other members of a batch have `max_runtime` from the latest reply.
         run.restart_clock();
         unsettled_call

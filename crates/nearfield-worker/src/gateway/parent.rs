@@ -136,8 +136,17 @@ impl ParentRun {
         self.longest_pause.update(|longest| longest.max(pause));
     }
 
-    pub(crate) fn find_unsettled_call(&self) -> Option<UnsettledCall> {
+    /// `is_recurring` is called for a suspected timeout, and dismisses it.
+    pub(crate) fn find_unsettled_call(
+        &self,
+        is_recurring: impl FnOnce() -> bool,
+    ) -> Option<UnsettledCall> {
         (self.calls.find_unsettled_call())
+            .or_else(|| {
+                self.calls
+                    .find_suspected_timeout()
+                    .filter(|_| !is_recurring())
+            })
             .or_else(|| Some(UnsettledCall::new(self.describe_delay()?)))
     }
 
@@ -228,12 +237,11 @@ impl ParentRun {
     }
 
     /// Records the call for which an HTTP client has connected, since it may fail before it arrives.
-    pub(crate) fn expect_call(&self) -> Option<CallId> {
-        let open_call = || {
-            self.calls
-                .open_call(Vec::new(), "an unknown function", Instant::now())
-        };
-        (!self.callees.is_empty()).then(open_call)
+    /// Returns false if the run may make no call.
+    pub(crate) fn expect_call(&self) -> bool {
+        let may_call = !self.callees.is_empty();
+        (self.calls.unused_connection_count).update(|count| count + usize::from(may_call));
+        may_call
     }
 
     /// Records a forbidden call that preceded the run's start, and that the run may have made.

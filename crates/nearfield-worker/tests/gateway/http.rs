@@ -191,3 +191,55 @@ fn an_error_is_not_saved_after_a_connection_that_delivered_no_request() {
         fixture.assert_unsettled("no outcome");
     });
 }
+
+#[test]
+fn an_event_streams_terminator_arrives_with_its_last_event() {
+    run_test(async |fixture| {
+        let mut function = send_call(fixture, "").await;
+        let mut edge = accept_call(&fixture.edges[0]).await;
+        edge.write_all(EVENT_STREAM_START).await.unwrap();
+        edge.write_all(b"18\r\nevent: result\ndata: []\n\n\r\n")
+            .await
+            .unwrap();
+        read_until(&mut function, "[]\n\n").await;
+        let mut rest = Vec::new();
+        function.read_buf(&mut rest).await.unwrap();
+        assert_eq!(rest, LAST_CHUNK.as_bytes());
+        fixture.assert_calls_settled();
+    });
+}
+
+#[test]
+fn an_error_is_saved_at_the_third_run_with_an_unread_body_or_a_spare_connection() {
+    for has_spare_connection in [false, true] {
+        run_test(async |fixture| {
+            let serving = serve_edge(&fixture.edges[0], async |stream| {
+                stream.write_all(RESULT).await.is_ok()
+            });
+            let calling = async {
+                for (callee_version, is_saved) in
+                    [("1", false), ("1", false), ("2", false), ("1", true)]
+                {
+                    fixture.begin_run(callee_version);
+                    if has_spare_connection {
+                        fixture.connect_function("NEARFIELD_HTTP_EDGES", 0).await;
+                    }
+                    let mut function = send_call(fixture, "").await;
+                    let (delimiter, expected_text) = match has_spare_connection {
+                        true => ("done", "no outcome"),
+                        false => ("200 OK", "did not read"),
+                    };
+                    read_until(&mut function, delimiter).await;
+                    match is_saved {
+                        true => fixture.assert_calls_settled(),
+                        false => fixture.assert_unsettled(expected_text),
+                    }
+                }
+            };
+            tokio::select! {
+                _ = serving => panic!("the gateway has closed a pending call's connection"),
+                () = calling => {}
+            }
+        });
+    }
+}

@@ -7,7 +7,7 @@ use nearfield_membership::function::{FunctionConfig, FunctionKind};
 use nearfield_transport::create_runtime;
 use nearfield_wire::config::NodeConfig;
 use nearfield_wire::link::{FunctionRoute, VersionRoute};
-use nearfield_wire::{Lineage, Role};
+use nearfield_wire::{IdentityRef, Lineage, Role};
 use nearfield_worker::gateway::{Edges, Endpoint, Gateway, ParentRun};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -70,7 +70,13 @@ impl Fixture {
         let version = format!("1,{CALLEE}@{callee_version}");
         let (lineage, blobs) = (Lineage::default(), std::iter::empty());
         let run = ParentRun::new(&config, version.as_bytes(), lineage, &[route], blobs);
-        self.gateway.begin_run([EXECUTION_ID], run);
+        let identity = IdentityRef {
+            function: config.name.as_bytes(),
+            version: version.as_bytes(),
+            params: b"\xa0",
+        };
+        self.gateway
+            .begin_run([(EXECUTION_ID, identity.to_identity())], run);
         self.endpoint.set_execution(EXECUTION_ID);
     }
 
