@@ -2,12 +2,13 @@
 //! from the node's, and under Landlock the node's may be an ancestor of a protected path.
 
 use std::env;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use sha2::{Digest, Sha256};
 use tokio::process::Command;
 
 use crate::context::FunctionContext;
+use crate::sandbox::{Sandbox, SandboxMechanism};
 
 /// Python finds the packages of `pip install --user` there, and by default in `~/.local`.
 const PYTHON_USER_BASE_VARIABLE: &str = "PYTHONUSERBASE";
@@ -32,7 +33,7 @@ pub(super) async fn create_directory(function: &FunctionContext) -> Result<PathB
 }
 
 /// Gives `command` the Python user base of the node's user, and returns it. All functions import
-/// code from there, so it is shared only if it exists, which lets the sandbox make it read-only.
+/// code from there, so it is shared only if its `lib` exists, which the sandbox can then protect.
 pub(super) async fn share_python_user_base(
     function: &FunctionContext,
     command: &mut Command,
@@ -41,7 +42,8 @@ pub(super) async fn share_python_user_base(
         let directory = (env::var_os(PYTHON_USER_BASE_VARIABLE).map(PathBuf::from))
             .or_else(|| Some(env::home_dir()?.join(".local")))?;
         let directory = std::path::absolute(directory).ok()?;
-        std::fs::create_dir_all(&directory).ok()?;
+        std::fs::create_dir_all(directory.join("lib")).ok()?;
+        let _ = std::fs::create_dir(directory.join("bin"));
         Some(directory)
     });
     let directory = creation.await.expect("the creation does not panic");
@@ -52,4 +54,63 @@ pub(super) async fn share_python_user_base(
         };
     }
     directory
+}
+
+/// Makes the modules and scripts in the Python user base `directory` read-only.
+pub(super) fn protect_python_user_base(
+    sandbox: &mut Sandbox,
+    directory: PathBuf,
+    temporary_directory: &Path,
+) {
+    let code_paths = ["lib", "bin"].map(|name| directory.join(name));
+    if sandbox.mechanism == Some(SandboxMechanism::Landlock) {
+        // Landlock denies new files in each ancestor of a protected path.
+        let resolve_path = |path: &Path| path.canonicalize().unwrap_or_else(|_| path.into());
+        let temporary_directory = resolve_path(temporary_directory);
+        let is_temporary = |path: &PathBuf| path.starts_with(&temporary_directory);
+        if is_temporary(&resolve_path(&directory))
+            && !sandbox.list_protected_paths().iter().any(is_temporary)
+        {
+            return;
+        }
+    } else {
+        // A mount point cannot be renamed and replaced.
+        sandbox.writable_directories.push(directory);
+    }
+    sandbox.read_only_paths.extend(code_paths);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_code_in_the_user_base_is_read_only() {
+        let mut sandbox = Sandbox::default();
+        protect_python_user_base(&mut sandbox, "/base".into(), Path::new("/tmp"));
+        assert_eq!(
+            sandbox.read_only_paths,
+            ["/base/lib", "/base/bin"].map(PathBuf::from)
+        );
+        assert_eq!(sandbox.writable_directories, [Path::new("/base")]);
+    }
+
+    #[test]
+    fn protecting_the_user_base_does_not_deny_temporary_files() {
+        let temporary_directory = tempfile::tempdir().unwrap();
+        let root = temporary_directory.path().canonicalize().unwrap();
+        for (directory, hidden_directories, is_protected) in [
+            (root.join("home/.local"), vec![], false),
+            (root.join("home/.local"), vec![root.clone()], true),
+            ("/home/user/.local".into(), vec![], true),
+        ] {
+            let mut sandbox = Sandbox {
+                mechanism: Some(SandboxMechanism::Landlock),
+                hidden_directories,
+                ..Sandbox::default()
+            };
+            protect_python_user_base(&mut sandbox, directory, &root);
+            assert_eq!(!sandbox.read_only_paths.is_empty(), is_protected);
+        }
+    }
 }

@@ -153,12 +153,9 @@ impl ProcessTree {
         if let Some(mut sandbox) = function.runner.options.sandbox.clone() {
             let mechanism = choose_mechanism(&function.runner, &sandbox).await?;
             sandbox.mechanism = Some(mechanism);
-            // Landlock denies new files beside a protected path, which with `HOME=/tmp` would leave
-            // functions without temporary files.
-            let is_protectable = |path: &PathBuf| {
-                mechanism != SandboxMechanism::Landlock || path.parent() != Some(&env::temp_dir())
-            };
-            (sandbox.read_only_paths).extend(python_user_base.filter(is_protectable));
+            if let Some(directory) = python_user_base {
+                home::protect_python_user_base(&mut sandbox, directory, &env::temp_dir());
+            }
             sandbox.writable_directories.push(home_directory);
             sandbox.writable_directories.extend(blob_directory);
             command.env(SANDBOX_VARIABLE, sandbox.to_json()?);

@@ -57,7 +57,7 @@ impl Sandbox {
         (self.mechanism == Some(SandboxMechanism::Landlock)).then(|| ModeGuard::new(self))
     }
 
-    fn list_protected_paths(&self) -> Vec<PathBuf> {
+    pub(crate) fn list_protected_paths(&self) -> Vec<PathBuf> {
         resolve_paths(&[&self.hidden_directories[..], &self.read_only_paths].concat())
     }
 

@@ -243,7 +243,10 @@ fn the_shared_python_user_base_is_read_only() {
     // The variable is unset if the node cannot create the directory.
     let script = r#"
         [ "$PYTHONUSERBASE" ] && mkdir -p "$PYTHONUSERBASE" || exit 0
-        if path=$(mktemp -p "$PYTHONUSERBASE"); then rm "$path"; echo writable; fi
+        for name in lib bin; do
+            mkdir -p "$PYTHONUSERBASE/$name"
+            if path=$(mktemp -p "$PYTHONUSERBASE/$name"); then rm "$path"; echo writable; fi
+        done
     "#;
     for mechanism in MECHANISMS {
         let sandbox = Sandbox {
