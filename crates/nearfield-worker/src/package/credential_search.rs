@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 use std::fs::{self, File};
-use std::io::{self, BufReader, Read, Write};
+use std::io::{self, BufReader, Read, Seek, Write};
 use std::path::Path;
 use std::sync::LazyLock;
 
@@ -19,6 +19,8 @@ const READ_BYTES: u64 = 1 << 20;
 /// Each archive and each compression is a level, so a `.tar.gz` file has two.
 const MAX_NESTING_DEPTH: usize = 8;
 const HEADER_BYTES: u64 = 512;
+/// The largest window of `zstd --long`.
+const MAX_ZSTANDARD_WINDOW_LOG: u32 = if usize::BITS == 64 { 31 } else { 30 };
 
 /// Matches a P-256 or Ed25519 key in PKCS #8, which are the kinds that a cluster has, or a JSON Web
 /// Token with an Ed25519 signature. The key may be in a string literal.
@@ -37,10 +39,12 @@ enum Format {
     Bzip2,
     Xz,
     Zstandard,
+    /// A Python zip application starts with the line that names its interpreter.
+    Script,
 }
 
 /// Each format's magic number, and its offset.
-const SIGNATURES: [(Format, &[u8], usize); 7] = [
+const SIGNATURES: [(Format, &[u8], usize); 9] = [
     (Format::Elf, b"\x7fELF", 0),
     (Format::Zip, b"PK\x03\x04", 0),
     (Format::Gzip, b"\x1f\x8b\x08", 0),
@@ -48,6 +52,9 @@ const SIGNATURES: [(Format, &[u8], usize); 7] = [
     (Format::Xz, b"\xfd7zXZ\0", 0),
     (Format::Zstandard, b"\x28\xb5\x2f\xfd", 0),
     (Format::Tar, b"ustar", 257),
+    // A skippable frame, as `pzstd` writes. Its first byte varies.
+    (Format::Zstandard, b"\x2a\x4d\x18", 1),
+    (Format::Script, b"#!", 0),
 ];
 
 fn detect_format(header: &[u8]) -> Option<Format> {
@@ -105,9 +112,7 @@ impl CredentialSearch {
             is_wheel(path.as_os_str().as_encoded_bytes()),
         );
         match detect_format(&header) {
-            Some(Format::Zip) => self.search_zip(file, is_library, 1),
-            // A Python zip application starts with the line that names its interpreter.
-            None if header.starts_with(b"#!") => self.search_zip(file, is_library, 1),
+            Some(Format::Zip | Format::Script) => self.search_zip(file, is_library, 1),
             None | Some(Format::Elf) => Ok(false),
             Some(_) => self.search_stream(&mut BufReader::new(file), is_library, 0),
         }
@@ -129,16 +134,26 @@ impl CredentialSearch {
                 iter_chunks(&mut reader).for_each(|chunk| window.search_bytes(&chunk));
                 return Ok(window.has_credential);
             }
-            Some(Format::Zip) => {
-                let mut file = tempfile::tempfile()?;
-                iter_chunks(&mut reader).try_for_each(|chunk| file.write_all(&chunk))?;
-                return self.search_zip(file, is_library, depth + 1);
+            Some(format @ (Format::Zip | Format::Script)) => {
+                let mut file = tempfile::spooled_tempfile(READ_BYTES as usize);
+                let mut window = self.create_window(is_library);
+                for chunk in iter_chunks(&mut reader) {
+                    file.write_all(&chunk)?;
+                    if format == Format::Script {
+                        window.search_bytes(&chunk);
+                    }
+                }
+                return Ok(window.has_credential || self.search_zip(file, is_library, depth + 1)?);
             }
             Some(Format::Tar) => return self.search_tar(&mut reader, is_library, depth + 1),
             Some(Format::Gzip) => Box::new(flate2::read::MultiGzDecoder::new(reader)),
             Some(Format::Bzip2) => Box::new(bzip2::read::MultiBzDecoder::new(reader)),
             Some(Format::Xz) => Box::new(lzma_rust2::XzReader::new(reader, true)),
-            Some(Format::Zstandard) => Box::new(zstd::Decoder::new(reader)?),
+            Some(Format::Zstandard) => {
+                let mut decoder = zstd::Decoder::new(reader)?;
+                decoder.window_log_max(MAX_ZSTANDARD_WINDOW_LOG)?;
+                Box::new(decoder)
+            }
         };
         self.search_stream(&mut decoder, is_library, depth + 1)
     }
@@ -160,20 +175,41 @@ impl CredentialSearch {
         Ok(false)
     }
 
-    fn search_zip(&self, file: File, is_library: bool, depth: usize) -> io::Result<bool> {
-        let Ok(mut archive) = zip::ZipArchive::new(BufReader::new(file)) else {
+    fn search_zip(
+        &self,
+        file: impl Read + Seek,
+        is_library: bool,
+        depth: usize,
+    ) -> io::Result<bool> {
+        let mut reader = BufReader::new(file);
+        let Ok(mut archive) = zip::ZipArchive::new(&mut reader) else {
+            // A truncated file lacks its index, but each member has a header of its own.
+            reader.rewind()?;
+            while let Ok(Some(entry)) = zip::read::read_zipfile_from_stream(&mut reader) {
+                if self.search_zip_entry(entry, is_library, depth)? {
+                    return Ok(true);
+                }
+            }
             return Ok(false);
         };
         for index in 0..archive.len() {
-            let Ok(mut entry) = archive.by_index(index) else {
-                continue;
-            };
-            let is_library = is_library || is_wheel(entry.name_raw());
-            if self.search_stream(&mut entry, is_library, depth)? {
+            if let Ok(entry) = archive.by_index(index)
+                && self.search_zip_entry(entry, is_library, depth)?
+            {
                 return Ok(true);
             }
         }
         Ok(false)
+    }
+
+    fn search_zip_entry(
+        &self,
+        mut entry: zip::read::ZipFile<'_, impl Read>,
+        is_library: bool,
+        depth: usize,
+    ) -> io::Result<bool> {
+        let is_library = is_library || is_wheel(entry.name_raw());
+        self.search_stream(&mut entry, is_library, depth)
     }
 }
 

@@ -136,6 +136,14 @@ fn wrap_content(content: &[u8], format: &str) -> Vec<u8> {
             writer.finish().unwrap()
         }
         "zst" => zstd::encode_all(content, 0).unwrap(),
+        "skippable" => [b"\x50\x2a\x4d\x18\0\0\0\0", content].concat(),
+        "long" => {
+            let mut writer = zstd::Encoder::new(Vec::new(), 1).unwrap();
+            writer.window_log(28).unwrap();
+            writer.write_all(content).unwrap();
+            writer.finish().unwrap()
+        }
+        "truncated" => content[..content.len() - 30].into(),
         "pyz" => [b"#!/usr/bin/env python3\n", content].concat(),
         "elf" => [b"\x7fELF", content].concat(),
         _ => panic!("unknown format {format}"),
@@ -157,6 +165,11 @@ fn a_credential_is_refused_in_archives_and_executables_but_a_library_may_have_ot
         ("saved", "tar.zst", false),
         ("saved", "zip.pyz", false),
         ("saved", "zip.tar.xz.zip", false),
+        ("saved", "tar.zst.skippable", false),
+        ("saved", "tar.long", false),
+        ("saved", "zip.pyz.tar.xz", false),
+        ("saved", "pyz.tar.xz", false),
+        ("saved", "zip.truncated", false),
         ("tool", "elf", true),
         ("saved", "elf.tar.xz", true),
         ("a-1-py3-none-any.whl", "zip", true),
