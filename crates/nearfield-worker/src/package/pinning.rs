@@ -77,10 +77,36 @@ impl Assignment {
 
 impl LocalDeclaration {
     /// Reads the files of `config`. It blocks.
-    pub fn scan(mut config: FunctionConfig, scanner: &FileScanner) -> Self {
+    pub fn scan(config: FunctionConfig, scanner: &FileScanner) -> Self {
+        Self::read_files(config, scanner, true)
+    }
+
+    /// Like `scan`, but does not decompress the archives of one of the installed `versions`. That is
+    /// slow, and can refuse only a new version.
+    pub fn rescan(
+        config: FunctionConfig,
+        scanner: &FileScanner,
+        versions: &[FunctionVersion],
+    ) -> Self {
+        let local = Self::read_files(config, scanner, false);
+        match versions.iter().any(|pinned| {
+            local
+                .match_files(pinned)
+                .is_ok_and(|manifest| local.manifest == Ok(manifest))
+        }) {
+            true => local,
+            false => Self::scan(local.config, scanner),
+        }
+    }
+
+    fn read_files(
+        mut config: FunctionConfig,
+        scanner: &FileScanner,
+        searches_archives: bool,
+    ) -> Self {
         config.relocates_embedded_paths = refers_to_directory(&config);
         let requirements = Requirements::load(&config).ok().flatten();
-        let (manifest, refusal) = match scanner.scan_files(&config) {
+        let (manifest, refusal) = match scanner.scan_files(&config, searches_archives) {
             Ok((manifest, refusal)) => {
                 let mut aligned = config.clone();
                 align_directory(&mut aligned, &manifest);

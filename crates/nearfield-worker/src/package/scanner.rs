@@ -48,6 +48,8 @@ impl Stamp {
 struct ScannedFile {
     entry: FileEntry,
     has_credential: bool,
+    /// Whether `has_credential` also covers the decompressed content.
+    is_archive_searched: bool,
 }
 
 /// Hashes a file again only if it has changed. Every method blocks.
@@ -68,7 +70,7 @@ impl FileScanner {
 
     /// Returns the manifest of the files that `config` pins in its directory, unless one has a credential.
     pub fn scan_function(&self, config: &FunctionConfig) -> Result<Manifest, PackageError> {
-        let (manifest, refusal) = self.scan_files(config)?;
+        let (manifest, refusal) = self.scan_files(config, true)?;
         refusal.map_or(Ok(manifest), Err)
     }
 
@@ -76,11 +78,12 @@ impl FileScanner {
     pub(crate) fn scan_files(
         &self,
         config: &FunctionConfig,
+        searches_archives: bool,
     ) -> Result<(Manifest, Option<PackageError>), PackageError> {
         let (mut manifest, mut refusal) = (Manifest::default(), None);
         for path in list_pinned_paths(config)? {
             let full_path = config.directory.join(&path);
-            let file = self.scan_file(&full_path)?;
+            let file = self.scan_file(&full_path, searches_archives)?;
             if file.has_credential {
                 refusal.get_or_insert(PackageError::Private(full_path));
             }
@@ -96,15 +99,22 @@ impl FileScanner {
         Ok((manifest, refusal))
     }
 
-    fn scan_file(&self, path: &Path) -> Result<ScannedFile, PackageError> {
+    fn scan_file(&self, path: &Path, searches_archives: bool) -> Result<ScannedFile, PackageError> {
         let mut entries = self.entries.lock().expect("hashing does not panic");
         let scanned_at = UNIX_EPOCH.elapsed().unwrap_or_default();
         let metadata = path.metadata().map_err(describe_io(path))?;
         let stamp = Stamp::from_metadata(&metadata);
-        if let Some((_, entry)) = entries.get(path).filter(|(cached, _)| *cached == stamp) {
-            return Ok(entry.clone());
+        let mut entry = match entries.get(path).filter(|(cached, _)| *cached == stamp) {
+            Some((_, entry)) => entry.clone(),
+            None => self.hash_and_search(path).map_err(describe_io(path))?,
+        };
+        if searches_archives && !entry.is_archive_searched && !entry.has_credential {
+            entry.has_credential = self
+                .search
+                .search_archive(path)
+                .map_err(describe_io(path))?;
+            entry.is_archive_searched = true;
         }
-        let entry = self.hash_and_search(path).map_err(describe_io(path))?;
         if stamp.get_ambiguity_end() < scanned_at {
             entries.insert(path.into(), (stamp, entry.clone()));
         }
@@ -115,7 +125,8 @@ impl FileScanner {
         let mut window = self.search.create_window(false);
         Ok(ScannedFile {
             entry: hash_file(path, |chunk| window.search_bytes(chunk))?,
-            has_credential: window.has_credential || self.search.search_archive(path)?,
+            has_credential: window.has_credential,
+            is_archive_searched: false,
         })
     }
 }

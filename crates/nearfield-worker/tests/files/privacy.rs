@@ -194,3 +194,28 @@ fn a_credential_is_refused_in_archives_and_executables_but_a_library_may_have_ot
         }
     }
 }
+
+#[test]
+fn only_a_new_versions_archives_are_decompressed() {
+    let (credentials, directory) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    CredentialsDirectory::new(credentials.path())
+        .create(&[], false)
+        .unwrap();
+    let text = fs::read(credentials.path().join("authority.key"))
+        .unwrap()
+        .repeat(10);
+    let path = directory.path().join("model");
+    fs::write(&path, wrap_content(&text, "bz2")).unwrap();
+    let config = declare_function(directory.path(), &[], Some(&["*"]));
+    let versions = [scan_declaration(&config).to_version().unwrap()];
+    let scanner = FileScanner::default();
+    let finds_key = |versions| {
+        LocalDeclaration::rescan(config.clone(), &scanner, versions)
+            .refusal
+            .is_some()
+    };
+    assert!(!finds_key(&versions));
+    assert!(finds_key(&[]));
+    fs::write(&path, wrap_content(&text, "xz")).unwrap();
+    assert!(finds_key(&versions));
+}

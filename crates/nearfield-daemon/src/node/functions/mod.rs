@@ -73,6 +73,10 @@ impl FunctionHost {
         let changed = self
             .reactor
             .inspect(|driver| driver.functions.changed.clone());
+        // The scan skips work for the versions in the map.
+        while self.get_map().is_none() {
+            changed.notified().await;
+        }
         let mut declarations = self.scan_declarations().await;
         let mut installations = BTreeMap::new();
         loop {
@@ -105,12 +109,17 @@ impl FunctionHost {
 
     async fn scan_declarations(&self) -> Vec<LocalDeclaration> {
         let (scanner, node) = (self.scanner.clone(), self.context.node.clone());
-        let functions = self.context.config.functions.clone();
+        let (functions, map) = (self.context.config.functions.clone(), self.get_map());
         run_blocking(move || {
             let scan = |config: nearfield_membership::function::FunctionConfig| match config
                 .is_placed_on(&node)
             {
-                true => LocalDeclaration::scan(config, &scanner),
+                true => {
+                    let function = (map.as_ref())
+                        .and_then(|map| map.get_functions().get(&config.name.to_string()));
+                    let versions = function.map_or(&[][..], |function| &function.versions);
+                    LocalDeclaration::rescan(config, &scanner, versions)
+                }
                 false => LocalDeclaration::without_files(config),
             };
             functions.into_iter().map(scan).collect()

@@ -18,15 +18,15 @@ fn scan_and_lock(
     map: &ClusterMap,
 ) -> anyhow::Result<LocalDeclaration> {
     let name = config.name.to_string();
+    let versions = list_versions(map, &name);
     let scan = |config| {
-        let local = LocalDeclaration::scan(config, scanner);
+        let local = LocalDeclaration::rescan(config, scanner, versions);
         let version = local
             .to_version()
             .map_err(|error| anyhow!("{name}: {error}"))?;
         anyhow::Ok((local, version.digest))
     };
     let (mut local, digest) = scan(config)?;
-    let versions = list_versions(map, &name);
     let needs_lock = match Requirements::load(&local.config)? {
         Some(requirements) if requirements.is_stale_lock(&local.config)? => true,
         _ => {
