@@ -1,3 +1,4 @@
+import array
 import json
 from decimal import Decimal
 from types import MappingProxyType
@@ -68,6 +69,12 @@ def test_oversized_input_is_refused_before_it_is_expanded() -> None:
         canonicalize({"v": [["x" * 1000] * 100_000] * 100_000})
     with pytest.raises(CallError, match=r"^too-large"):
         Blob(bytes(64 * 2**20 + 1))
+
+
+def test_a_standard_library_array_is_its_list() -> None:
+    for values in [array.array("i", [1, -2]), array.array("d", [0.1, 2.5])]:
+        expected = canonicalize({"v": list(values)})
+        assert canonicalize({"v": values}) == canonicalize({"v": memoryview(values)}) == expected
 
 
 def test_numpy_values_are_their_python_equivalents() -> None:

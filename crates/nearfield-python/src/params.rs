@@ -9,7 +9,9 @@ use nearfield_wire::canonical::{MAX_DEPTH, MAX_PARAMS_BYTES, write_canonical_flo
 use pyo3::prelude::*;
 use pyo3::pybacked::{PyBackedBytes, PyBackedStr};
 use pyo3::sync::PyOnceLock;
-use pyo3::types::{PyBool, PyDict, PyFloat, PyInt, PyList, PyMapping, PyString, PyTuple, PyType};
+use pyo3::types::{
+    PyBool, PyDict, PyFloat, PyInt, PyList, PyMapping, PyMemoryView, PyString, PyTuple, PyType,
+};
 
 use crate::convert_failure;
 use crate::reference::Reference;
@@ -26,6 +28,7 @@ const NULL: u8 = 0xf6;
 /// The values of `dtype.kind` for booleans, integers, floats, text, bytes and Python objects.
 const LOSSLESS_DTYPE_KINDS: &str = "biufUTSVO";
 
+static ARRAY_TYPE: PyOnceLock<Py<PyType>> = PyOnceLock::new();
 static DECIMAL_TYPE: PyOnceLock<Py<PyType>> = PyOnceLock::new();
 
 /// Bytes that travel apart from the parameters, and only if the executor needs them.
@@ -189,6 +192,10 @@ impl Encoder {
             self.write_map(mapping.items()?.extract()?, depth)?;
         } else if value.is_instance(DECIMAL_TYPE.import(value.py(), "decimal", "Decimal")?)? {
             self.write_json_number(value.str()?.to_str()?)?;
+        } else if value.is_exact_instance(ARRAY_TYPE.import(value.py(), "array", "array")?)
+            || value.is_instance_of::<PyMemoryView>()
+        {
+            self.write_value(&value.call_method0("tolist")?, depth)?;
         } else if value.hasattr("tolist")? {
             self.write_value(&convert_numpy_value(value)?, depth)?;
         } else if let Ok(integer) = value.call_method0("__index__") {
