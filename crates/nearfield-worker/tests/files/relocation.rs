@@ -8,6 +8,15 @@ use super::*;
 
 #[test]
 fn only_an_interpreter_and_unpinned_absolute_paths_stay_outside_the_copy() {
+    check_whole_paths(true);
+}
+
+#[test]
+fn a_version_of_an_earlier_release_relocates_the_same_whole_paths() {
+    check_whole_paths(false);
+}
+
+fn check_whole_paths(relocates_embedded_paths: bool) {
     let directory = create_directory(&["run", "lib/a.py", "venv/bin/python3", "venv/pyvenv.cfg"]);
     symlink("/bin/sh", directory.path().join("shell")).unwrap();
     symlink("/bin/sh", directory.path().join("python3")).unwrap();
@@ -31,12 +40,14 @@ fn only_an_interpreter_and_unpinned_absolute_paths_stay_outside_the_copy() {
         let command = command.replace("SRC", &source);
         let command = Vec::from_iter(command.split(' '));
         let mut config = declare_function(directory.path(), &command, Some(files));
+        config.relocates_embedded_paths = relocates_embedded_paths;
         let manifest = FileScanner::default().scan_function(&config).unwrap();
         relocate_function(&mut config, "/copy".into(), &manifest).unwrap();
         assert_eq!(config.command.join(" "), expected.replace("SRC", &source));
     }
 
     let mut config = declare_function(directory.path(), &[], Some(&["lib"]));
+    config.relocates_embedded_paths = relocates_embedded_paths;
     config.environment = [
         ("OUTPUT".into(), source.to_string()),
         ("PYTHONPATH".into(), format!("{source}:{source}/lib:/opt")),
