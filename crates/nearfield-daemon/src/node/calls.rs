@@ -1,6 +1,8 @@
 //! Connects the node's runs to the gateway through which they call other functions.
 
-use std::path::PathBuf;
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
 use anyhow::Context;
@@ -51,10 +53,17 @@ pub(crate) fn create_gateway(context: &NodeContext) -> anyhow::Result<Rc<Gateway
         &token.unwrap_or_default(),
     )?);
     let (tls, gateway_authority_pem) = LoopbackTls::generate()?;
-    std::fs::write(&authority_path, gateway_authority_pem)
+    overwrite_file(&authority_path, gateway_authority_pem.as_ref())
         .with_context(|| format!("cannot write {}", authority_path.display()))?;
     let authority_path = std::path::absolute(authority_path)?;
     Ok(Gateway::new(edges, Some((tls, authority_path))))
+}
+
+/// Reuses the blocks of the file at `path`. A full disk would not return them after a truncation.
+fn overwrite_file(path: &Path, content: &[u8]) -> io::Result<()> {
+    let mut file = (File::options().write(true).create(true).truncate(false)).open(path)?;
+    file.write_all(content)?;
+    file.set_len(content.len() as u64)
 }
 
 /// Returns the result to record. A failure that a child's unsaved failure may have caused is not
@@ -86,4 +95,25 @@ pub(crate) async fn cancel_child(reactor: Reactor<Driver>, child: ChildRequest) 
     update_executor(&reactor, |executor, now, links| {
         executor.cancel_orphan(now, identity, links)
     });
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::fd::AsRawFd;
+
+    use nix::fcntl::{FcntlArg, SealFlag, fcntl};
+    use nix::sys::memfd::{MFdFlags, memfd_create};
+
+    use super::*;
+
+    #[test]
+    fn overwriting_a_file_does_not_free_its_blocks_first() {
+        let descriptor = memfd_create("authority", MFdFlags::MFD_ALLOW_SEALING).unwrap();
+        let path = PathBuf::from(format!("/proc/self/fd/{}", descriptor.as_raw_fd()));
+        overwrite_file(&path, b"longer").unwrap();
+        overwrite_file(&path, b"old").unwrap();
+        fcntl(&descriptor, FcntlArg::F_ADD_SEALS(SealFlag::F_SEAL_GROW)).unwrap();
+        overwrite_file(&path, b"new").unwrap();
+        assert_eq!(std::fs::read(&path).unwrap(), b"new");
+    }
 }
