@@ -114,6 +114,35 @@ fn no_node_outlives_up_and_the_same_directory_resumes() -> Result<()> {
 }
 
 #[test]
+fn up_keeps_running_until_both_empty_disks_are_accepted() -> Result<()> {
+    let mut cluster = LocalCluster::start(BINARY, SMALL_CLUSTER)?;
+    let empty_nodes = ["compute-0", "compute-1"];
+    cluster.stop()?;
+    for node in empty_nodes {
+        std::fs::remove_dir_all(
+            cluster
+                .load_config()?
+                .get_node_directory(node)
+                .join("store"),
+        )?;
+    }
+    cluster.resume(&[])?;
+    let log = cluster.read_log("up");
+    assert!(log.contains("nearfield node accept-disk"), "{log}");
+    wait_until("the shards wait for both disks", TIMEOUT, || {
+        let output = cluster.build_command(&["status"]).output()?;
+        Ok(String::from_utf8(output.stdout)?.contains("previous disks of compute-0, compute-1"))
+    })?;
+    for node in empty_nodes {
+        assert!(cluster.run_command(&["status", "--wait", "1s"]).is_err());
+        cluster.run_command(&["node", "accept-disk", node])?;
+    }
+    cluster.run_command(&["status", "--wait", "60s"])?;
+    assert_eq!(call_edge(&cluster, "edge-0")?, None);
+    Ok(())
+}
+
+#[test]
 fn isolation_is_silent_survives_a_restart_and_spares_other_clusters() -> Result<()> {
     let other_cluster = LocalCluster::start(BINARY, SMALL_CLUSTER)?;
     // The zone router only accepts connections, and the edge router only dials. Requests depend on

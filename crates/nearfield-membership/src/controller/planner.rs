@@ -11,7 +11,7 @@ use super::recovery::Context;
 use super::registrations::add_incarnation;
 use super::verification::Verification;
 use crate::map::*;
-use crate::{ControlSettings, Heartbeat, Intent, LeaseRequest, Registration};
+use crate::{ControlSettings, Heartbeat, Intent, LeaseRequest, Operation, Registration};
 
 /// The seconds at which responsive nodes have sent heartbeats. By the last, every delay has passed.
 const HEARTBEAT_SECONDS: [u64; 3] = [2, 4, 6];
@@ -73,6 +73,10 @@ impl Planner {
         self.commit_draft(|_, draft| {
             (incarnations.iter()).for_each(|incarnation| draft.declare_dead(*incarnation))
         });
+    }
+
+    pub fn apply_operation(&mut self, operation: &Operation) {
+        self.commit_draft(|_, draft| operation.apply_to(draft));
     }
 
     /// Runs one planning pass, in which only the incarnations in `reports` are responsive.

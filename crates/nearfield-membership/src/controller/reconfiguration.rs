@@ -66,6 +66,7 @@ impl Reconfigurator {
 
     pub fn plan_copysets(&mut self, context: &Context, draft: &mut Draft) {
         self.remove_superseded_members(draft);
+        draft.track_missing_disks();
         // A copyset takes one step per version, so that replicas see each of its states.
         let (pending, idle): (Vec<_>, Vec<_>) = draft
             .get_base()

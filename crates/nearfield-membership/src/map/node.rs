@@ -131,7 +131,7 @@ pub struct Node {
     /// The generation of the latest incarnation.
     pub generation: u32,
     /// The earlier generations that wrote to the latest incarnation's disk, followed by flagged
-    /// entries for [those that are absent from it](Self::has_absent_generations).
+    /// entries for [those that are absent from it](Self::has_absent_generations) or that a copyset misses.
     pub disk_generations: Vec<u32>,
     /// The incarnations that are not dead, oldest first. All but the latest are evicting.
     pub records: Vec<IncarnationRecord>,

@@ -5,13 +5,21 @@
 
 use std::collections::BTreeSet;
 
-use super::{ClusterMap, Copyset, Draft, Incarnation, Node, NodeId, NodeState, QUORUM};
+use super::{ClusterMap, Copyset, Draft, Incarnation, Node, NodeId, NodeState, QUORUM, Recovery};
 use crate::Registration;
 use crate::rules::Rule;
 
 /// Marks the entries of `Node::disk_generations` that are absent from the disk. Releases up to 0.5.0
 /// cannot decode another field, and match such an entry with no incarnation.
 const ABSENT_FLAG: u32 = 1 << 31;
+/// Marks the entries that name the voters for which the node is in `Copyset::missing_disks`.
+const MISSING_FLAG: u32 = 1 << 30;
+/// The entry of a node in `Copyset::missing_disks` whose copyset has lost another disk permanently.
+const LAST_COPY_ENTRY: u32 = MISSING_FLAG;
+
+fn is_missing_disk_entry(entry: &u32) -> bool {
+    (MISSING_FLAG..ABSENT_FLAG).contains(entry)
+}
 
 impl Node {
     /// Returns whether a shard may have outcomes on a disk that this node no longer runs on.
@@ -33,11 +41,31 @@ impl Node {
             .retain(|entry| entry.checked_sub(ABSENT_FLAG).is_none_or(&predicate));
     }
 
-    /// Returns whether the disk was first used after an absent generation.
-    fn has_newer_disk(&self) -> bool {
+    fn iter_missing_generations(&self) -> impl Iterator<Item = u32> {
+        (self.disk_generations.iter())
+            .filter(|entry| (MISSING_FLAG + 1..ABSENT_FLAG).contains(*entry))
+            .map(|entry| entry - MISSING_FLAG)
+    }
+
+    /// Returns whether the node runs on another disk than a missing one that may still return.
+    fn has_replaced_missing_disk(&self) -> bool {
+        self.iter_missing_generations()
+            .any(|generation| self.disk_generations.contains(&(generation | ABSENT_FLAG)))
+    }
+
+    /// Returns whether the disk of `generation` has been given up or salvaged.
+    fn has_lost_generation(&self, generation: u32) -> bool {
+        self.lacks_generation(generation)
+            && !self.disk_generations.contains(&(generation | ABSENT_FLAG))
+    }
+
+    /// Returns the latest absent generation from before the disk's first use.
+    fn find_replaced_generation(&self) -> Option<u32> {
         let first_generation =
             (self.disk_generations.iter().copied()).fold(self.generation, u32::min);
-        (self.iter_absent_generations()).any(|generation| generation < first_generation)
+        (self.iter_absent_generations())
+            .filter(|generation| *generation < first_generation)
+            .max()
     }
 }
 
@@ -51,6 +79,12 @@ impl ClusterMap {
         let node = &self[id];
         let labels = registration.disk_label.iter();
         let mut generations = Vec::from_iter(labels.flat_map(|label| label.generations.clone()));
+        generations.extend(
+            node.disk_generations
+                .iter()
+                .copied()
+                .filter(is_missing_disk_entry),
+        );
         if node.state == NodeState::ForceRemoved {
             return generations;
         }
@@ -58,7 +92,7 @@ impl ClusterMap {
         // A salvaged store is all that remains of the previous disk, so that one cannot return.
         if !registration.is_salvaged {
             let previous = node.disk_generations.iter().chain([&node.generation]);
-            absent.extend(previous.filter(|entry| (1..ABSENT_FLAG).contains(*entry)));
+            absent.extend(previous.filter(|entry| (1..MISSING_FLAG).contains(*entry)));
         }
         absent.retain(|generation| !generations.contains(generation));
         generations.extend(absent.iter().map(|generation| generation | ABSENT_FLAG));
@@ -89,21 +123,26 @@ impl ClusterMap {
         }
         let mut missing_disks = Vec::from_iter(
             (copyset.missing_disks.iter())
-                .map(|id| (&self[*id], self[*id].has_newer_disk()))
+                .map(|id| (&self[*id], self[*id].has_replaced_missing_disk()))
                 .filter(|(node, is_replaced)| *is_replaced || !is_running(node)),
+        );
+        let last_copies = Vec::from_iter(
+            (missing_disks.iter().copied())
+                .filter(|(node, _)| node.disk_generations.contains(&LAST_COPY_ENTRY)),
         );
         // Until the deferred copy, the second copies of the survivor's outcomes are on missing disks.
         if copyset.has_deferred_copy() {
             voters.append(&mut missing_disks);
         }
         let lacks_two_disks = |entries: &Vec<(&Node, bool)>| {
-            Rule::AwaitReplacedDisks.is_enforced()
-                && entries.iter().any(|(node, _)| node.id != entries[0].0.id)
+            entries.iter().any(|(node, _)| node.id != entries[0].0.id)
         };
         [voters, missing_disks]
             .into_iter()
             .filter(lacks_two_disks)
             .flatten()
+            .chain(last_copies)
+            .filter(|_| Rule::AwaitReplacedDisks.is_enforced())
             .filter(|(node, is_replaced)| *is_replaced && is_running(node))
             .map(|(node, _)| node.id)
             .collect()
@@ -111,6 +150,52 @@ impl ClusterMap {
 }
 
 impl Draft<'_> {
+    /// Records which generation each missing disk must have, and whether it may hold a last copy.
+    /// It must precede the plans that remove a node from `Copyset::missing_disks`.
+    pub fn track_missing_disks(&mut self) {
+        let (mut missing_nodes, mut entries) = (BTreeSet::new(), BTreeSet::new());
+        for copyset in self.get_copysets() {
+            let recovery = (copyset.next.iter()).find(|next| next.recovery == Recovery::Survivor);
+            let added_nodes = recovery.map_or(&[][..], |next| &next.missing_disks);
+            let mut has_lost_disk = false;
+            for voter in copyset.iter_voters().filter(|_| recovery.is_some()) {
+                let node = &self[voter.node];
+                has_lost_disk |= node.state == NodeState::ForceRemoved
+                    || node.has_lost_generation(voter.generation);
+                if added_nodes.contains(&node.id) {
+                    entries.insert((node.id, voter.generation | MISSING_FLAG));
+                }
+            }
+            for node in copyset.missing_disks.iter().map(|id| &self[*id]) {
+                has_lost_disk |= node.state == NodeState::ForceRemoved
+                    || (node.iter_missing_generations())
+                        .any(|generation| node.has_lost_generation(generation));
+                // A rebuilt map, or that of a release up to 0.5.0, names only the node.
+                if node.iter_missing_generations().next().is_none()
+                    && let Some(generation) = node.find_replaced_generation()
+                {
+                    entries.insert((node.id, generation | MISSING_FLAG));
+                }
+            }
+            for &id in copyset.missing_disks.iter().chain(added_nodes) {
+                missing_nodes.insert(id);
+                entries.extend(has_lost_disk.then_some((id, LAST_COPY_ENTRY)));
+            }
+        }
+        for (id, entry) in entries {
+            if !self[id].disk_generations.contains(&entry) {
+                self.edit_node(id).disk_generations.push(entry);
+            }
+        }
+        let released_nodes = (self.get_nodes().iter())
+            .filter(|node| node.disk_generations.iter().any(is_missing_disk_entry))
+            .map(|node| node.id)
+            .filter(|id| !missing_nodes.contains(id));
+        for id in Vec::from_iter(released_nodes) {
+            (self.edit_node(id).disk_generations).retain(|entry| !is_missing_disk_entry(entry));
+        }
+    }
+
     /// Removes the absent generations whose outcomes no copyset needs.
     pub fn prune_absent_generations(&mut self) {
         let nodes = (self.get_nodes().iter()).filter(|node| node.has_absent_generations());

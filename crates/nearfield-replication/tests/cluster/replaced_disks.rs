@@ -1,5 +1,6 @@
 //! Nodes that restart without their disks, which return later. `History` rejects a second run.
 
+use nearfield_membership::Operation;
 use nearfield_replication::{FailureReason, MemoryStorage};
 
 use crate::harness::{Call, Cluster};
@@ -70,6 +71,66 @@ pub fn two_missing_nodes_that_return_with_empty_disks_do_not_end_a_doubt() {
     expect_wait_for_disks(cluster, scenario.lost_nodes);
 
     cluster.replace_disk(scenario.lost_nodes[0], original);
+    cluster.wait_until_replicated();
+    cluster.expect_outcome(Call::Lookup, scenario.survivor, 0);
+    assert!(cluster.get_map().describe_shard_waits().is_empty());
+}
+
+#[test]
+fn giving_up_one_missing_disk_keeps_the_wait_for_the_other() {
+    for (force, is_given_up_first) in [(false, false), (true, false), (false, true), (true, true)] {
+        let mut scenario = Scenario::start();
+        scenario.lose_both_copies();
+        let (cluster, [unmounted, destroyed]) = (&mut scenario.cluster, scenario.lost_nodes);
+        let original = cluster.nodes[unmounted].disk.clone();
+        if !is_given_up_first {
+            cluster.replace_disk(unmounted, MemoryStorage::new());
+        }
+        let node = destroyed.to_string();
+        let operation = if force {
+            Operation::Remove { node, force }
+        } else {
+            cluster.replace_disk(destroyed, MemoryStorage::new());
+            Operation::AcceptDisk { node }
+        };
+        cluster.run_for_millis(2000);
+        cluster.submit_operation(operation).unwrap();
+        cluster.run_for_millis(2000);
+        cluster.replace_disk(unmounted, MemoryStorage::new());
+        cluster.run_for_millis(5000);
+        cluster.expect_failure(scenario.survivor, 0, FailureReason::InDoubt);
+        let waits = cluster.get_map().describe_shard_waits().concat();
+        assert!(
+            waits.contains(&format!("accept-disk {unmounted}`")),
+            "{waits:?}"
+        );
+
+        cluster.replace_disk(unmounted, original);
+        cluster.wait_until_replicated();
+        cluster.expect_outcome(Call::Lookup, scenario.survivor, 0);
+    }
+}
+
+#[test]
+fn two_missing_nodes_that_return_with_old_copies_do_not_end_a_doubt() {
+    let mut scenario = Scenario::start();
+    let copies = scenario.lost_nodes.map(|node| {
+        let copy = scenario.cluster.get_engine(node).get_storage().clone();
+        scenario.cluster.restart_node(node);
+        scenario.cluster.wait_until_replicated();
+        (node, copy)
+    });
+    scenario.cluster.run_for_millis(10_000);
+    scenario.lose_both_copies();
+    let cluster = &mut scenario.cluster;
+    let originals = copies.map(|(node, copy)| (node, swap_disk(cluster, node, copy)));
+    cluster.run_for_millis(5000);
+    cluster.expect_failure(scenario.survivor, 0, FailureReason::InDoubt);
+    expect_wait_for_disks(cluster, scenario.lost_nodes);
+
+    for (node, original) in originals {
+        cluster.replace_disk(node, original);
+    }
     cluster.wait_until_replicated();
     cluster.expect_outcome(Call::Lookup, scenario.survivor, 0);
     assert!(cluster.get_map().describe_shard_waits().is_empty());

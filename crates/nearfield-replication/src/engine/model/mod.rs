@@ -6,6 +6,7 @@
 //! version. From each state it then takes every final fault, which leaves any set of nodes running,
 //! with any one disk and the controllers' map rolled back.
 
+mod disks;
 mod faults;
 mod node;
 mod rounds;

@@ -16,6 +16,9 @@ pub struct Scenario {
     pub requires_stale_map: bool,
     /// The index of the shard's first member whose disk may fill at any time, and have space later.
     pub full_member: Option<usize>,
+    /// If nonzero, the search starts once both holders of the outcome have crashed, and takes this
+    /// many of their restarts and operator commands instead of a final fault.
+    pub disk_step_count: u8,
 }
 
 /// The nodes that a partition may leave connected. Indexes are into the shard's first members.

@@ -9,11 +9,12 @@ use std::time::Duration;
 use hashbrown::HashMap;
 use indexmap::IndexSet;
 use nearfield_membership::{
-    self as control, BranchId, ClusterId, ClusterMap, Incarnation, MapPosition, NodeId, Planner,
-    Registration,
+    self as control, BranchId, ClusterId, ClusterMap, Incarnation, MapPosition, NodeId, Operation,
+    Planner, Registration,
 };
 use nearfield_wire::{Shard, Time};
 
+use super::disks::{DiskStep, Holder};
 use super::node::{Input, Node, Process, create_descriptor};
 use super::scenario::{MAX_NODE_COUNT, NodeSet, Partition, Scenario};
 use crate::message::Gap;
@@ -41,6 +42,8 @@ pub enum Step {
     /// The full disk has space again.
     FreeDisk,
     Save(Save),
+    /// Applies to the entry of `State::holders` with this index.
+    ChangeDisk(usize, DiskStep),
     Fail(FinalFault),
 }
 
@@ -57,6 +60,9 @@ pub struct State {
     has_filled_disk: bool,
     pub is_saved: bool,
     pub has_failed: bool,
+    /// The crashed replicas that have saved the outcome, in a scenario with disk steps.
+    pub holders: [Holder; 2],
+    pub disk_step_count: u8,
 }
 
 impl State {
@@ -71,6 +77,8 @@ pub enum PlannerInput {
     Positions(Vec<(usize, Option<MapPosition>, bool)>),
     Register(Vec<Registration>),
     DeclareDead(Vec<Incarnation>),
+    AcceptDisk(usize),
+    ForceRemoval(usize),
     /// The responsive incarnations with their steps, and the node whose disk is full.
     Plan(Vec<(Incarnation, Vec<control::Step>)>, Option<NodeId>),
     /// Restarts with this history's map.
@@ -81,6 +89,8 @@ pub struct System {
     pub scenario: Scenario,
     /// The state at the start of the search.
     pub initial: State,
+    /// For each holder, the stopped node with each kind of `Disk`.
+    pub holder_disks: [[Id; 3]; 2],
     nodes: FastSet<Node>,
     /// Each planner, with whether its map is confirmed.
     planners: FastSet<(Planner, bool)>,
@@ -101,17 +111,26 @@ impl System {
         let mut system = Self {
             scenario,
             initial: state,
+            holder_disks: [[ABSENT_NODE; 3]; 2],
             nodes: FastSet::from_iter([Node::default()]),
             planners: FastSet::from_iter([(Planner::bootstrap(Arc::clone(&map)), false)]),
             histories: FastSet::from_iter([(map, None)]),
             node_transitions: HashMap::new(),
             planner_transitions: HashMap::new(),
         };
-        system.run_round(&mut state);
-        while std::mem::replace(&mut system.initial, state) != state {
-            system.run_round(&mut state);
+        system.run_until_stable(&mut state);
+        if scenario.disk_step_count > 0 {
+            system.crash_holders(&mut state);
         }
+        system.initial = state;
         system
+    }
+
+    pub fn run_until_stable(&mut self, state: &mut State) {
+        let mut previous = None;
+        while previous.replace(*state) != Some(*state) {
+            self.run_round(state);
+        }
     }
 
     pub fn get_node(&self, state: &State, index: usize) -> &Node {
@@ -139,6 +158,7 @@ impl System {
         let mut steps = vec![Step::Round];
         steps.extend(self.is_map_confirmed(state).then_some(Step::Evict));
         steps.extend(state.full_node.map(|_| Step::FreeDisk));
+        steps.extend(self.list_disk_steps(state));
         // A partition changes nothing until the controller acts.
         if state.has_failed || state.is_partition_new {
             return steps;
@@ -175,6 +195,7 @@ impl System {
             Step::FillDisk(node) => (state.full_node, state.has_filled_disk) = (Some(node), true),
             Step::FreeDisk => state.full_node = None,
             Step::Save(save) => self.apply_save(state, save),
+            Step::ChangeDisk(index, step) => self.apply_disk_step(state, index, step),
             Step::Fail(fault) => self.apply_final_fault(state, fault),
         }
     }
@@ -202,6 +223,15 @@ impl System {
                 }
                 PlannerInput::Register(registrations) => planner.register_nodes(registrations),
                 PlannerInput::DeclareDead(incarnations) => planner.declare_dead(incarnations),
+                PlannerInput::AcceptDisk(index) => {
+                    planner.apply_operation(&Operation::AcceptDisk {
+                        node: index.to_string(),
+                    })
+                }
+                PlannerInput::ForceRemoval(index) => planner.apply_operation(&Operation::Remove {
+                    node: index.to_string(),
+                    force: true,
+                }),
                 PlannerInput::Plan(reports, full_node) => {
                     planner.plan_copysets(reports, *full_node)
                 }

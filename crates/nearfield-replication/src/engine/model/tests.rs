@@ -14,6 +14,7 @@ fn start_cluster(node_count: usize, partitions: &'static [Partition]) -> Scenari
         partitions,
         requires_stale_map: false,
         full_member: None,
+        disk_step_count: 0,
     }
 }
 
@@ -123,4 +124,15 @@ fn three_nodes_with_a_full_disk() {
         ..start_cluster(3, &[Any, Any])
     };
     scenario.check();
+}
+
+#[test]
+fn two_holders_that_return_with_other_disks_or_are_given_up() {
+    let scenario = Scenario {
+        disk_step_count: 2,
+        ..start_cluster(5, &[])
+    };
+    scenario
+        .check()
+        .check_without(&REMOVED_CONTROL_RULE, &[ControlRule::AwaitReplacedDisks]);
 }

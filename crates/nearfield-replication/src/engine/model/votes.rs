@@ -19,6 +19,7 @@ impl System {
         let lacks_outcome =
             |member: &Incarnation| !self.get_node(state, member.node.to_index()).has_outcome;
         (self.iter_coordinators(state).filter(|_| state.is_saved))
+            .filter(|coordinator| !self.is_in_doubt_or_given_up(state, coordinator))
             .flat_map(|coordinator| self.iter_quorums(state, coordinator))
             .find(|quorum| quorum.iter().all(lacks_outcome))
     }
