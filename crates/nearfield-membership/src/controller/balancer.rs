@@ -27,6 +27,8 @@ pub(super) struct ShardBalancer {
     max_moves_per_node: usize,
     /// The active incarnations of each zone that can receive shards, ordered by shard count.
     candidates: Vec<BTreeSet<(usize, Incarnation)>>,
+    /// Each node's incarnation that can complete a reconfiguration as a receiver.
+    receivers: Vec<Option<Incarnation>>,
 }
 
 impl ShardBalancer {
@@ -59,6 +61,10 @@ impl ShardBalancer {
             incoming_move_counts,
             max_moves_per_node,
             candidates,
+            receivers: nodes
+                .iter()
+                .map(|node| context.get_receiver(node))
+                .collect(),
         };
         for copyset in map.get_copysets() {
             balancer.add_peers(copyset.get_target_members());
@@ -95,6 +101,15 @@ impl ShardBalancer {
     pub fn find_improvement(&self, copyset: &Copyset) -> Option<(MovePriority, Members)> {
         let members = &copyset.current.members;
         let moves = members.iter().enumerate().filter_map(|(index, member)| {
+            // Each member that stays is a receiver, so one with a stalled disk must be the one to leave.
+            let can_stay =
+                |other: &Incarnation| self.receivers[other.node.to_index()] == Some(*other);
+            if !members
+                .iter()
+                .all(|other| other == member || can_stay(other))
+            {
+                return None;
+            }
             let leaving = Some(member.node);
             let candidate = self.find_candidate(members, leaving)?;
             let zone_gain = self

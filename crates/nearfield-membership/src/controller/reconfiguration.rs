@@ -103,7 +103,7 @@ impl Reconfigurator {
                 }
             } else if members.iter().all(|member| {
                 let node = &draft[member.node];
-                node.is_active() && context.get_receiver(node).is_some()
+                node.is_active() && context.get_working_incarnation(node).is_some()
             }) {
                 healthy.push((copyset, plan));
             }

@@ -1,6 +1,6 @@
 //! Reconfigurations while a disk hangs, or is too full to copy the outcomes that it lacks.
 
-use nearfield_membership::{NodeId, Operation};
+use nearfield_membership::{NodeId, Operation, SHARD_COUNT};
 use nearfield_replication::{Event, FailureReason, Table};
 
 use crate::harness::{Call, Cluster};
@@ -76,6 +76,33 @@ fn shards_move_beside_a_full_disk_and_away_from_it() {
         });
         expect_stable_map(&mut cluster);
         cluster.expect_outcomes(Call::Lookup, 2, 0..REQUEST_COUNT);
+    }
+}
+
+#[test]
+fn returning_node_takes_shards_from_a_full_disk_in_its_zone() {
+    for restarts_replica in [false, true] {
+        let mut cluster = Cluster::start(4);
+        let count_shards = |cluster: &Cluster| {
+            (cluster.get_map()).count_shards(|copyset| copyset.depends_on(NodeId(3)))
+        };
+        cluster.kill_node(3);
+        cluster.wait_until(90, |cluster| count_shards(cluster) == 0);
+        cluster.function.result_bytes = Some(1 << 20);
+        cluster.get_engine(0).get_storage_mut().set_full(true);
+        for request in 0..REQUEST_COUNT {
+            cluster.expect_outcome(Call::Claim, 1, request);
+        }
+        if restarts_replica {
+            cluster.restart_node(2);
+        }
+        cluster.run_for_millis(3000);
+        assert!(cluster.get_engine(0).is_copy_stalled());
+
+        cluster.start_node(3);
+        expect_stable_map(&mut cluster);
+        assert!(count_shards(&cluster) > SHARD_COUNT / 3);
+        cluster.expect_outcomes(Call::Lookup, 3, 0..REQUEST_COUNT);
     }
 }
 
