@@ -167,7 +167,8 @@ impl Reconfigurator {
                     has_reported(StepKind::SealStored, &node.get_latest_incarnation())
                 });
         let checked_sources = copyset.list_checked_sources();
-        let incomplete_survivor = checked_sources
+        let incomplete_survivor = next
+            .sources
             .iter()
             .find(|source| has_reported(StepKind::SurvivorIncomplete, source));
         let mut participants = next

@@ -96,12 +96,17 @@ impl Copyset {
     /// Returns whether the copyset is sealed, and opens only once half of the nodes have synced that.
     /// After a first opening, or a recovery that omits a voter, the former members' disks may not show it.
     pub fn needs_stored_seal(&self) -> bool {
-        let omits_voter = |next: &Reconfiguration| {
-            let is_source =
-                |voter: Incarnation| next.sources.iter().any(|source| source.node == voter.node);
-            next.recovery != Recovery::Quorum && !self.iter_voters().all(is_source)
-        };
-        self.is_sealed() && (self.next.as_ref().is_some_and(omits_voter) || !self.has_opened())
+        self.is_sealed() && (self.iter_omitted_voters().next().is_some() || !self.has_opened())
+    }
+
+    /// Iterates over the voters whose disks a pending recovery without a quorum does not merge.
+    pub fn iter_omitted_voters(&self) -> impl Iterator<Item = Incarnation> {
+        self.iter_voters().filter(|voter| {
+            self.next.as_ref().is_some_and(|next| {
+                next.recovery != Recovery::Quorum
+                    && next.sources.iter().all(|source| source.node != voter.node)
+            })
+        })
     }
 
     pub fn has_opened(&self) -> bool {
@@ -178,7 +183,7 @@ pub enum StepKind {
     /// An executor has seen `Sealing` with a recovery other than `Quorum`, and the receivers have
     /// recorded every claim that it holds in these shards. Every incarnation reports this.
     Reasserted,
-    /// A checked source may have missed claims, so the shards must wait for another disk.
+    /// A source may have missed claims or expired live outcomes, so the shards must wait for another disk.
     SurvivorIncomplete,
     /// A node has synced the map in which [`Copyset::needs_stored_seal`] holds. Every incarnation
     /// reports this.

@@ -107,6 +107,49 @@ fn replica_that_has_yet_to_refetch_is_no_survivor() {
 }
 
 #[test]
+fn one_of_two_voters_continues_alone_only_once_it_has_refetched() {
+    for (has_refetched, is_removed) in [(true, false), (false, false), (false, true)] {
+        let mut cluster = Cluster::start(6);
+        let [survivor, holder, placeholder] = cluster.get_replicas(0)[..] else {
+            panic!("request 0 does not have three replicas");
+        };
+        cluster.kill_node(placeholder);
+        cluster.run_for_millis(15_000);
+        cluster.restart_node(holder);
+        cluster.run_for_millis(3000);
+        assert_eq!(cluster.get_copyset(0).iter_voters().count(), 2);
+        cluster.function.retention = SHORT_RETENTION;
+        cluster.set_retention(SHORT_RETENTION);
+        cluster.expect_outcome(Call::Claim, survivor, 0);
+        cluster.run_for_millis(1500);
+        cluster.set_isolated(survivor, true);
+        cluster.set_retention(None);
+        cluster.wait_until(5, |cluster| !has_copy(cluster, survivor));
+        cluster.set_isolated(survivor, false);
+        if has_refetched {
+            cluster.run_for_millis(5000);
+        }
+        cluster.kill_node(holder);
+        cluster.run_for_millis(20_000);
+        if !has_refetched {
+            cluster.expect_failure(survivor, 0, FailureReason::Unavailable);
+            if is_removed {
+                cluster.force_removal(holder);
+                cluster.force_removal(placeholder);
+                cluster.wait_until(20, |cluster| {
+                    cluster.get_map().count_unavailable_shards() == 0
+                });
+                continue;
+            }
+            cluster.start_node(holder);
+            cluster.start_node(placeholder);
+            cluster.run_for_millis(5000);
+        }
+        cluster.expect_outcome(Call::Lookup, survivor, 0);
+    }
+}
+
+#[test]
 fn replica_refetches_what_its_catch_up_skipped_as_expired() {
     let mut cluster = Cluster::start(6);
     let replicas = cluster.get_replicas(0);

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use nearfield_membership::{ClusterMap, Copyset, Incarnation, NodeId};
 use nearfield_wire::{Shard, Time};
-use rangemap::RangeMap;
+use rangemap::{RangeMap, RangeSet};
 use serde::{Deserialize, Serialize};
 
 use super::observers::Observers;
@@ -44,6 +44,8 @@ pub(in crate::engine) struct Polls {
     /// When the latest complete poll of another member started. It has found everything that was
     /// saved without this node until then.
     poll_times: RangeMap<Shard, Time>,
+    /// The shards of this member that have not been polled since [`Self::discard_polls`].
+    discarded_shards: RangeSet<Shard>,
     /// The nodes that record this replica's gaps.
     pub(super) observers: Observers,
     /// Each earlier set of observers, with the time at which it was replaced.
@@ -73,6 +75,7 @@ impl Polls {
             closed_gaps: BTreeMap::new(),
             unannounced_gaps: Vec::new(),
             poll_times: RangeMap::new(),
+            discarded_shards: RangeSet::new(),
             observers: Observers::select_for_replica(map, local.node),
             former_observers: Vec::new(),
             disk_replacement_times: (map.get_nodes().iter())
@@ -121,6 +124,7 @@ impl Polls {
         {
             if !copyset.has_member(self.local) {
                 self.poll_times.remove(copyset.shards.clone());
+                self.discarded_shards.remove(copyset.shards.clone());
             } else if !previous
                 .get_shard_copyset(copyset.shards.start)
                 .has_member(self.local)
@@ -156,6 +160,7 @@ impl Polls {
                 && self.get_poll_time(&(start..end)) < Some(start_time)
             {
                 self.poll_times.insert(start..end, start_time);
+                self.discarded_shards.remove(start..end);
             }
         }
         for (gap, (number, end_time)) in std::mem::take(&mut self.ended_gaps) {
@@ -173,11 +178,23 @@ impl Polls {
 
     /// Forgets every poll of this incarnation and its predecessors, so that the disk excludes no
     /// gap until it has polled again.
-    pub fn discard_polls(&mut self, database: &mut Database<impl Storage>) -> StorageResult {
+    pub fn discard_polls(
+        &mut self,
+        map: &ClusterMap,
+        database: &mut Database<impl Storage>,
+    ) -> StorageResult {
+        let copysets = (map.get_copysets().iter())
+            .filter(|copyset| copyset.has_member(self.local) && !copyset.shards.is_empty());
+        self.discarded_shards = copysets.map(|copyset| copyset.shards.clone()).collect();
         self.poll_times.clear();
         std::mem::take(&mut self.stored)
             .into_keys()
             .try_for_each(|generation| database.delete(Table::Metadata, &encode_key(generation)))
+    }
+
+    /// Returns whether this member has yet to refetch what it may have expired early in `shards`.
+    pub fn awaits_refetch(&self, shards: &Range<Shard>) -> bool {
+        self.discarded_shards.overlaps(shards)
     }
 
     /// Notes that report `number` no longer allows a bypass. Returns whether that calls for a poll.

@@ -76,7 +76,8 @@ impl Repair {
         if !context.replica.has_expired_live_outcomes() {
             return Ok(());
         }
-        self.polls.discard_polls(&mut context.replica.database)?;
+        self.polls
+            .discard_polls(&context.shared.topology.map, &mut context.replica.database)?;
         self.steps.fail_survivor_checks();
         self.restart_catch_up(context)?;
         context.replica.clear_expirations()

@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use nearfield_membership::{
-    ClusterMap, Copyset, FormerMembers, Incarnation, NodeId, Phase, Reconfiguration, Recovery,
-    Step, StepKind,
+    ClusterMap, Copyset, FormerMembers, Incarnation, NodeId, NodeState, Phase, Reconfiguration,
+    Recovery, Step, StepKind,
 };
 use nearfield_wire::{Key, Time};
 
@@ -284,6 +284,20 @@ impl Repair {
                 }
                 Some(true) => {}
             }
+        }
+        // Each of two voters has stored every outcome, so one continues without a check for gaps.
+        if next.recovery == Recovery::Disks
+            && next.sources.contains(&local)
+            && self.polls.awaits_refetch(&copyset.shards)
+            && (copyset.iter_omitted_voters()).any(|voter| {
+                context.shared.topology.map[voter.node].state != NodeState::ForceRemoved
+            })
+        {
+            tracing::warn!(
+                shards = ?copyset.shards,
+                "this replica may have expired live outcomes, so its shards wait for a lost disk"
+            );
+            return Ok(Some(StepKind::SurvivorIncomplete));
         }
         let may_defer_copy = copyset.may_defer_copy(local);
         let is_complete = match &mut task.work {
