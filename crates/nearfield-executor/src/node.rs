@@ -6,7 +6,7 @@ use std::time::Duration;
 use nearfield_membership::function::FunctionConfig;
 use nearfield_membership::{Agent, AgentAction, AgentConfig, ControlMessage, VersionProposal};
 use nearfield_replication::{
-    Engine, OpenError, Storage, Table, TimeBounds, read_disk_label, read_stored_map,
+    Engine, OpenError, Storage, TimeBounds, is_salvaged, read_disk_label, read_stored_map,
 };
 use nearfield_wire::{
     Capabilities, Channel, Endpoint, FaceId, Outbox, Packet, Peer, Role, Sha256Digest, Time,
@@ -53,7 +53,7 @@ impl<S: Storage> ComputeNode<S> {
             controllers: config.controllers.clone(),
             launch: config.launch,
             dead_host_locks: config.dead_host_locks.clone(),
-            is_salvaged: disk_label.is_none() && storage.has_entries(Table::Outcomes)?,
+            is_salvaged: disk_label.is_none() && is_salvaged(&storage)?,
             disk_label,
             stored_map: read_stored_map(&storage).map_err(convert_open_error)?,
         };

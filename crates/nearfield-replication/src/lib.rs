@@ -34,7 +34,9 @@ mod topology;
 
 pub use ballot::Ballot;
 pub use cluster_time::{ClockReadings, TimeBounds};
-pub use database::{OpenError, read_disk_label, read_stored_map, repair_salvaged_outcomes};
+pub use database::{
+    OpenError, is_salvaged, read_disk_label, read_stored_map, repair_salvaged_outcomes,
+};
 pub use engine::{
     Engine, GrantReport, KeyReport, Match, OutcomeReport, ResultSample, SearchPage, Statistics,
 };

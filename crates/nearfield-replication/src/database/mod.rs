@@ -15,7 +15,7 @@ use identity::DiskHeader;
 pub use identity::{OpenError, read_disk_label};
 pub(crate) use outcomes::{get_first_key, get_next_key};
 use recent_writes::RecentWrites;
-pub use salvage::repair_salvaged_outcomes;
+pub use salvage::{is_salvaged, repair_salvaged_outcomes};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 pub use stored_map::read_stored_map;
@@ -42,6 +42,8 @@ pub(crate) enum MetadataTag {
     PolledShards = 6,
     /// How far a sweep has applied the retentions and deletions of the map.
     Sweep = 7,
+    /// Present if this store replaces a corrupt one.
+    Salvaged = 17,
     /// Followed by an outcome kind and a version's digest: the latest outcomes that have expired.
     Expirations = 12,
     /// The Unix second of the latest expiry that the disk has applied.

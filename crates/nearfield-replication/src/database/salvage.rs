@@ -5,22 +5,33 @@ use std::ops::ControlFlow;
 use nearfield_wire::Key;
 
 use super::segments::encode_segment_key;
-use super::{StorageResult, read_value};
+use super::{MetadataTag, StorageResult, read_value};
 use crate::engine::submissions::is_submission_key;
 use crate::outcome::OutcomeRecord;
 use crate::{Storage, Table};
 
 const KEY_BYTES: usize = size_of::<Key>();
 const BATCH_SIZE: usize = 4096;
+const SALVAGED_KEY: [u8; 1] = [MetadataTag::Salvaged as u8];
+
+/// Returns whether `storage`, which has no label, replaces a corrupt store.
+pub fn is_salvaged(storage: &impl Storage) -> StorageResult<bool> {
+    // A salvage by a release up to 0.5.0 wrote no marker.
+    Ok(storage.get(Table::Metadata, &SALVAGED_KEY)?.is_some()
+        || storage.has_entries(Table::Outcomes)?)
+}
 
 /// Deletes the outcomes that do not decode or lack a segment, and the segments without an outcome.
-/// Returns the number of outcomes that remain. The engine's first sweep rebuilds their indexes.
+/// Marks the store as salvaged, and returns the number of outcomes that remain. The engine's first
+/// sweep rebuilds their indexes.
 ///
 /// `sync` must make all earlier writes durable. It is called after each batch of writes.
 pub fn repair_salvaged_outcomes<S: Storage>(
     storage: &mut S,
     mut sync: impl FnMut(&mut S) -> StorageResult,
 ) -> StorageResult<u64> {
+    storage.put(Table::Metadata, &SALVAGED_KEY, &[1])?;
+    sync(storage)?;
     let mut outcome_count = 0;
     visit_keys(storage, Table::Outcomes, &mut sync, |storage, key| {
         if !is_outcome_complete(storage, key)? {

@@ -25,9 +25,11 @@ fn salvage_and_count_losses(directory: &Path, expected: &[Entries]) -> usize {
         );
     }
     // Without these, the disk is no evidence that an outcome or a claim is absent.
-    for table in [Table::Changes, Table::Claims, Table::Metadata] {
+    for table in [Table::Changes, Table::Claims] {
         assert_eq!(actual[table as usize], []);
     }
+    let salvage_marker = (vec![17], vec![1]);
+    assert_eq!(actual[Table::Metadata as usize], [salvage_marker]);
     assert_eq!(
         read_disk_label(&TestStore::open(directory).unwrap().storage),
         Ok(None)

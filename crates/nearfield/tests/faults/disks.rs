@@ -134,6 +134,22 @@ fn results_survive_a_destroyed_manifest_on_every_replica() -> Result<()> {
 }
 
 #[test]
+fn abandoned_store_without_outcomes_is_refused_after_its_salvage() -> Result<()> {
+    let (cluster, node) = (start_cluster(&["--compute-nodes", "3"])?, NODES[0]);
+    cluster.apply_fault(FaultAction::Kill, node)?;
+    cluster.run_command(&["node", "remove", "--force", node])?;
+    fs::write(
+        get_store_directory(&cluster, node)?.join("tree/current"),
+        "",
+    )?;
+    cluster.apply_fault(FaultAction::Restart, node)?;
+    wait_until("the salvaged store is refused", RECOVERY_TIMEOUT, || {
+        let log = cluster.read_log(node);
+        Ok(log.contains("salvaged a corrupt store") && log.contains("was abandoned by"))
+    })
+}
+
+#[test]
 fn full_disks_refuse_new_work_and_serve_saved_results_until_space_returns() -> Result<()> {
     const QUOTA_BYTES: u64 = 1 << 30;
     let cluster = start_cluster(&[
