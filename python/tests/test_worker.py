@@ -231,6 +231,15 @@ def test_a_lack_of_descriptors_is_a_local_fault_and_an_outage_is_not(node: Node)
         assert str(message).startswith(prefix)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="unknown exception class")
+def test_a_locked_database_is_transient(node: Node) -> None:
+    code = "__import__('sqlite3').OperationalError('database is locked')"
+    message = str(node.run_request(action="evaluate", code=code))
+    assert "OperationalError: database is locked" in message
+    if not message.startswith("transient "):
+        pytest.fail("the outage would be saved as an error")
+
+
 def test_each_request_of_a_batch_has_its_own_outcome() -> None:
     with start_worker(_BATCH_SCRIPT) as node:
         assert node.ready_message == _READY_MESSAGE | {"batch": True}

@@ -281,3 +281,41 @@ fn confirms_a_moved_call_with_its_original_start_time() {
     LinkMessage::ConfirmCall(1, call).encode(&mut expected);
     assert_eq!(harness.out.take_frames(second), [expected]);
 }
+
+mod known_issues {
+    use super::*;
+
+    /// Advances while the edge routers' hosts acknowledge every frame and nothing answers.
+    fn advance_silently_to(harness: &mut Harness, millis: u64) {
+        for step in harness.now.as_millis()..=millis {
+            harness.out.frames.clear();
+            harness.advance_to(step);
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "the third edge router was not dialed")]
+    fn leaves_two_hung_edges_whose_hosts_acknowledge() {
+        let (mut harness, _) = Harness::start();
+        harness.submit(1, build_request());
+        advance_silently_to(&mut harness, 200);
+        harness.open_face("b");
+        advance_silently_to(&mut harness, 2_999);
+        let is_dialed = harness.out.dials.contains(&("c".into(), Some("c".into())));
+        assert!(is_dialed, "the third edge router was not dialed");
+    }
+
+    #[test]
+    #[should_panic(expected = "the dead connection is still open")]
+    fn redials_its_only_edge_if_the_connection_dies_just_after_a_reply() {
+        let (mut harness, face) = Harness::start_with_edges(&["a"]);
+        harness.complete_call();
+        harness.submit(1, build_request());
+        advance_silently_to(&mut harness, 2_999);
+        assert_eq!(
+            harness.out.closed,
+            [face],
+            "the dead connection is still open"
+        );
+    }
+}

@@ -64,12 +64,15 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_wall_clock_step_never_makes_an_arrival_earlier() {
-        let create_sample = |time_s, offset_s: u64| ClockSample {
+    fn create_sample(time_s: u64, offset_s: u64) -> ClockSample {
+        ClockSample {
             wall_time: SystemTime::UNIX_EPOCH + Duration::from_secs(time_s + offset_s),
             time: Time::ZERO + Duration::from_secs(time_s),
-        };
+        }
+    }
+
+    #[test]
+    fn a_wall_clock_step_never_makes_an_arrival_earlier() {
         // The previous read is at 100 s with an offset of 1,000 s, the arrival at 105 s, and its read at 107 s.
         for (arrival_offset_s, read_offset_s, expected_s) in [
             (1000, 1000, 105),
@@ -83,6 +86,20 @@ mod tests {
             let arrival = TimestampConverter::new(create_sample(100, 1000))
                 .compute_arrival(create_sample(107, read_offset_s), timestamp);
             assert_eq!(arrival, Time::ZERO + Duration::from_secs(expected_s));
+        }
+    }
+
+    mod known_issues {
+        use super::*;
+
+        #[test]
+        #[should_panic(expected = "the arrival time is too early")]
+        fn steps_back_and_forward_do_not_age_input_on_an_idle_socket() {
+            let timestamp = create_sample(200, 970).wall_time;
+            let now = create_sample(200, 1000);
+            let arrival =
+                TimestampConverter::new(create_sample(100, 1000)).compute_arrival(now, timestamp);
+            assert_eq!(arrival, now.time, "the arrival time is too early");
         }
     }
 }

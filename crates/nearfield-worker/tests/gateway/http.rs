@@ -243,3 +243,44 @@ fn an_error_is_saved_at_the_third_run_with_an_unread_body_or_a_spare_connection(
         });
     }
 }
+
+mod known_issues {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the call failed instead of moving")]
+    fn a_call_older_than_500_ms_leaves_a_silent_edge_router() {
+        // On a busy machine, a late probe may move a call before the edge router falls silent.
+        for _ in 0..10 {
+            run_test(async |fixture| {
+                let mut function = send_call(fixture, "").await;
+                let mut serving = std::pin::pin!(serve_edge(&fixture.edges[0], async |_| true));
+                let _ = tokio::time::timeout(Duration::from_millis(1500), &mut serving).await;
+                tokio::select! {
+                    _ = accept_call(&fixture.edges[1]) => {}
+                    reply = read_until(&mut function, "}}") => {
+                        assert!(reply.contains("unavailable"), "{reply}");
+                        panic!("the call failed instead of moving");
+                    }
+                }
+            });
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "the run's error would be saved")]
+    fn an_error_is_not_saved_after_a_timeout_that_precedes_the_accept() {
+        run_test(async |fixture| {
+            // The test does not yield, so the connection opens and closes before the gateway runs.
+            drop(
+                fixture
+                    .connect_function("NEARFIELD_HTTP_EDGES", 0)
+                    .now_or_never(),
+            );
+            let reason = fixture.end_run().filter(|text| !text.contains("paused"));
+            assert!(reason.is_some(), "the run's error would be saved");
+        });
+    }
+}

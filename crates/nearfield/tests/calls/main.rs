@@ -4,6 +4,7 @@ mod bindings;
 mod blobs;
 mod failover;
 mod failures;
+mod known_issues;
 mod lifetime;
 mod lineage;
 mod references;

@@ -54,7 +54,7 @@ pub struct TestRunner {
     pub results: BTreeMap<u64, Result<String, String>>,
     execution_count: u64,
     pub runner: Runner,
-    runtime: Runtime,
+    pub runtime: Runtime,
     events: UnboundedReceiver<Event>,
     directory: TempDir,
 }

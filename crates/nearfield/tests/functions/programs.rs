@@ -202,3 +202,35 @@ fn the_pwd_variable_names_the_working_directory() {
     });
     assert_eq!(runner.run_execution("{}").unwrap(), "");
 }
+
+mod known_issues {
+    use std::sync::{Arc, RwLock};
+
+    use super::*;
+
+    /// The size of Tokio's blocking pool.
+    const BLOCKING_THREAD_COUNT: usize = 512;
+
+    #[test]
+    #[should_panic(expected = "the run still reports progress")]
+    fn a_program_whose_start_hangs_on_the_disk_ends_after_max_runtime() {
+        let mut runner = TestRunner::new(Program, "cat", |function| {
+            function.max_runtime = Duration::from_secs(1);
+            function.progress = ProgressMode::Reported;
+        });
+        // As on a hung disk, no file operation returns while the guard exists.
+        let disk_lock = Arc::new(RwLock::new(()));
+        let _guard = disk_lock.write().unwrap();
+        runner.runtime.block_on(async {
+            for disk_lock in vec![disk_lock.clone(); BLOCKING_THREAD_COUNT] {
+                tokio::task::spawn_blocking(move || drop(disk_lock.read()));
+            }
+        });
+        let id = runner.start_execution("{}", vec![([0; 32], "content".into())]);
+        runner.run_for(Duration::from_secs(5));
+        runner.fractions.clear();
+        runner
+            .wait_until(|runner| runner.results.contains_key(&id) || !runner.fractions.is_empty());
+        assert_eq!(runner.fractions, [], "the run still reports progress");
+    }
+}

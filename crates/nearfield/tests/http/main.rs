@@ -3,6 +3,7 @@
 mod calls;
 mod downloads;
 mod drain;
+mod known_issues;
 mod multipart;
 mod queries;
 mod support;

@@ -59,3 +59,35 @@ fn a_request_that_expires_in_an_edge_routers_socket_does_not_run() -> Result<()>
     assert_eq!(cluster.read_executions()?.len(), 1);
     Ok(())
 }
+
+mod known_issues {
+    use super::*;
+
+    /// Long enough that a slow resumption cannot make the request expire again.
+    const LONG_LIFETIME: Duration = Duration::from_secs(6);
+
+    #[test]
+    #[should_panic(expected = "the request did not expire")]
+    fn a_request_expires_in_a_socket_that_has_received_a_later_one() {
+        let error_code = send_expired_request().unwrap();
+        assert_eq!(
+            error_code,
+            Some(ErrorCode::DeadlineExceeded),
+            "the request did not expire"
+        );
+    }
+
+    fn send_expired_request() -> Result<Option<ErrorCode>> {
+        let cluster = start_warm_cluster(&[])?;
+        cluster.apply_fault(FaultAction::Pause, "edge-0")?;
+        let mut device = RawDevice::connect(&cluster, "edge-0")?;
+        let params = build_ocr_params(1, 1).to_string();
+        let interest =
+            encode_interest_with_lifetime(OCR_FUNCTION, params.as_bytes(), LONG_LIFETIME);
+        device.0.write_all(&interest)?;
+        sleep(LONG_LIFETIME + LIFETIME);
+        device.send_interest(OCR_FUNCTION, build_ocr_params(2, 1).to_string().as_bytes())?;
+        cluster.apply_fault(FaultAction::Resume, "edge-0")?;
+        Ok(device.read_reply()?.err().map(|failure| failure.code))
+    }
+}

@@ -2,6 +2,7 @@
 
 mod backup;
 mod commands;
+mod known_issues;
 mod limits;
 mod listeners;
 mod node_revocation;

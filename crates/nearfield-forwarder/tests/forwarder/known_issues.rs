@@ -1,0 +1,83 @@
+//! Expected failures. Each test asserts the behaviour that an open bug breaks.
+
+use nearfield_wire::tlv::{self, types};
+use nearfield_wire::{Content, ErrorCode};
+
+use crate::blobs::create_content;
+use crate::large_results::send_large_result;
+use crate::network::{Network, NodeId};
+use crate::peers::*;
+
+const STANDARD_PACKET_BYTES: usize = 8800;
+const GENERIC_NAME_COMPONENT: u64 = 8;
+
+fn assert_standard_packets(network: &mut Network, device: NodeId) {
+    let lengths = network.take_frames(device, |_, frame| Some(frame.len()));
+    assert!(
+        lengths
+            .iter()
+            .all(|&length| length <= STANDARD_PACKET_BYTES),
+        "a packet would close a forwarder's face: {lengths:?} bytes"
+    );
+}
+
+#[test]
+#[should_panic(expected = "another device got busy")]
+fn downloads_of_a_slow_device_leave_memory_for_another_device() {
+    let (mut network, zone) = create_configured_zone(1, 1, |config| {
+        config.limits.max_transfer_bytes = 1_000_000;
+        config.limits.max_device_bytes = 500_000;
+    });
+    let other_device = network.add_devices(&zone, 1)[0];
+    let devices = [zone.devices[0]; 4].into_iter().chain([other_device]);
+    for (id, device) in devices.enumerate() {
+        network.send_call(device, &Call::new(id));
+        for job in network.take_jobs(&zone.computes) {
+            send_large_result(&mut network, &job, &create_content(240_000 + id));
+        }
+        network.advance_ms(200);
+    }
+    let reply = expect_one(network.take_replies(other_device));
+    assert_ne!(reply, Err(ErrorCode::Busy), "another device got busy");
+}
+
+#[test]
+#[should_panic(expected = "the result was refused")]
+fn stock_client_with_pit_tokens_gets_a_result_above_8800_bytes() {
+    let (mut network, zone) = create_zone(1, 1);
+    let call = Call {
+        token: vec![1; 6],
+        ..Call::new_stock(encode_params(1))
+    };
+    let job = network.start_job(&zone, &call);
+    network.send_content(&job, Content::Inline(&[0; 9000]));
+    let reply = expect_one(network.take_replies(zone.devices[0]));
+    assert_ne!(reply, Err(ErrorCode::TooLarge), "the result was refused");
+}
+
+#[test]
+#[should_panic(expected = "a packet would close a forwarder's face")]
+fn forwarder_without_pit_tokens_gets_no_packet_above_8800_bytes() {
+    let (mut network, zone) = create_zone(1, 1);
+    let job = network.start_job(&zone, &Call::new_stock(encode_params(1)));
+    network.send_content(&job, Content::Inline(&[0; 9000]));
+    assert_standard_packets(&mut network, zone.devices[0]);
+}
+
+#[test]
+#[should_panic(expected = "a packet would close a forwarder's face")]
+fn reply_to_a_very_long_name_stays_within_the_packet_limit() {
+    let (mut network, zone) = create_configured_zone(1, 1, |config| {
+        config.limits.max_stock_packet_bytes = Some(STANDARD_PACKET_BYTES)
+    });
+    let mut frame = vec![b'a'; 8770];
+    for tlv_type in [GENERIC_NAME_COMPONENT, types::NAME, types::INTEREST] {
+        let value = std::mem::take(&mut frame);
+        tlv::write_element(&mut frame, tlv_type, &value);
+    }
+    assert!(frame.len() <= STANDARD_PACKET_BYTES);
+    network.send_frame(network.list_faces(zone.devices[0])[0], |buffer| {
+        buffer.extend(frame)
+    });
+    assert_standard_packets(&mut network, zone.devices[0]);
+}

@@ -1,0 +1,240 @@
+//! Expected failures. Each test asserts the behaviour that an open bug breaks.
+
+use std::fs;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use nearfield_testkit::local::FaultAction;
+use nearfield_testkit::local::harness::{HttpReply, wait_for_value, wait_until};
+use nearfield_wire::compute_sha256;
+
+use crate::support::*;
+
+/// Bounds the wait for an effect of a bug, which a fix would prevent.
+const SYMPTOM_TIMEOUT: Duration = Duration::from_secs(30);
+const SERIAL_KEYS: &str = "nodes = ['compute-0']\nconcurrency = 1";
+
+/// Asserts that `scenario` returns a result. Only `known_code` gives the expected panic message.
+fn assert_result(known_code: &str, scenario: impl FnOnce(&Project) -> Result<HttpReply>) {
+    let reply = scenario(&Project::start(&[]).unwrap()).unwrap();
+    if reply.status != 200 {
+        assert_failure(&reply, known_code, "");
+    }
+    assert_eq!(
+        reply.status,
+        200,
+        "the request has no result: {}",
+        reply.get_text()
+    );
+}
+
+/// Repeats a request until its reply is not retryable.
+fn wait_for_outcome(project: &Project, path: &str, timeout: Duration) -> Result<HttpReply> {
+    wait_for_value("the request has an outcome", timeout, || {
+        let reply = project.send_request(path, "{}")?;
+        Ok((!reply.get_text().contains(r#""retryable":true"#)).then_some(reply))
+    })
+}
+
+/// Deploys one worker that runs `handler` for each `$request`, and then sends an empty result.
+fn deploy_worker(project: &Project, keys: &str, handler: &str) -> Result<()> {
+    let script = format!(
+        r#"
+        echo '{{"type":"ready","protocol":1,"batch":true}}' >&0
+        while read -r request; do
+            id=$((id + 1))
+            {handler}
+            echo '{{"type":"result","id":'$id',"length":0}}' >&0
+        done
+        "#
+    );
+    let keys = format!("kind = 'worker'\n{SERIAL_KEYS}\n{keys}");
+    project.deploy_script("/worker", "1", &keys, &script)
+}
+
+/// Calls a parent with `script` before and after the file `repaired` appears. Returns the last reply.
+fn call_parent_across_outage(project: &Project, script: &str) -> Result<HttpReply> {
+    project.deploy_program("/parent", "1", "calls = ['/child']", script)?;
+    if let Ok(reply) = wait_for_outcome(project, "call/parent", SYMPTOM_TIMEOUT) {
+        ensure!(reply.status != 200, "the outage had no effect");
+    }
+    fs::write(project.get_shared_path("repaired"), "")?;
+    wait_for_outcome(project, "call/parent", TIMEOUT)
+}
+
+#[test]
+#[should_panic(expected = "the request has no result")]
+fn healthy_request_survives_a_neighbour_that_crashes_the_node_slowly() {
+    assert_result("attempts-exhausted", |project| {
+        for name in ["healthy", "faulty"] {
+            let script = format!("echo >> $SHARED/{name}; wait_for_file released");
+            project.deploy_serial_program(&format!("/{name}"), &script)?;
+            project.run_command(&format!("submit /{name} --params {{}}"))?;
+        }
+        // Each run of `/faulty` ends the node, once `/healthy` has had time to start beside it.
+        for run_count in 1..=2 {
+            let has_started = |name| Ok(project.count_lines(name) >= run_count);
+            wait_until("/faulty runs", TIMEOUT, || has_started("faulty"))?;
+            let _ = wait_until("/healthy runs", SYMPTOM_TIMEOUT, || has_started("healthy"));
+            project
+                .cluster
+                .apply_fault(FaultAction::Restart, "compute-0")?;
+        }
+        let reply = wait_for_outcome(project, "call/faulty", TIMEOUT)?;
+        assert_failure(&reply, "attempts-exhausted", "");
+        fs::write(project.get_shared_path("released"), "")?;
+        wait_for_outcome(project, "call/healthy", TIMEOUT)
+    });
+}
+
+#[test]
+#[should_panic(expected = "the request has no result")]
+fn healthy_request_survives_a_hung_member_of_its_batch() {
+    assert_result("progress-timeout", |project| {
+        let handler = r#"
+            case $request in
+                *block*) touch $SHARED/blocked; while [ -e $SHARED/blocked ]; do sleep 0.01; done;;
+                *'"batch_size":2'*) touch $SHARED/batched; sleep 120;;
+                *hang*) [ -e $SHARED/batched ] && sleep 120;;
+            esac"#;
+        let keys = "max_batch_size = 8\nprogress = 'reported'\nmax_runtime = '30s'";
+        deploy_worker(project, keys, handler)?;
+        // A slow claim misses its batch. Nothing hangs then, and the next round tries again.
+        for round in 0..20 {
+            let [blocking, hanging, healthy] =
+                ["block", "hang", "healthy"].map(|key| format!(r#"{{"{key}":{round}}}"#));
+            project.run_command(&format!("submit /worker --params {blocking}"))?;
+            project.wait_for_file("blocked")?;
+            for params in [&hanging, &healthy] {
+                project.run_command(&format!("submit /worker --params {params}"))?;
+            }
+            fs::remove_file(project.get_shared_path("blocked"))?;
+            let reply = project.send_request("call/worker", &healthy)?;
+            if project.get_shared_path("batched").exists() {
+                return Ok(reply);
+            }
+            project.get_result("call/worker", &hanging)?;
+        }
+        bail!("the two requests never shared a batch")
+    });
+}
+
+#[test]
+#[should_panic(expected = "the request has no result")]
+fn job_is_cancelled_while_one_replica_is_down() {
+    assert_result("unavailable", |project| {
+        project.deploy_serial_program("/job", "touch $SHARED/started; wait_for_file never")?;
+        project.run_command("submit /job --params {}")?;
+        project.wait_for_file("started")?;
+        project
+            .cluster
+            .apply_fault(FaultAction::Kill, "compute-2")?;
+        project.send_request("cancel/job", "{}")
+    });
+}
+
+#[test]
+#[should_panic(expected = "the request has no result")]
+fn recursion_deeper_than_concurrency_finishes() {
+    assert_result("deadline-exceeded", |project| {
+        let script = r#"[ "$params" = {} ] || { touch $SHARED/started; call_http /recursive {}; }"#;
+        let keys = format!("calls = ['/recursive']\n{SERIAL_KEYS}");
+        project.deploy_program("/recursive", "1", &keys, script)?;
+        project.run_command(r#"submit /recursive --params {"depth":1}"#)?;
+        project.wait_for_file("started")?;
+        project.send_request("call/recursive?deadline_ms=2500", r#"{"depth":1}"#)
+    });
+}
+
+#[test]
+#[should_panic(expected = "the request has no result")]
+fn error_after_a_call_that_failed_unsent_is_not_saved() {
+    assert_result("function-error", |project| {
+        project.deploy_program("/child", "1", "", "printf done")?;
+        // During the outage, the client has no file descriptor for its connection.
+        let script = r#"
+            [ -e $SHARED/repaired ] || ulimit -n 4
+            "$BINARY" call /child --params {} --edge "${NEARFIELD_EDGES%%,*}" || exit 1
+        "#;
+        call_parent_across_outage(project, script)
+    });
+}
+
+#[test]
+#[should_panic(expected = "the request has no result")]
+fn error_after_a_parents_own_timeout_is_not_saved() {
+    assert_result("function-error", |project| {
+        let child_script = r#"
+            [ -e $SHARED/repaired ] || wait_for_file expired-$(echo "$params" | tr -dc 0-9)
+            printf done
+        "#;
+        project.deploy_program("/child", "1", "", child_script)?;
+        // The client reads the reply in the background, after the parent's timeout of 0.5 s.
+        let script = r#"
+            call_http /child "{\"run\":$$}" > $SHARED/reply &
+            sleep 0.5
+            content=$(cat $SHARED/reply)
+            touch $SHARED/expired-$$
+            wait
+            [ -n "$content" ]
+        "#;
+        call_parent_across_outage(project, script)
+    });
+}
+
+#[test]
+#[should_panic(expected = "the request has no result")]
+fn error_of_a_corrupt_worker_does_not_outlast_its_replacement() {
+    assert_result("function-error", |project| {
+        let handler = r#"
+            case $request in *corrupt*) is_corrupt=1;; esac
+            if [ $is_corrupt ]; then
+                echo '{"type":"error","id":'$id',"message":"corrupt state"}' >&0
+                continue
+            fi"#;
+        deploy_worker(project, "", handler)?;
+        project.get_result("call/worker", r#"{"key":0}"#)?;
+        project.send_request("call/worker", r#"{"corrupt":1}"#)?;
+        wait_for_outcome(project, "call/worker", TIMEOUT)?;
+        let mut key = 0;
+        wait_until("the worker is replaced", TIMEOUT, || {
+            key += 1;
+            Ok(project
+                .send_request("call/worker", &format!(r#"{{"key":{key}}}"#))?
+                .status
+                == 200)
+        })?;
+        wait_for_outcome(project, "call/worker", TIMEOUT)
+    });
+}
+
+/// Returns the output or the error of a call that names a blob of another device.
+fn call_with_foreign_blob() -> Result<Result<String>> {
+    let project = Project::start(&["--secure"])?;
+    let keys = "nodes = ['compute-0']\nblobs = ['image']";
+    project.deploy_program("/echo", "1", keys, "cat $NEARFIELD_BLOB_DIRECTORY/*")?;
+    let [blob_path, token_path] = ["image", "token"].map(|name| project.get_shared_path(name));
+    fs::write(&blob_path, "image")?;
+    let line = project.run_command("credentials issue --prefix=/echo other")?;
+    fs::write(&token_path, line.trim().trim_start_matches("other,"))?;
+    let digest = hex::encode(compute_sha256(b"image"));
+    let run_call = |key: u32, option: String| {
+        project.run_command(&format!(
+            r#"call /echo --params {{"image":"{digest}","key":{key}}} {option}"#
+        ))
+    };
+    run_call(1, format!("--blob={}", blob_path.display()))?;
+    Ok(run_call(
+        2,
+        format!("--token-file={}", token_path.display()),
+    ))
+}
+
+#[test]
+#[should_panic(expected = "the function ran on another device's blob")]
+fn digest_alone_gives_no_access_to_another_devices_blob() {
+    match call_with_foreign_blob().unwrap() {
+        Ok(output) => panic!("the function ran on another device's blob: {output}"),
+        Err(error) => assert!(error.to_string().contains("missing-blob"), "{error}"),
+    }
+}
