@@ -3,4 +3,4 @@
 set -euo pipefail
 
 cargo test --quiet --workspace --no-run
-cargo test --workspace --lib -- --ignored model::tests::
+cargo test --workspace --lib -- --ignored model::

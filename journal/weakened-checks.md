@@ -74,7 +74,7 @@ no probe, so only unit tests cover that case. **Open:** an exhausted callee stil
 | Four claim rules that random seeds miss | The model check names each. |
 | `RerunOutlivesDeletion`, `ResetClearsOnce` | Their directed tests fail without them, which `removed_rules.rs` now requires. |
 | `OnlyClaimsCountAttempts` | **Open.** Neither the replication crate's cluster tests nor 1,500 seeds each of `interleavings` and `attempts` detect its removal. Four scripts with competing readers did not either, and were discarded. |
-| The ignored tests | CI has a step for each. |
+| The ignored tests | CI's filter missed `lease_is_safe_over_a_longer_time`, and now includes it. It passed in 68 s with 1.2 GB. CI already ran the others. |
 | External cases for deleted exhaustion and concurrent model loads | Each passed in one run. Those for HTTP, TLS, a stock forwarder and CPU collapse were not run. |
 | The reopen on a full disk, and the exhaustion tombstone in the model check | **Open.** No test was added. |
 | Installation over ssh, several GPUs, a large salvage, clearing zone routers twice, and the features that the audit omits | **Open.** No test was added. |
@@ -102,5 +102,6 @@ nothing crashes, all four calls must succeed, and the setup is repeated. No fail
 | Activation waits for a silent node's lease, in a unit test and the simulator | As strict. The simulator mirrors the command, and its required coverage is the same. |
 | Dictionary files are listed; store formats are 3 and 4 | As strict |
 | `sync_files` was dropped from a package test | As strict. `seal_files` now syncs, and no assertion changed. |
-| The announcement's round trip, the sandbox's commands, the Python tables, the model's full disk and the restarted edge router's route | Stricter: they only add cases. |
+| The announcement's round trip, the sandbox's commands, the Python tables, the archive formats, the model's full disk and the restarted edge router's route | Stricter: they only add cases. |
+| The Python user base is read-only only in `lib` and `bin` | Narrower on purpose, since functions write below `share`. The test is new in this release. **Open:** under Landlock, a user base below the temporary directory may stay writable, which a unit test expects. |
 | Harness capabilities, clocks, constructors and extracted helpers | No assertion changed. |
