@@ -104,4 +104,6 @@ nothing crashes, all four calls must succeed, and the setup is repeated. No fail
 | `sync_files` was dropped from a package test | As strict. `seal_files` now syncs, and no assertion changed. |
 | The announcement's round trip, the sandbox's commands, the Python tables, the archive formats, the model's full disk and the restarted edge router's route | Stricter: they only add cases. |
 | The Python user base is read-only only in `lib` and `bin` | Narrower on purpose, since functions write below `share`. The test is new in this release. **Open:** under Landlock, a user base below the temporary directory may stay writable, which a unit test expects. |
+| The recovery model excuses shards that are in doubt or given up | As strict. That applies only to the new scenarios with disk steps. |
+| A salvaged store's metadata has a marker | As strict. The table must hold exactly that entry. |
 | Harness capabilities, clocks, constructors and extracted helpers | No assertion changed. |
