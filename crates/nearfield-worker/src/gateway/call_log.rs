@@ -47,6 +47,8 @@ pub(crate) struct CallLog {
     pub unused_connection_count: Cell<usize>,
     /// No later reply clears it, since the function may already have acted on it.
     unsettled_call: RefCell<Option<UnsettledCall>>,
+    /// Of a connection that has been closed.
+    unread_reply: RefCell<Option<UnsettledCall>>,
     receipts: RefCell<Vec<Weak<ReplyReceipt>>>,
 }
 
@@ -101,6 +103,10 @@ impl CallLog {
         (self.unsettled_call).replace(calls.max_by_key(|call| call.has_failed));
     }
 
+    pub fn record_unread_reply(&self, call: UnsettledCall) {
+        self.unread_reply.replace(Some(call));
+    }
+
     pub fn add_receipt(&self, receipt: &Rc<ReplyReceipt>) {
         let mut receipts = self.receipts.borrow_mut();
         receipts.retain(|receipt| receipt.strong_count() > 0);
@@ -124,7 +130,9 @@ impl CallLog {
             let description = "it connected for a call that had no outcome yet";
             return Some(UnsettledCall::new(description.into()));
         }
-        (self.receipts.borrow().iter()).find_map(|receipt| receipt.upgrade()?.find_unread_reply())
+        (self.receipts.borrow().iter())
+            .find_map(|receipt| receipt.upgrade()?.find_unread_reply())
+            .or_else(|| self.unread_reply.borrow().clone())
     }
 
     pub fn has_awaited_call(&self) -> bool {

@@ -67,7 +67,7 @@ impl ReplyReceipt {
         if let Some(parent) = self.get_parent()
             && let Some(call) = self.find_unread_reply()
         {
-            parent.calls.record_unsettled_call(call);
+            parent.calls.record_unread_reply(call);
         }
         self.latest_call.take();
     }

@@ -211,7 +211,7 @@ fn an_event_streams_terminator_arrives_with_its_last_event() {
 
 #[test]
 fn an_error_is_saved_at_the_third_run_with_an_unread_body_or_a_spare_connection() {
-    for has_spare_connection in [false, true] {
+    for (has_spare_connection, is_closed) in [(false, false), (false, true), (true, false)] {
         run_test(async |fixture| {
             let serving = serve_edge(&fixture.edges[0], async |stream| {
                 stream.write_all(RESULT).await.is_ok()
@@ -230,6 +230,10 @@ fn an_error_is_saved_at_the_third_run_with_an_unread_body_or_a_spare_connection(
                         false => ("200 OK", "did not read"),
                     };
                     read_until(&mut function, delimiter).await;
+                    if is_closed {
+                        drop(function);
+                        tokio::time::sleep(Duration::from_millis(20)).await;
+                    }
                     match is_saved {
                         true => fixture.assert_calls_settled(),
                         false => fixture.assert_unsettled(expected_text),
