@@ -27,7 +27,7 @@ pub enum FunctionChange {
         version: String,
         force: bool,
     },
-    /// Sends all requests to `version`. Like the next, it requires a leader with
+    /// Sends all requests to `version`. Like those below, it requires a leader with
     /// [`CONDITIONAL_CHANGES`](nearfield_wire::Capabilities::CONDITIONAL_CHANGES).
     Activate {
         version: String,
@@ -36,6 +36,11 @@ pub enum FunctionChange {
     Conditional {
         precondition: Precondition,
         change: Box<Self>,
+    },
+    /// Leaves the function without an active version, as if `retired_version` had been retired while
+    /// it was active. The other versions stay published.
+    Deactivate {
+        retired_version: String,
     },
 }
 
@@ -67,6 +72,7 @@ impl FunctionChange {
     fn get_activated_version(&self) -> Option<&String> {
         match self {
             Self::Activate { version } => Some(version),
+            Self::Deactivate { retired_version } => Some(retired_version),
             Self::Conditional { change, .. } => change.get_activated_version(),
             _ => None,
         }
@@ -121,6 +127,16 @@ impl FunctionChange {
             }
             Self::Activate { version } => {
                 map.require_published(name, version)?;
+                function.canary = None;
+            }
+            Self::Deactivate { retired_version } => {
+                if edit_version(&mut function, name, retired_version)?.state
+                    != VersionState::Retired
+                {
+                    return Err(format!(
+                        "version {retired_version:?} of {name} is not retired"
+                    ));
+                }
                 function.canary = None;
             }
             Self::Conditional {

@@ -77,6 +77,29 @@ fn a_new_cluster_and_older_disks_get_the_versions_packages_and_shares() -> Resul
 }
 
 #[test]
+fn older_disks_stop_serving_a_function_that_the_backup_has_removed() -> Result<()> {
+    let (project, mut cluster) = (Project::new(WORKER_KEYS)?, start_cluster(&[])?);
+    project.deploy_model(&cluster, "1", "first")?;
+    cluster.copy_disks_to(&project.get_path("one-version"))?;
+    project.deploy_model(&cluster, "2", "second")?;
+    cluster.copy_disks_to(&project.get_path("two-versions"))?;
+    cluster.run_command(&["function", "activate", FUNCTION, "2"])?;
+    cluster.run_command(&["function", "retire", FUNCTION, "2", "--force"])?;
+    let expected_states = list_states(&cluster)?;
+    let backup = create_backup(&project, &cluster)?;
+    for snapshot in ["one-version", "two-versions"] {
+        cluster.roll_back_disks(&project.get_path(snapshot))?;
+        cluster.run_command(&["restore", &backup])?;
+        assert_eq!(cluster.call("edge-0", FUNCTION, "{}")?.status, 404);
+        assert_eq!(list_states(&cluster)?, expected_states);
+    }
+    cluster.run_command(&["function", "activate", FUNCTION, "1"])?;
+    cluster.run_command(&["restore", &backup])?;
+    assert_answers(&cluster, 0..3, "1", "first");
+    Ok(())
+}
+
+#[test]
 fn an_old_backup_replaces_lost_packages_and_undoes_no_later_activation() -> Result<()> {
     let (project, cluster) = (Project::new(WORKER_KEYS)?, start_cluster(&[])?);
     project.deploy_model(&cluster, "1", "first")?;

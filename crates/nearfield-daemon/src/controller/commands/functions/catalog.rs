@@ -136,8 +136,14 @@ impl FunctionRestoration<'_> {
         // A version is never removed, so one that the backup lacks was deployed after it.
         let has_newer_version = (self.map.find_active_version(self.name))
             .is_some_and(|active| self.saved.find_version(&active.version).is_none());
-        // An activation ends the canary, and must precede the retirement of its predecessor.
-        results.sort_by_key(|(saved, _)| Some(&saved.version) != self.saved_active_version);
+        // An activation ends the canary, and must precede the retirement of its predecessor. A
+        // deactivation names a retired version.
+        results.sort_by_key(|(saved, _)| {
+            (
+                Some(&saved.version) != self.saved_active_version,
+                saved.state != VersionState::Retired,
+            )
+        });
         let mut traffic = Traffic::from_map(self.map, self.name);
         for (saved, result) in &mut results {
             if result.is_ok() && !has_newer_version && !self.is_map_newer(saved) {
@@ -296,6 +302,25 @@ impl FunctionRestoration<'_> {
             return Ok(());
         }
         let active_version = (map.find_active_version(self.name)).map(|active| &active.version);
+        if self.saved_active_version.is_none()
+            && active_version == Some(version)
+            && let Some(retired) =
+                (self.saved.versions.iter()).rfind(|other| other.state == VersionState::Retired)
+        {
+            let change = FunctionChange::Deactivate {
+                retired_version: retired.version.clone(),
+            };
+            let result = client
+                .commit_traffic(self.name, change, Some(traffic.clone()))
+                .await;
+            *traffic = result
+                .context("cannot deactivate it, which requires controllers of release 0.6.0")?;
+            client.wait_for_propagation(name).await?;
+            println!(
+                "{description} is no longer active, because the backup has removed the function"
+            );
+            return Ok(());
+        }
         let get_share = |function: &Function, active_version| match active_version == Some(version)
         {
             true => FULL_SHARE_PPM,
