@@ -70,6 +70,10 @@ pub async fn restore_backup(
 }
 
 impl Restoration<'_> {
+    fn create_client(&self) -> anyhow::Result<ControllerClient> {
+        Ok(ControllerClient::new(self.config.clone())?.with_offline_nodes(self.offline_nodes))
+    }
+
     async fn restore_cluster(&self, mut has_new_files: bool) -> anyhow::Result<()> {
         let (files, mut revocations) = (&self.index.credentials, None);
         match &self.config.credentials {
@@ -88,7 +92,7 @@ impl Restoration<'_> {
             }
         }
         complete_log(&self.config, &self.log_entries)?;
-        let client = ControllerClient::new(self.config.clone())?;
+        let client = self.create_client()?;
         if has_new_files && !client.has_listening_controller().await {
             println!("{START_INSTRUCTION}");
             return Ok(());
@@ -104,7 +108,7 @@ impl Restoration<'_> {
     /// Restores a new cluster that has created its own keys. Its nodes trust those until they restart.
     async fn replace_credentials(&self, path: &Path) -> anyhow::Result<()> {
         check_replaceable(path)?;
-        let client = ControllerClient::new(self.config.clone())?;
+        let client = self.create_client()?;
         let is_running = client.has_listening_controller().await;
         if is_running {
             self.restore_map(&client).await?;

@@ -128,6 +128,25 @@ fn an_old_backup_replaces_lost_packages_and_undoes_no_later_activation() -> Resu
 }
 
 #[test]
+fn restore_does_not_wait_for_offline_routers() -> Result<()> {
+    let (project, mut cluster) = (Project::new(WORKER_KEYS)?, start_cluster(&[])?);
+    project.deploy_model(&cluster, "1", "first")?;
+    cluster.copy_disks_to(&project.get_path("disks"))?;
+    project.deploy_model(&cluster, "2", "second")?;
+    cluster.run_command(&["function", "activate", FUNCTION, "2"])?;
+    let backup = create_backup(&project, &cluster)?;
+    cluster.roll_back_disks(&project.get_path("disks"))?;
+    let mut arguments = vec!["restore", &backup];
+    for node in ["edge-2", "zone-router-2"] {
+        cluster.run_command(&["fault", "pause", node])?;
+        arguments.extend(["--offline", node]);
+    }
+    cluster.run_command(&arguments)?;
+    assert_answers(&cluster, 0..2, "2", "second");
+    Ok(())
+}
+
+#[test]
 fn a_repeated_restore_undoes_no_later_rollback() -> Result<()> {
     let (project, cluster) = (Project::new(WORKER_KEYS)?, start_cluster(&[])?);
     project.deploy_model(&cluster, "1", "first")?;

@@ -30,6 +30,8 @@ pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub struct ControllerClient {
     pub(super) config: ClusterConfig,
     pub(super) admin: AdminClient,
+    /// The nodes whose machines the operator has confirmed to be off.
+    pub(super) offline_nodes: Vec<String>,
     /// The index of the controller to ask first.
     leader_index: Cell<usize>,
     last_progress: RefCell<String>,
@@ -45,9 +47,16 @@ impl ControllerClient {
         Ok(Self {
             config,
             admin,
+            offline_nodes: Vec::new(),
             leader_index: Cell::new(0),
             last_progress: RefCell::default(),
         })
+    }
+
+    /// Exempts `offline_nodes`, whose machines are off, from confirming changes of versions.
+    pub fn with_offline_nodes(mut self, offline_nodes: &[String]) -> Self {
+        self.offline_nodes = offline_nodes.into();
+        self
     }
 
     /// Creates the cluster unless it exists. It waits for the controllers to start.

@@ -6,7 +6,7 @@ use anyhow::ensure;
 use nearfield_membership::{
     ActivationStatus, ActivationTracker, ClusterMap, VersionReport, VersionState,
 };
-use nearfield_transport::read_clock;
+use nearfield_transport::{AdminError, read_clock};
 use nearfield_wire::link::FunctionRoute;
 use nearfield_wire::{FunctionName, Role};
 
@@ -132,23 +132,24 @@ impl ControllerClient {
     }
 
     /// A node without any route has yet to learn them, unless the function `is_removed`, which may
-    /// have been the last.
+    /// have been the last. Offline nodes and stopped zone routers pass on no version, and are omitted.
     async fn poll_versions(
         &self,
         map: &ClusterMap,
         function: &FunctionName,
         is_removed: bool,
     ) -> Vec<VersionReport<'_>> {
-        let routers =
-            (self.config.list_nodes(Role::Edge)).chain(self.config.list_nodes(Role::ZoneRouter));
-        let (routers, compute_nodes) = tokio::join!(
+        let list_nodes = |role| {
+            (self.config.list_nodes(role)).filter(|node| !self.offline_nodes.contains(&node.name))
+        };
+        let routers = list_nodes(Role::Edge).chain(list_nodes(Role::ZoneRouter));
+        let (mut routers, compute_nodes) = tokio::join!(
             poll_nodes::<NodeStatus>(&self.admin, routers, STATUS_PATH),
-            poll_nodes::<FunctionsStatus>(
-                &self.admin,
-                self.config.list_nodes(Role::Compute),
-                FUNCTIONS_PATH
-            ),
+            poll_nodes::<FunctionsStatus>(&self.admin, list_nodes(Role::Compute), FUNCTIONS_PATH),
         );
+        routers.retain(|(node, status)| {
+            node.role == Role::Edge || !status.as_ref().is_err_and(AdminError::is_stopped)
+        });
         let routers =
             routers
                 .into_iter()
