@@ -23,7 +23,8 @@ pin a router to a version that no longer exists after a new `bootstrap` or a ret
 
 `activate`, `deploy` and `retire` wait for the eviction of a node that has just fallen silent, and fail after 30 s if the
 controllers cannot evict it. A router that restarts in a zone without any lease answers `unavailable`, also for saved
-results. The mark follows the announcement, where earlier releases ignore it. Speed was not measured.
+results, unless [the zone routers remember the versions](cut-off-zone-router-restart.md).
+The mark follows the announcement, where earlier releases ignore it. Speed was not measured.
 
 From reading, one case remains. A zone router that was silent during the activation too can pass on the old version as
 confirmed, until it hears from that compute node again or the link closes.

@@ -83,6 +83,7 @@ fn encode_announcement(function: &FunctionName) -> Vec<u8> {
     let route = FunctionRoute {
         deletion_number: 0,
         is_unconfirmed: false,
+        was_confirmed: false,
         function: function.clone(),
         version: "1".into(),
         epoch: 1,

@@ -29,6 +29,9 @@ pub enum ActivationStatus<'a> {
     /// node's lease has expired.
     AwaitingLeaseExpiry(&'a str),
     AwaitingVersionTtl,
+    /// No zone router of the named zone confirms. Together with a silent compute node, they could give
+    /// a restarting edge router another version.
+    SilentZone(&'a str),
     /// Behind a partition, the zone router could be refreshing the edge router's versions.
     Unprovable {
         edge: &'a str,
@@ -72,9 +75,19 @@ impl ActivationTracker {
                 zone_router: zone_router.name,
             })
         });
+        let silent_zone = iter_silent(Role::ZoneRouter).find(|silent| {
+            let iter_zone = |role| {
+                (reports.iter())
+                    .filter(move |report| report.role == role && report.zone == silent.zone)
+            };
+            iter_silent(Role::Compute).next().is_some()
+                && iter_zone(Role::Edge).next().is_some()
+                && iter_zone(Role::ZoneRouter).all(|report| report.version.is_none())
+        });
         if let Some(status) = stale_node
             .map(|report| ActivationStatus::StaleNode(report.name))
             .or(silent_pair)
+            .or(silent_zone.map(|report| ActivationStatus::SilentZone(report.zone)))
         {
             self.last_stale_at = now;
             status
@@ -148,6 +161,18 @@ mod tests {
                 &[report]
             ),
             ActivationStatus::AwaitingLeaseExpiry("compute")
+        );
+    }
+
+    #[test]
+    fn one_zone_router_of_each_zone_must_confirm_while_a_compute_node_is_silent() {
+        assert_eq!(
+            get_status([Some("2"), None, None], 60),
+            ActivationStatus::SilentZone("quay")
+        );
+        assert_eq!(
+            get_status([Some("2"), None, Some("2")], 60),
+            ActivationStatus::Complete
         );
     }
 

@@ -86,7 +86,7 @@ impl<O: Observer> Forwarder<O> {
         Self {
             hasher: FixedState::with_seed(config.seed),
             faces: FaceTable::default(),
-            fib: Fib::default(),
+            fib: Fib::new(config.neighbour_count),
             pit: Pit::default(),
             content_store: ContentStore::new(config.limits.content_store_bytes),
             replier: Replier::new(&config, observer),

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use nearfield_wire::binding::{RouteTable, get_own_version, strip_binding};
 use nearfield_wire::limits::{MAX_BOUND_VERSION_BYTES, MAX_VERSION_BYTES, SHARD_COUNT};
 use nearfield_wire::link::{Announcement, FunctionRoute, VERSION_TTL, ZoneLoad};
@@ -33,9 +33,18 @@ pub struct Fib {
     confirmed_at: Time,
     /// Describes this router's zone.
     zone_load: ZoneLoad,
+    /// On an edge router, the number of zone routers that its zone should have.
+    neighbour_count: usize,
 }
 
 impl Fib {
+    pub fn new(neighbour_count: usize) -> Self {
+        Self {
+            neighbour_count,
+            ..Self::default()
+        }
+    }
+
     pub fn add_hop(&mut self, hop: NextHop) -> HopIndex {
         let index = self
             .hops
@@ -212,6 +221,7 @@ impl Fib {
             let mut description = entry.description.clone();
             description.is_unconfirmed =
                 !(entry.is_confirmed_directly || entry.is_confirmed && !is_direct_only);
+            description.was_confirmed = description.is_unconfirmed && entry.was_confirmed;
             description.cost = find_cost(&description.version);
             for other in &mut description.other_versions {
                 other.cost = find_cost(&other.version);
@@ -288,8 +298,15 @@ impl Fib {
             descriptions.partition(|(.., description)| description.is_unconfirmed);
         let descriptions = confirmed.into_iter().chain(unconfirmed);
         let merged = Vec::from_iter(descriptions.filter_map(|(hop, locality, description)| {
-            let function_index = self.merge_description(description, locality)?;
-            Some((hop, description, function_index))
+            let is_usable = !description.is_unconfirmed
+                || self.accepts_unconfirmed_routes(&hops, &description.function);
+            is_usable.then(|| {
+                (
+                    hop,
+                    description,
+                    self.merge_description(description, locality),
+                )
+            })
         }));
         for route in &mut self.routes {
             route.costs.clear();
@@ -312,20 +329,39 @@ impl Fib {
         }
     }
 
+    /// Returns whether the highest epoch of `function`, here or among `hops`, is safe to use although
+    /// no route is confirmed. A restart loses the epoch.
+    ///
+    /// An activation has reached all of a zone's zone routers, or all of its edge routers and one zone
+    /// router. So a sibling's epoch misleads no running edge router, and a restarted edge router needs
+    /// that of every zone router, none of which may have lost its own.
+    fn accepts_unconfirmed_routes(
+        &self,
+        hops: &[Option<NextHop>],
+        function: &FunctionName,
+    ) -> bool {
+        if self.function_indexes.contains_key(function) {
+            return true;
+        }
+        let mut parents = HashSet::new();
+        for (_, hop) in iter_hops(hops) {
+            let mut routes =
+                (hop.announcement.functions.iter()).filter(|route| route.function == *function);
+            match hop.locality {
+                Locality::Sibling if routes.next().is_some() => return true,
+                Locality::Parent if routes.any(|route| route.was_confirmed) => {
+                    parents.insert(hop.name_hash);
+                }
+                _ => {}
+            }
+        }
+        parents.len() >= self.neighbour_count.max(1)
+    }
+
     /// Adopts `description` unless a later epoch is known. The epoch outlives the function's last
     /// next hop, because the first node to return may have missed an activation.
-    ///
-    /// A restart loses the epoch, so the first description must be a confirmed one. Returns the
-    /// function's index, or `None` until then.
-    fn merge_description(
-        &mut self,
-        description: &FunctionRoute,
-        locality: Locality,
-    ) -> Option<usize> {
+    fn merge_description(&mut self, description: &FunctionRoute, locality: Locality) -> usize {
         let function = &description.function;
-        if description.is_unconfirmed && !self.function_indexes.contains_key(function) {
-            return None;
-        }
         let index =
             *(self.function_indexes.entry(function.clone())).or_insert(self.functions.len());
         if index == self.functions.len() {
@@ -337,6 +373,7 @@ impl Fib {
         entry.is_listed = true;
         entry.is_listed_directly |= locality == Locality::Direct;
         entry.is_confirmed |= !description.is_unconfirmed;
+        entry.was_confirmed |= entry.is_confirmed;
         entry.is_confirmed_directly |= !description.is_unconfirmed && locality == Locality::Direct;
         let deletion_number = (entry.description.deletion_number).max(description.deletion_number);
         let superseded_at = self.confirmed_at + VERSION_TTL;
@@ -346,7 +383,7 @@ impl Fib {
             self.bound_targets.supersede_all(superseded_at);
         }
         entry.description.deletion_number = deletion_number;
-        Some(index)
+        index
     }
 }
 

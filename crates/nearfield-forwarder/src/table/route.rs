@@ -41,7 +41,7 @@ impl Route {
 #[derive(Debug)]
 pub struct FunctionEntry {
     /// The announced description with the highest epoch, and the highest `deletion_number` of any.
-    /// Its costs and `is_unconfirmed` are unused.
+    /// Its costs, `is_unconfirmed` and `was_confirmed` are unused.
     pub description: FunctionRoute,
     pub active: Rc<Target>,
     /// The version that gets a share of the requests, and that share in parts per million.
@@ -54,6 +54,8 @@ pub struct FunctionEntry {
     /// Whether any next hop lists it without [`FunctionRoute::is_unconfirmed`].
     pub(super) is_confirmed: bool,
     pub(super) is_confirmed_directly: bool,
+    /// Whether `is_confirmed` has been true since the router started.
+    pub(super) was_confirmed: bool,
 }
 
 fn find_canary(description: &FunctionRoute) -> Option<(&str, u32)> {
@@ -85,6 +87,7 @@ impl FunctionEntry {
             is_listed_directly: false,
             is_confirmed: false,
             is_confirmed_directly: false,
+            was_confirmed: false,
         };
         entry.update_routes(routes);
         entry

@@ -3,9 +3,9 @@
 use nearfield_wire::link::{
     Announcement, FunctionClass, LinkMessage, RequestState, StatusReply, VERSION_TTL, VersionRoute,
 };
-use nearfield_wire::{ErrorCode, Method, compute_sha256};
+use nearfield_wire::{Capabilities, ErrorCode, Method, Peer, Role, compute_sha256};
 
-use crate::network::{Network, parse_link_message};
+use crate::network::{Network, NodeId, parse_link_message};
 use crate::peers::*;
 
 /// Runs request 1 on a compute node, and returns the version that the routers asked for.
@@ -167,6 +167,57 @@ fn a_running_router_still_uses_a_node_without_a_lease_and_marks_its_routes() {
     network.start_job(&zone, &Call::new(1));
 }
 
+/// Creates a zone with two zone routers, whose compute node has lost its lease.
+fn create_partitioned_zone() -> (Network, Zone) {
+    let (mut network, zone) = create_configured_zone(2, 1, |config| config.neighbour_count = 2);
+    network.send_announcement(zone.computes[0], announce_unconfirmed("1", 1));
+    (network, zone)
+}
+
+fn start_router(network: &mut Network, role: Role, neighbours: &[NodeId]) -> NodeId {
+    let peer = Peer {
+        capabilities: Capabilities::SUPPORTED,
+        ..Peer::new_node(format!("restarted-{role}"), role, "quay")
+    };
+    let router = network.add_peer(peer, neighbours);
+    network.advance_ms(1);
+    router
+}
+
+fn has_routes(network: &Network, router: NodeId) -> bool {
+    !network.get_forwarder(router).list_functions().is_empty()
+}
+
+#[test]
+fn a_restarted_edge_takes_unconfirmed_routes_once_every_zone_router_has_announced_them() {
+    let (mut network, zone) = create_partitioned_zone();
+    let edge = start_router(&mut network, Role::Edge, &[zone.routers[0]]);
+    assert!(!has_routes(&network, edge));
+    network.connect_nodes(edge, zone.routers[1]);
+    assert!(has_routes(&network, edge));
+}
+
+#[test]
+fn a_restarted_zone_router_takes_unconfirmed_routes_from_a_sibling_for_running_edges_only() {
+    let (mut network, zone) = create_partitioned_zone();
+    network.disconnect_node(zone.routers[0]);
+    let router = start_router(
+        &mut network,
+        Role::ZoneRouter,
+        &[zone.computes[0], zone.edges[0]],
+    );
+    network.send_announcement(zone.computes[0], announce_unconfirmed("1", 1));
+    assert!(!has_routes(&network, router));
+    network.connect_nodes(router, zone.routers[1]);
+    assert!(has_routes(&network, router));
+
+    // Before its restart, `router` may have been the only one that had an activation.
+    let edge = start_router(&mut network, Role::Edge, &[router, zone.routers[1]]);
+    assert!(!has_routes(&network, edge));
+    network.disconnect_node(zone.routers[1]);
+    network.start_job(&zone, &Call::new(1));
+}
+
 #[test]
 fn cleared_results_are_neither_cached_nor_merged() {
     let (mut network, zone) = create_zone(1, 1);
@@ -279,5 +330,24 @@ fn lookup_without_a_version_asks_for_any_and_its_status_names_one() {
         });
         assert_eq!(versions, [expected_version]);
         network.assert_tables_empty();
+    }
+}
+
+mod known_issues {
+    use super::*;
+
+    /// The routers cannot tell whether the compute node has missed an activation.
+    #[test]
+    #[should_panic(expected = "the restarted edge router has no route")]
+    fn a_partitioned_zone_keeps_its_routes_after_all_its_routers_restart() {
+        let (mut network, zone) = create_zone(1, 1);
+        network.disconnect_node(zone.routers[0]);
+        let router = start_router(&mut network, Role::ZoneRouter, &zone.computes);
+        network.send_announcement(zone.computes[0], announce_unconfirmed("1", 1));
+        let edge = start_router(&mut network, Role::Edge, &[router]);
+        assert!(
+            has_routes(&network, edge),
+            "the restarted edge router has no route"
+        );
     }
 }

@@ -37,10 +37,19 @@ impl Announcement {
     /// have their defaults.
     pub(super) fn create_trailer(&self) -> Option<impl Serialize> {
         let (calls, states): (Vec<_>, Vec<_>) = (self.functions.iter())
-            .map(|route| (&route.calls, (route.deletion_number, route.is_unconfirmed)))
+            .map(|route| {
+                (
+                    &route.calls,
+                    (
+                        route.deletion_number,
+                        route.is_unconfirmed,
+                        route.was_confirmed,
+                    ),
+                )
+            })
             .unzip();
         let is_default = calls.iter().all(|calls| calls.is_empty())
-            && states.iter().all(|state| *state == (0, false));
+            && states.iter().all(|state| *state == (0, false, false));
         (!is_default).then_some((calls, states))
     }
 
@@ -51,7 +60,11 @@ impl Announcement {
             route.calls = calls;
         }
         for (route, state) in self.functions.iter_mut().zip(states) {
-            (route.deletion_number, route.is_unconfirmed) = state;
+            (
+                route.deletion_number,
+                route.is_unconfirmed,
+                route.was_confirmed,
+            ) = state;
         }
         Ok(())
     }
@@ -100,9 +113,13 @@ pub struct FunctionRoute {
     #[serde(skip)]
     pub deletion_number: u64,
     /// The sender has it only from compute nodes whose leases have expired, for which an activation
-    /// does not wait. Only a router that already knows the function uses it. It is in the trailer too.
+    /// does not wait. It is in the trailer too.
     #[serde(skip)]
     pub is_unconfirmed: bool,
+    /// With `is_unconfirmed`: the sender is a zone router that has had a confirmed route for the
+    /// function since it started. It is in the trailer too.
+    #[serde(skip)]
+    pub was_confirmed: bool,
 }
 
 impl FunctionRoute {
@@ -119,6 +136,7 @@ impl FunctionRoute {
             calls: CallsByVersion::new(),
             deletion_number: 0,
             is_unconfirmed: false,
+            was_confirmed: false,
         }
     }
 }

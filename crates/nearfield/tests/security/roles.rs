@@ -29,6 +29,7 @@ fn encode_announcement() -> Result<Vec<u8>> {
     let route = FunctionRoute {
         deletion_number: 0,
         is_unconfirmed: false,
+        was_confirmed: false,
         calls: Default::default(),
         function: ANNOUNCED_FUNCTION.parse()?,
         version: "1".into(),

@@ -112,6 +112,10 @@ impl ControllerClient {
                     "{name} neither answers nor is dead in the map, so a router that restarts could take the \
                      previous versions from it; if its machine is off, run `node confirm-dead`"
                 )),
+                ActivationStatus::SilentZone(zone) => Some(format!(
+                    "no zone router of zone {zone} confirms it; if they are running behind a partition, an edge \
+                     router that restarts can take the previous versions from them"
+                )),
                 ActivationStatus::Unprovable { edge, zone_router } => Some(format!(
                     "neither {edge} nor {zone_router} confirms it; if they are running behind a partition, \
                      they can serve the previous version until it heals"
