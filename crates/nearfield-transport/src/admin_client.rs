@@ -21,6 +21,8 @@ use crate::tls::ClientTls;
 use crate::{BoxedStream, LocalNode, spawn_task};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) const UNSYNCHRONIZED_MESSAGE: &str = "the node has not received the cluster's revocations since it \
+    started; it needs a link to a node that has them, or a running majority of the controllers";
 
 #[derive(Debug, thiserror::Error)]
 pub enum AdminError {
@@ -46,6 +48,12 @@ pub enum AdminError {
 }
 
 impl AdminError {
+    /// Returns whether the node lacks the cluster's revocations, and so has admitted no caller since it
+    /// started.
+    pub fn is_unsynchronized(&self) -> bool {
+        matches!(self, Self::Refused { failure, .. } if failure.message == UNSYNCHRONIZED_MESSAGE)
+    }
+
     /// Returns whether the error shows that the node is not running.
     pub fn is_stopped(&self) -> bool {
         matches!(

@@ -10,6 +10,8 @@ use std::collections::BTreeSet;
 use nearfield_wire::{ErrorCode, Failure, Peer, Role};
 use tokio::sync::SetOnce;
 
+use crate::admin_client::UNSYNCHRONIZED_MESSAGE;
+
 pub(crate) struct RevocationSync {
     controller_count: usize,
     /// The controllers whose lists this node has not received.
@@ -48,10 +50,8 @@ impl RevocationSync {
     }
 
     pub fn check_complete(&self) -> Result<(), Failure> {
-        let message = "the node has not received the cluster's revocations since it started; it needs \
-                       a link to a node that has them, or a running majority of the controllers";
         (self.is_complete().then_some(()))
-            .ok_or_else(|| Failure::new(ErrorCode::Unavailable, message))
+            .ok_or_else(|| Failure::new(ErrorCode::Unavailable, UNSYNCHRONIZED_MESSAGE))
     }
 
     pub async fn wait_until_complete(&self) {

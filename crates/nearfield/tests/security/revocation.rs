@@ -139,6 +139,18 @@ fn a_restarted_edge_admits_no_device_before_it_has_the_revocations() -> Result<(
 }
 
 #[test]
+fn an_edge_without_the_revocations_does_not_block_a_deletion() -> Result<()> {
+    let cluster = SecureCluster::start(&["--zone-routers=1"])?;
+    let local = &cluster.local;
+    local.apply_fault(Kill, EDGE)?;
+    local.apply_fault(Kill, "zone-router-0")?;
+    local.apply_fault(Restart, EDGE)?;
+    wait_until_listening(&cluster, EDGE)?;
+    local.run_command(&["delete", FAULT_FUNCTION, "--older-than=0s", "--yes"])?;
+    Ok(())
+}
+
+#[test]
 fn nodes_that_missed_a_revocation_do_not_confirm_each_other() -> Result<()> {
     let cluster = SecureCluster::start(&["--zone-routers=1"])?;
     let local = &cluster.local;

@@ -231,10 +231,11 @@ impl ControllerClient {
                             .await
                             .is_ok_and(|version: u64| version >= map.get_version())
                 } else {
+                    // An unsynchronized router has had no link to a serving node, so its cache is empty.
                     self.admin
                         .post_json(node, CLEAR_CACHE_PATH, &body)
                         .await
-                        .unwrap_or(false)
+                        .unwrap_or_else(|error| error.is_unsynchronized())
                 };
                 (!has_confirmed && !is_stopped(node).await).then(|| node.name.clone())
             });
