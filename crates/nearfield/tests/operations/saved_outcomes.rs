@@ -307,6 +307,20 @@ fn reset_fails_and_names_a_node_that_did_not_answer() -> Result<()> {
 }
 
 #[test]
+fn reset_needs_no_answer_from_a_removed_node() -> Result<()> {
+    let (_file, cluster) = start_cluster_with_arguments(&["--compute-nodes=4"])?;
+    cluster.call(EDGES[0], FUNCTION, &format_params(0, "error"))?;
+    cluster.run_command(&["node", "remove", "compute-3"])?;
+    let address = cluster.get_node("compute-3")?.http_address;
+    wait_until("the node exits", Duration::from_secs(60), || {
+        Ok(std::net::TcpStream::connect(&address).is_err())
+    })?;
+    let output = cluster.run_command(&["reset", FUNCTION, "--all"])?;
+    assert_eq!(output.trim(), "cleared 1 request");
+    Ok(())
+}
+
+#[test]
 fn inspect_and_reset_find_the_error_of_a_canary() -> Result<()> {
     let (_file, cluster) = start_cluster()?;
     deploy_script(&cluster, "1", "true")?;

@@ -220,11 +220,7 @@ impl ControllerClient {
         ] {
             let checks = self.config.list_nodes(role).map(async |node| {
                 let has_confirmed = if role == Role::Compute {
-                    // A node that is merely dead in the map may be running behind a partition.
-                    let is_removed = map.find_node(&node.name).is_some_and(|node| {
-                        node.state != NodeState::Member && node.records.is_empty()
-                    });
-                    is_removed
+                    is_removed(map, node)
                         || self
                             .admin
                             .get_json(node, MAP_VERSION_PATH)
@@ -278,6 +274,13 @@ impl ControllerClient {
                 is_partial: total.is_partial || counts.is_partial,
             })
     }
+}
+
+/// Returns whether `node` has left the cluster. One that is merely dead in `map` may be running behind a
+/// partition.
+pub(super) fn is_removed(map: &ClusterMap, node: &NodeConfig) -> bool {
+    (map.find_node(&node.name))
+        .is_some_and(|node| node.state != NodeState::Member && node.records.is_empty())
 }
 
 /// Returns whether the node's host says that it is not running. It starts with the current map and

@@ -11,6 +11,7 @@ use nearfield_wire::config::NodeConfig;
 use nearfield_wire::{ErrorCode, Failure, Role, Selector};
 
 use super::ControllerClient;
+use super::delete::is_removed;
 use crate::monitor::inspection::{HAS_RESULT_MESSAGE, InspectRequest, RESET_PATH};
 use crate::monitor::parse_time;
 use crate::monitor::search::{SearchKind, TargetArguments, search_node};
@@ -102,6 +103,7 @@ impl ControllerClient {
             )
             .await
             .map(|()| found)
+            .map_err(|error| (node, error))
         });
         let (mut identities, mut errors) = (HashMap::new(), Vec::new());
         let results = join_all(searches).await;
@@ -109,11 +111,19 @@ impl ControllerClient {
         for result in results {
             match result {
                 Ok(found) => identities.extend(found),
-                Err(error) => errors.push(error.to_string()),
+                Err(error) => errors.push(error),
             }
         }
+        let has_answer = errors.len() < node_count;
+        if has_answer
+            && !errors.is_empty()
+            && let Ok(map) = self.read_map().await
+        {
+            errors.retain(|(node, _)| !is_removed(&map, node));
+        }
+        let errors = Vec::from_iter(errors.iter().map(|(_, error)| error.to_string()));
         ensure!(
-            errors.len() < node_count,
+            has_answer,
             "no compute node answered:\n  {}",
             errors.join("\n  ")
         );
