@@ -1,13 +1,16 @@
 //! `nearfield restore`. Every step only adds what is missing, so the command can be repeated.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anstream::println;
 use anyhow::Context;
+use futures_util::future::join_all;
 use nearfield_daemon::config::{ClusterArguments, ClusterConfig};
 use nearfield_daemon::controller::{ControllerClient, LogEntry, RestoreLog};
 use nearfield_transport::security::{CredentialsDirectory, RevocationList};
+use nearfield_transport::{AdminClient, AdminError};
+use nearfield_wire::Role;
 use nearfield_worker::package::ChunkLocation;
 
 use super::archive::{Index, read_archive};
@@ -82,7 +85,15 @@ impl Restoration<'_> {
             Some(path) => {
                 let directory = CredentialsDirectory::new(path);
                 if directory.has_other_keys(files)? {
-                    return self.replace_credentials(path).await;
+                    check_replaceable(path)?;
+                    if !self.is_running_with_backup_keys(path).await? {
+                        return self.replace_credentials(path).await;
+                    }
+                    println!(
+                        "The running cluster has the backup's keys, so the others are now in {}.\n\
+                         Run `nearfield init` again before any `install.sh`.",
+                        self.swap_credentials(path)?.display()
+                    );
                 }
                 has_new_files |= !directory.get_authority_path().exists();
                 write_missing_files(path, files)?;
@@ -105,17 +116,36 @@ impl Restoration<'_> {
         self.restore_map(&client).await
     }
 
+    /// Returns whether a controller has a certificate of the backup's authority. `path` is the current
+    /// credentials directory.
+    async fn is_running_with_backup_keys(&self, path: &Path) -> anyhow::Result<bool> {
+        let directory = tempfile::tempdir_in(path)?;
+        write_missing_files(directory.path(), &self.index.credentials)?;
+        let client = AdminClient::new(Some(directory.path()))?;
+        directory.close()?;
+        let requests = (self.config.list_nodes(Role::Controller))
+            .map(|node| client.get_json::<()>(node, "/healthz"));
+        let responses = join_all(requests).await;
+        Ok((responses.iter())
+            .any(|response| !matches!(response, Err(AdminError::Unreachable { .. }))))
+    }
+
+    /// Puts the backup's credentials at `path`, and returns the new path of those that were there.
+    fn swap_credentials(&self, path: &Path) -> anyhow::Result<PathBuf> {
+        let renamed_path = rename_credentials(path)?;
+        write_missing_files(path, &self.index.credentials)?;
+        copy_restore_history(&renamed_path, &self.config)?;
+        Ok(renamed_path)
+    }
+
     /// Restores a new cluster that has created its own keys. Its nodes trust those until they restart.
     async fn replace_credentials(&self, path: &Path) -> anyhow::Result<()> {
-        check_replaceable(path)?;
         let client = self.create_client()?;
         let is_running = client.has_listening_controller().await;
         if is_running {
             self.restore_map(&client).await?;
         }
-        let renamed_path = rename_credentials(path)?;
-        write_missing_files(path, &self.index.credentials)?;
-        copy_restore_history(&renamed_path, &self.config)?;
+        let renamed_path = self.swap_credentials(path)?;
         complete_log(&self.config, &self.log_entries)?;
         self.record_revocations(&CredentialsDirectory::new(path), &[])?;
         println!(

@@ -84,6 +84,19 @@ fn a_new_cluster_starts_with_the_restored_keys_and_revocations() -> Result<()> {
 }
 
 #[test]
+fn a_running_cluster_gets_its_keys_back_after_others_were_created() -> Result<()> {
+    let (cluster, directory) = (SecureCluster::start(&[])?, TempDir::new()?);
+    let (local, backup) = (&cluster.local, directory.path().join("backup"));
+    local.run_command(&["backup", &backup.to_string_lossy()])?;
+    fs::remove_dir_all(local.get_directory().join("credentials"))?;
+    (cluster.credentials).create(&local.load_config()?.nodes, false)?;
+    local.run_command(&["restore", &backup.to_string_lossy()])?;
+    local.run_command(&["status", "--wait", "1m"])?;
+    assert_eq!(list_statuses(&cluster, &issue_tokens(&cluster)?)?, [200; 3]);
+    Ok(())
+}
+
+#[test]
 fn credentials_with_their_own_revocations_are_not_replaced() -> Result<()> {
     let directory = TempDir::new()?;
     let backup = directory.path().join("backup");
