@@ -17,8 +17,8 @@ use rustls::pki_types::pem::PemObject;
 use crate::create_durable_directory;
 use crate::security::tokens::get_unix_us;
 use crate::security::{
-    Access, Grant, NodeCertificate, NodeTls, RevokedNodes, Rights, SecurityError, TokenIssuer,
-    TokenVerifier, certificates,
+    Access, Grant, NodeCertificate, NodeTls, RevocationList, RevokedNodes, Rights, SecurityError,
+    TokenIssuer, TokenVerifier, certificates,
 };
 
 pub(super) const AUTHORITY_CERTIFICATE: &str = "authority.pem";
@@ -29,6 +29,7 @@ const ADMIN_TOKEN: &str = "admin.token";
 const MONITOR_TOKEN: &str = "monitor.token";
 const CALL_TOKEN: &str = "call.token";
 const ADMIN_CERTIFICATE: &str = "admin.pem";
+const ADMIN_CERTIFICATE_NAME: &str = "nearfield-admin";
 const MONITOR_CERTIFICATE: &str = "monitor.pem";
 const REVOKED_NAMES: &str = "revoked-names.txt";
 /// Every file but those of the nodes.
@@ -89,7 +90,7 @@ impl CredentialsDirectory {
             }
         }
         for (file_name, name, access) in [
-            (ADMIN_CERTIFICATE, "nearfield-admin", Access::Admin),
+            (ADMIN_CERTIFICATE, ADMIN_CERTIFICATE_NAME, Access::Admin),
             (MONITOR_CERTIFICATE, "nearfield-monitor", Access::Monitor),
         ] {
             if renew || !self.0.join(file_name).exists() {
@@ -201,23 +202,49 @@ impl CredentialsDirectory {
         lines.find_map(|line| line.strip_prefix(WORKER_TOKEN_PREFIX).map(String::from))
     }
 
+    fn read_admin_grant(&self) -> Option<Grant> {
+        let pem = self.read(ADMIN_CERTIFICATE).ok()?;
+        certificates::read_client_grant(&CertificateDer::from_pem_slice(pem.as_bytes()).ok()?)
+    }
+
+    /// Replaces `admin.pem` if `revocations`, which the directory must have recorded, cover it. Returns
+    /// whether it did.
+    pub fn replace_revoked_admin_certificate(
+        &self,
+        revocations: &RevocationList,
+    ) -> Result<bool, SecurityError> {
+        let result = self
+            .read_admin_grant()
+            .map(|grant| revocations.check_grant(&grant));
+        let is_revoked = matches!(result, Some(Err(SecurityError::Revoked(_))));
+        if is_revoked {
+            let issuer = self.load_token_issuer()?;
+            let grant = issuer.create_grant(
+                ADMIN_CERTIFICATE_NAME,
+                Access::Admin,
+                Rights::default(),
+                None,
+            )?;
+            self.write(ADMIN_CERTIFICATE, &self.issue_certificate(&grant)?)?;
+        }
+        Ok(is_revoked)
+    }
+
     /// Returns each file that has an administrator's credential, with the name in that.
     pub fn list_admin_names(&self) -> Vec<(&'static str, String)> {
-        let certificate = || {
-            let der = CertificateDer::from_pem_slice(self.read(ADMIN_CERTIFICATE).ok()?.as_bytes())
-                .ok()?;
-            certificates::read_client_grant(&der)
-        };
         let token = || {
             self.load_token_verifier()
                 .ok()?
                 .verify_token(&self.read_admin_token().ok()?)
                 .ok()
         };
-        [(ADMIN_CERTIFICATE, certificate()), (ADMIN_TOKEN, token())]
-            .into_iter()
-            .filter_map(|(file_name, grant)| Some((file_name, grant?.name)))
-            .collect()
+        [
+            (ADMIN_CERTIFICATE, self.read_admin_grant()),
+            (ADMIN_TOKEN, token()),
+        ]
+        .into_iter()
+        .filter_map(|(file_name, grant)| Some((file_name, grant?.name)))
+        .collect()
     }
 
     /// Excludes other commands until the result is dropped. It must cover both the read and the

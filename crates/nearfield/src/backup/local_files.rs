@@ -1,9 +1,10 @@
-//! Restores the files on the operator's machine. No existing file is overwritten.
+//! Restores the files on the operator's machine. No usable file is overwritten.
 
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
+use anstream::println;
 use anyhow::{Context, ensure};
 use nearfield_daemon::config::ClusterConfig;
 use nearfield_daemon::controller::{LogEntry, RestoreLog};
@@ -77,6 +78,9 @@ pub fn restore_revocation_files(
     let revocations = merge_recorded_revocations(directory, logged.chain(node_revocations))
         .context("cannot verify the revocations of the backup and the log")?;
     record_revocations(directory, &revocations)?;
+    if directory.replace_revoked_admin_certificate(&revocations)? {
+        println!("admin.pem was revoked, so a new certificate has replaced it.");
+    }
     Ok(revocations)
 }
 

@@ -97,6 +97,8 @@ impl Restoration<'_> {
                 }
                 has_new_files |= !directory.get_authority_path().exists();
                 write_missing_files(path, files)?;
+                // The log may revoke the certificate that the next request would present.
+                restore_revocation_files(&directory, &self.log_entries, &[])?;
                 // The nodes may know revocations whose log is lost. They need not be running yet.
                 let node_revocations = fetch_revocations(&self.config).await.unwrap_or_default();
                 revocations = Some(self.record_revocations(&directory, &node_revocations)?);

@@ -53,6 +53,28 @@ fn older_disks_get_the_revocations_of_the_backup_and_of_the_log() -> Result<()> 
 }
 
 #[test]
+fn restore_replaces_an_admin_certificate_that_the_log_revokes() -> Result<()> {
+    let (cluster, directory) = (SecureCluster::start(&[])?, TempDir::new()?);
+    let (local, backup) = (&cluster.local, directory.path().join("backup"));
+    let credentials = local.get_directory().join("credentials");
+    local.run_command(&["backup", &backup.to_string_lossy()])?;
+    let revoked_certificate = cluster.credentials.read_admin_certificate()?;
+    let issue = ["credentials", "issue", "alice", "--admin", "--certificate"];
+    fs::write(credentials.join("admin.pem"), local.run_command(&issue)?)?;
+    local.run_command(&["credentials", "revoke", "nearfield-admin"])?;
+    let log = fs::read(credentials.join("restore-log-v1.txt"))?;
+    fs::remove_dir_all(&credentials)?;
+    fs::create_dir(&credentials)?;
+    fs::write(credentials.join("restore-log-v1.txt"), log)?;
+    local.run_command(&["restore", &backup.to_string_lossy()])?;
+    local.run_command(&["status", "--wait", "1m"])?;
+
+    fs::write(credentials.join("admin.pem"), revoked_certificate)?;
+    assert!(local.run_command(&["status"]).is_err());
+    Ok(())
+}
+
+#[test]
 fn a_new_cluster_starts_with_the_restored_keys_and_revocations() -> Result<()> {
     let (mut cluster, directory) = (SecureCluster::start(&[])?, TempDir::new()?);
     let backup = directory.path().join("backup");
