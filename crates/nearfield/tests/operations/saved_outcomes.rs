@@ -106,6 +106,30 @@ fn deleted_results_return_from_no_cache_and_no_restarted_replica() -> Result<()>
 }
 
 #[test]
+fn delete_and_reset_refuse_an_unknown_function_or_version() -> Result<()> {
+    let (_file, cluster) = start_cluster()?;
+    for (function, version, expected) in [
+        ("/test/fualt", "1", "no function /test/fualt"),
+        (FUNCTION, "11", "no version \"11\""),
+    ] {
+        for (command, option) in [("delete", "--yes"), ("reset", "--all")] {
+            let arguments = [command, function, "--function-version", version, option];
+            let error = cluster.run_command(&arguments).unwrap_err();
+            assert!(error.to_string().contains(expected), "{error}");
+        }
+        let arguments = [
+            "reset",
+            function,
+            "--function-version",
+            version,
+            "--params={}",
+        ];
+        assert!(cluster.run_command(&arguments).is_err());
+    }
+    Ok(())
+}
+
+#[test]
 fn delete_names_a_replica_that_may_still_serve_the_results() -> Result<()> {
     let (_file, cluster) = start_cluster()?;
     let delete = ["delete", FUNCTION, "--function-version=1", "--yes"];

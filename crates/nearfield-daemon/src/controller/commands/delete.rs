@@ -7,6 +7,7 @@ use anstream::{eprint, eprintln};
 use anyhow::{Context, ensure};
 use futures_util::future::join_all;
 use nearfield_membership::{ClusterMap, Deletion, NodeState, Operation};
+use nearfield_wire::binding::get_own_version;
 use nearfield_wire::config::NodeConfig;
 use nearfield_wire::{Role, Selector};
 use tokio::net::TcpStream;
@@ -62,10 +63,13 @@ impl Arguments {
         }
         selector.includes_undated = self.include_undated;
 
-        let deadline = self
-            .yes
-            .then(|| Instant::now() + NONINTERACTIVE_COUNT_TIMEOUT);
+        let name_check = check_selector_names(&client.read_map().await?, &selector);
+        let deadline =
+            (self.yes && name_check.is_ok()).then(|| Instant::now() + NONINTERACTIVE_COUNT_TIMEOUT);
         let mut counts = client.count_outcomes(&selector, deadline).await;
+        if counts.dated + counts.undated == 0 {
+            name_check.context("nothing was deleted")?;
+        }
         if counts.undated > 0 && selector.saved_before.is_some() && !self.include_undated {
             eprintln!(
                 "{} outcomes of release 0.3.0 have no time; --include-undated deletes them too",
@@ -274,6 +278,23 @@ impl ControllerClient {
                 is_partial: total.is_partial || counts.is_partial,
             })
     }
+}
+
+/// Fails if `map` lacks the function or the version of `selector`. The stores can still have outcomes of
+/// such a version, for example from release 0.3.0, which pinned none.
+pub(super) fn check_selector_names(map: &ClusterMap, selector: &Selector) -> anyhow::Result<()> {
+    let name = selector.function.to_string();
+    ensure!(
+        map.get_functions().contains_key(&name),
+        "the cluster has no function {name}; see `nearfield function list`"
+    );
+    if let Some(version) = selector.version.as_deref().map(get_own_version) {
+        ensure!(
+            map.find_version(&name, version).is_some(),
+            "{name} has no version {version:?}; see `nearfield function list`"
+        );
+    }
+    Ok(())
 }
 
 /// Returns whether `node` has left the cluster. One that is merely dead in `map` may be running behind a

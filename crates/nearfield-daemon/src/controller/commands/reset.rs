@@ -11,7 +11,7 @@ use nearfield_wire::config::NodeConfig;
 use nearfield_wire::{ErrorCode, Failure, Role, Selector};
 
 use super::ControllerClient;
-use super::delete::is_removed;
+use super::delete::{check_selector_names, is_removed};
 use crate::monitor::inspection::{HAS_RESULT_MESSAGE, InspectRequest, RESET_PATH};
 use crate::monitor::parse_time;
 use crate::monitor::search::{SearchKind, TargetArguments, search_node};
@@ -47,6 +47,11 @@ async fn resolve_unix_seconds(client: &ControllerClient, text: &str) -> anyhow::
 impl Arguments {
     pub(super) async fn run(self, client: &ControllerClient) -> anyhow::Result<String> {
         let (request, selector) = self.target.parse_target(self.function_version)?;
+        // A reset needs no controller, so the names stay unchecked without one.
+        let check_names = async || match client.read_map().await {
+            Ok(map) => check_selector_names(&map, &selector),
+            Err(_) => Ok(()),
+        };
         let Some(request) = request else {
             let saved_since = match &self.since {
                 Some(text) => Some(resolve_unix_seconds(client, text).await?),
@@ -55,15 +60,23 @@ impl Arguments {
             let count = client
                 .reset_failures(&Selector {
                     saved_since,
-                    ..selector
+                    ..selector.clone()
                 })
                 .await?;
+            if count == 0 {
+                check_names().await?;
+            }
             return Ok(format!(
                 "cleared {count} {}",
                 if count == 1 { "request" } else { "requests" }
             ));
         };
-        let was_cleared = client.reset_request(&request, selector.version).await?;
+        let was_cleared = client
+            .reset_request(&request, selector.version.clone())
+            .await?;
+        if !was_cleared {
+            check_names().await?;
+        }
         Ok(if was_cleared {
             "cleared; the next request runs the function"
         } else {
