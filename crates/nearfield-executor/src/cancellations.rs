@@ -72,11 +72,18 @@ impl Cancellation {
     }
 }
 
+#[derive(Debug)]
+struct Lock {
+    expiry: Time,
+    /// This node relays the cancellation's commit or abort to the nodes that have registered a job.
+    includes_directory: bool,
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct CancellationTable {
     fences: RecentMap<Key, (Fence, Cutoff)>,
-    /// When the lock of each identity and cancellation expires.
-    locks: BTreeMap<(Key, u64), Time>,
+    /// The lock of each identity and cancellation.
+    locks: BTreeMap<(Key, u64), Lock>,
 }
 
 impl CancellationTable {
@@ -114,12 +121,31 @@ impl CancellationTable {
 
     pub fn is_locked(&self, now: Time, key: Key) -> bool {
         let mut locks = self.locks.range((key, 0)..=(key, u64::MAX));
-        locks.any(|(_, expiry)| now < *expiry)
+        locks.any(|(_, lock)| now < lock.expiry)
     }
 
-    pub fn acquire_lock(&mut self, now: Time, key: Key, cancellation_id: u64) {
-        self.locks.retain(|_, expiry| now < *expiry);
-        (self.locks).insert((key, cancellation_id), now + LOCK_TIMEOUT);
+    /// Lists the cancellations that lock `key`, and whose end this node relays to its directory.
+    pub fn iter_directory_locks(&self, now: Time, key: Key) -> impl Iterator<Item = u64> {
+        (self.locks.range((key, 0)..=(key, u64::MAX)))
+            .filter(move |(_, lock)| lock.includes_directory && now < lock.expiry)
+            .map(|((_, cancellation_id), _)| *cancellation_id)
+    }
+
+    pub fn acquire_lock(
+        &mut self,
+        now: Time,
+        key: Key,
+        cancellation_id: u64,
+        includes_directory: bool,
+    ) {
+        self.locks.retain(|_, lock| now < lock.expiry);
+        let previous = self.locks.get(&(key, cancellation_id));
+        let lock = Lock {
+            expiry: now + LOCK_TIMEOUT,
+            includes_directory: includes_directory
+                || previous.is_some_and(|lock| lock.includes_directory),
+        };
+        self.locks.insert((key, cancellation_id), lock);
     }
 
     pub fn release_lock(&mut self, key: Key, cancellation_id: u64) {

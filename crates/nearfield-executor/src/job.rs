@@ -80,10 +80,10 @@ pub(crate) enum Phase {
     Parked(Box<Work>),
     /// Is blocked by a cancellation. It has left its queue, and keeps its ticket.
     Suspended(Option<Box<Work>>),
-    /// Is blocked, and its operation settles dead holders' grants for the query `query_id`.
+    /// Is blocked, and its operation is the settlement or the lookup of a cancellation.
     Settling {
         work: Option<Box<Work>>,
-        query_id: u64,
+        is_lookup: bool,
     },
     /// Has been forwarded to an idle node, as an Interest with `token`.
     HandedOff {

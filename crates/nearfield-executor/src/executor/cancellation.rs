@@ -10,7 +10,7 @@ use super::Executor;
 use crate::Action;
 use crate::cancellations::{Cancellation, Cutoff, LockedJob};
 use crate::job::{Job, Phase, Work};
-use crate::queries::{Answer, QueryResult, Requester};
+use crate::queries::{Answer, JobQuery, QueryResult, Requester};
 
 impl<S: Storage> Executor<S> {
     /// Describes this node's work, and changes nothing. `caller` is as in a fence.
@@ -55,10 +55,10 @@ impl<S: Storage> Executor<S> {
     pub(super) fn prepare_cancellation(
         &mut self,
         now: Time,
-        key: Key,
-        cancellation: &Cancellation,
+        query: &JobQuery,
         out: &mut impl Outbox,
     ) -> QueryResult {
+        let (key, cancellation) = (query.key, &query.cancellation);
         if cancellation.is_for_orphan && self.refuse_orphan_cancellation(now, key) {
             return QueryResult {
                 has_caller: true,
@@ -72,7 +72,8 @@ impl<S: Storage> Executor<S> {
             locked_at_ns: now.as_nanos(),
         });
         if result.answer <= Answer::Queued || cancellation.is_privileged() {
-            self.cancellations.acquire_lock(now, key, cancellation.id);
+            self.cancellations
+                .acquire_lock(now, key, cancellation.id, query.includes_directory);
             self.update_suspension(now, key, out);
         }
         result
@@ -198,9 +199,16 @@ impl<S: Storage> Executor<S> {
         result.complete_cancellation(&mut cancellation);
         match result.answer {
             Answer::Started => self.stop_run(key, &cancellation, requester),
+            // That coordinator gets only `answer`, in which this outranks another node's `Cancelled`.
+            _ if result.has_outcome => Some(Answer::Finished.into()),
             Answer::Queued => {
+                // Only the executor can confirm that a run has stopped.
+                let answer = match self.jobs.find_job(key).map(|job| &job.phase) {
+                    Some(Phase::Attached(_)) => Answer::Silent,
+                    _ => Answer::Cancelled,
+                };
                 self.commit_cancellation(now, key, &cancellation, out);
-                Some(Answer::Cancelled.into())
+                Some(answer.into())
             }
             answer => Some(answer.into()),
         }

@@ -39,7 +39,9 @@ impl<S: Storage> Executor<S> {
             Round::Prepare => QueryKind::Prepare,
             Round::Confirmation => return self.request_confirmation(now, request, out),
             Round::Stop => QueryKind::Stop,
-            Round::Settlement => return self.start_settlement(now, request, out),
+            Round::Settlement | Round::Lookup => {
+                return self.start_settlement(now, request, round, out);
+            }
             Round::Commit => QueryKind::Commit,
         };
         let mut query = self.create_query(&request.identity, kind, request.cancellation.clone());
@@ -68,7 +70,7 @@ impl<S: Storage> Executor<S> {
                 return self.start_cancellation(now, identity, request.waiter, out);
             }
             (Round::Prepare, _) => request
-                .plan_rounds(&self.engine, &result, || self.has_legacy_peer())
+                .plan_rounds(&self.engine, &result, self.has_legacy_peer())
                 .err(),
             (Round::Commit, answer) => {
                 let has_escaped = answer >= Answer::Started || result.has_outcome;
@@ -79,7 +81,12 @@ impl<S: Storage> Executor<S> {
                 return self.answer_canceller(now, *request, &reply, out);
             }
             (Round::Stop, Answer::Absent) if result.has_outcome => Some(Answer::Finished),
-            (_, Answer::Absent | Answer::Cancelled) => None,
+            (_, Answer::Finished) if request.has_stopped_job => Some(Answer::Silent),
+            (_, Answer::Absent) => None,
+            (_, Answer::Cancelled) => {
+                request.has_stopped_job = true;
+                None
+            }
             (_, answer) => Some(answer),
         };
         let Some(answer) = refusal else {
@@ -108,38 +115,56 @@ impl<S: Storage> Executor<S> {
         }
     }
 
-    /// The operation belongs to this node's job, like every other.
+    /// Starts the settlement or the lookup `round`. Its operation belongs to this node's job, like
+    /// every other. It replaces another cancellation's lookup, and then answers that one too.
     fn start_settlement(
         &mut self,
         now: Time,
         request: Box<CancellationRequest>,
+        round: Round,
         out: &mut impl Outbox,
     ) {
         let (key, identity) = (request.identity.compute_key(), request.identity.clone());
-        let purpose = Purpose::Cancellation(request, Round::Settlement);
+        let is_lookup = matches!(round, Round::Lookup);
+        let purpose = Purpose::Cancellation(request, round);
         let query_id = self.queries.start_single_query(now, purpose, None);
         let work = match self.jobs.find_job(key).map(|job| &job.phase) {
             None => {
                 self.jobs.insert_job(now, key, identity.clone());
                 None
             }
-            Some(phase) if phase.is_waiting() || matches!(phase, Phase::Suspended(_)) => {
-                self.interrupt_job(now, key, out)
+            Some(
+                Phase::Suspended(_)
+                | Phase::Settling {
+                    is_lookup: true, ..
+                },
+            ) => self.interrupt_job(now, key, out),
+            Some(phase) if phase.is_waiting() => self.interrupt_job(now, key, out),
+            Some(phase) => {
+                let answer = match phase {
+                    Phase::Saving | Phase::Hashing { .. } if is_lookup => Answer::Finished,
+                    _ => Answer::Silent,
+                };
+                return self.queries.record_answer(query_id, None, answer.into());
             }
-            Some(_) => return (self.queries).record_answer(query_id, None, Answer::Silent.into()),
         };
-        self.set_phase(key, Phase::Settling { work, query_id });
+        self.set_phase(key, Phase::Settling { work, is_lookup });
         self.schedule_sweep(now);
-        if !self.engine.start_settlement(now, key, identity) {
+        let has_started = match is_lookup {
+            true => self.engine.start_lookup(now, key, identity),
+            false => self.engine.start_settlement(now, key, identity),
+        };
+        if !has_started {
             let reason = FailureReason::InDoubt;
-            self.finish_settlement(now, (key, query_id), &Event::Failed { key, reason }, out);
+            self.finish_settlement(now, key, is_lookup, &Event::Failed { key, reason }, out);
         }
     }
 
     pub(super) fn finish_settlement(
         &mut self,
         now: Time,
-        (key, query_id): (Key, u64),
+        key: Key,
+        is_lookup: bool,
         event: &Event,
         out: &mut impl Outbox,
     ) {
@@ -149,9 +174,13 @@ impl<S: Storage> Executor<S> {
                 reason: FailureReason::Exhausted,
                 ..
             } => Answer::Absent,
+            // The run that was stopped has released its claim, or a later call has started another.
+            Event::Released { .. } | Event::Attached { .. } if is_lookup => Answer::Absent,
+            // Progress without an attachment is the download of a saved result.
+            Event::Saved { .. } | Event::Progress { .. } if is_lookup => Answer::Finished,
             _ => Answer::Silent,
         };
-        self.queries.record_answer(query_id, None, answer.into());
+        self.queries.record_engine_answer(key, answer);
         let work = self.interrupt_job(now, key, out);
         self.set_phase(key, Phase::Suspended(work));
         self.update_suspension(now, key, out);

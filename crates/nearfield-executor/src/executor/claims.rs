@@ -48,9 +48,9 @@ impl<S: Storage> Executor<S> {
 
     pub(super) fn handle_engine_event(&mut self, now: Time, event: Event, out: &mut impl Outbox) {
         if let Some(key) = event.get_key()
-            && let Phase::Settling { query_id, .. } = self.jobs.get_job(key).phase
+            && let Phase::Settling { is_lookup, .. } = self.jobs.get_job(key).phase
         {
-            return self.finish_settlement(now, (key, query_id), &event, out);
+            return self.finish_settlement(now, key, is_lookup, &event, out);
         } else if let Event::NotFound { key } = event {
             self.jobs.get_job_mut(key).end_lookup();
         }

@@ -144,6 +144,7 @@ impl<S: Storage> Executor<S> {
             PeerMessage::Registration { key, directory_key } => {
                 if let Some(node) = self.engine.find_node(face) {
                     (self.queries.directory).register_job(now, directory_key, node);
+                    self.relay_locks(now, key, directory_key, face, out);
                 }
                 self.send_fence(key, face, out);
             }

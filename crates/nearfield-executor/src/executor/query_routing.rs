@@ -33,6 +33,34 @@ impl<S: Storage> Executor<S> {
         }
     }
 
+    /// Relays the first round of each cancellation in progress to the node behind `face`, which has
+    /// just registered a job. It precedes this replica's vote, so that job cannot start a run.
+    pub(super) fn relay_locks(
+        &self,
+        now: Time,
+        key: Key,
+        directory_key: Key,
+        face: FaceId,
+        out: &mut impl Outbox,
+    ) {
+        for id in self.cancellations.iter_directory_locks(now, key) {
+            let query = JobQuery {
+                key,
+                directory_key,
+                kind: QueryKind::Prepare,
+                includes_other_versions: false,
+                // Without a caller, no node refuses the lock. Only the commit ends any work.
+                cancellation: Cancellation {
+                    id,
+                    ..Cancellation::default()
+                },
+                includes_directory: false,
+            };
+            // No pending query has the identifier 0, so the answer is ignored.
+            PeerMessage::JobQuery { id: 0, query }.send(face, out);
+        }
+    }
+
     /// Returns whether a compute node of release 0.4.0 is connected.
     pub(super) fn has_legacy_peer(&self) -> bool {
         (self.work_stealer.iter_peers()).any(|face| is_legacy_face(&self.engine, face))
@@ -132,7 +160,7 @@ impl<S: Storage> Executor<S> {
                 let cancellation = Cancellation::new(0, caller, is_privileged);
                 self.cancel_local_work(now, key, cancellation, requester, out)
             }
-            QueryKind::Prepare => Some(self.prepare_cancellation(now, key, cancellation, out)),
+            QueryKind::Prepare => Some(self.prepare_cancellation(now, query, out)),
             QueryKind::Stop => self.stop_run(key, cancellation, requester),
             QueryKind::Commit => {
                 let result = self.commit_cancellation(now, key, cancellation, out);

@@ -245,6 +245,17 @@ impl Queries {
         }
     }
 
+    /// Answers the cancellations of `key` that wait for this node's engine.
+    pub fn record_engine_answer(&mut self, key: Key, answer: Answer) {
+        let waiting = self.pending.iter().filter(|(_, query)| {
+            matches!(&query.purpose, Purpose::Cancellation(request, Round::Settlement | Round::Lookup)
+                if request.identity.compute_key() == key)
+        });
+        for id in Vec::from_iter(waiting.map(|(id, _)| *id)) {
+            self.record_answer(id, None, answer.into());
+        }
+    }
+
     pub fn remove_face(&mut self, face: FaceId) {
         let queries = self.pending.iter();
         let affected = queries.filter(|(_, query)| query.pending_faces.contains(&Some(face)));

@@ -16,6 +16,8 @@ pub(crate) enum Round {
     Stop,
     /// Settles the grants of dead holders, whose disks may return with an outcome.
     Settlement,
+    /// Reads the replicas, since one of release 0.4.0 does not report its outcome in other rounds.
+    Lookup,
     Commit,
 }
 
@@ -26,6 +28,8 @@ pub(crate) struct CancellationRequest {
     /// `None` for an orphan.
     pub waiter: Option<Waiter>,
     pub cancellation: Cancellation,
+    /// The stop round has ended a job, so the cancellation can no longer be refused.
+    pub has_stopped_job: bool,
     /// The rounds that are still to come, last first.
     remaining_rounds: Vec<Round>,
 }
@@ -44,6 +48,7 @@ impl CancellationRequest {
             identity,
             waiter,
             cancellation,
+            has_stopped_job: false,
             remaining_rounds: vec![Round::Prepare],
         }
     }
@@ -57,7 +62,7 @@ impl CancellationRequest {
         &mut self,
         engine: &Engine<impl Storage>,
         result: &QueryResult,
-        has_legacy_peer: impl FnOnce() -> bool,
+        has_legacy_peer: bool,
     ) -> Result<(), Answer> {
         let cancellation = &self.cancellation;
         let needs_stop = match result.answer {
@@ -71,7 +76,7 @@ impl CancellationRequest {
                 return Err(Answer::Finished);
             }
             // A node of release 0.4.0 ends its queued job in that round too.
-            Answer::Queued => has_legacy_peer(),
+            Answer::Queued => has_legacy_peer,
             // The orphan's call may still be on its way.
             Answer::Absent if cancellation.is_for_orphan => false,
             // Replicas that are down may have a submission on their disks.
@@ -81,13 +86,11 @@ impl CancellationRequest {
         if !self.is_conclusive(engine, result) {
             return Err(Answer::Silent);
         }
-        let mut holders = result.claim_holders.iter();
+        let has_dead_holder = (result.claim_holders.iter()).any(|holder| engine.is_dead(*holder));
         let rounds = [
             (Round::Commit, true),
-            (
-                Round::Settlement,
-                holders.any(|holder| engine.is_dead(*holder)),
-            ),
+            (Round::Lookup, has_legacy_peer && !has_dead_holder),
+            (Round::Settlement, has_dead_holder),
             (Round::Stop, needs_stop),
             (Round::Confirmation, self.waiter.is_some()),
         ];

@@ -192,6 +192,101 @@ fn result_that_arrives_before_the_worker_is_killed_is_saved() {
     );
 }
 
+/// Runs `identity` on node 1 with node 2's grant, so that the store need not wait for node 2.
+fn start_run_granted_by_node_2(cluster: &mut Cluster, identity: &Identity) -> u64 {
+    cluster.hosts[0].is_paused = true;
+    let token = cluster.send_call(1, identity, Call::new());
+    cluster.advance_time(200);
+    cluster.hosts[0].is_paused = false;
+    cluster.advance_time(0);
+    token
+}
+
+/// Finishes the run of the call `token` on node 1, and drops the store for node 2.
+fn save_result_without_node_2(cluster: &mut Cluster, token: u64) {
+    cluster.hosts[2].is_paused = true;
+    cluster.finish_execution(1, Ok(b"answer"));
+    cluster.advance_time(200);
+    assert_eq!(
+        cluster.get_reply(token),
+        Some(Reply::Result(b"answer".into()))
+    );
+    drop(cluster.network.hold_inputs(2));
+    cluster.hosts[2].is_paused = false;
+}
+
+#[test]
+fn cancellation_finds_a_result_that_only_legacy_replicas_have() {
+    for is_legacy in [false, true] {
+        let mut cluster = Cluster::new();
+        if is_legacy {
+            cluster.use_legacy_queries(2);
+        }
+        let call = start_run_granted_by_node_2(&mut cluster, &create_plain_identity(1));
+        cluster.hosts[2].confirms_cancellations = false;
+        let cancel = send_cancel(&mut cluster, 1, 1, InterestFlags::MAY_CANCEL_RUNNING);
+        save_result_without_node_2(&mut cluster, call);
+        let confirmation = nearfield_wire::link::LinkMessage::ConfirmWaiter(cancel);
+        cluster.hosts[2].push_frame(ROUTER, |buffer| confirmation.encode(buffer));
+        cluster.advance_time(100);
+        assert_eq!(
+            cluster.get_reply(cancel),
+            Some(NOT_FOUND),
+            "is_legacy: {is_legacy}"
+        );
+        cluster.assert_idle();
+    }
+}
+
+#[test]
+fn cancellation_stops_a_run_on_a_legacy_node() {
+    let mut cluster = Cluster::new();
+    cluster.use_legacy_queries(2);
+    let identity = create_plain_identity(1);
+    let calls = [0, 2].map(|node| cluster.send_interest(node, &identity));
+    let cancels = [1, 2]
+        .map(|caller| send_cancel(&mut cluster, 1, caller, InterestFlags::MAY_CANCEL_RUNNING));
+    cluster.end_execution(0, &identity, ExecutionResult::Cancelled);
+    cluster.advance_time(500);
+    for token in cancels {
+        assert_eq!(cluster.get_reply(token), Some(CANCELLED));
+    }
+    for token in calls {
+        assert_eq!(
+            cluster.get_reply(token),
+            Some(Reply::Failure(ErrorCode::Cancelled))
+        );
+    }
+    assert_eq!(cluster.count_executions(), 1);
+    cluster.assert_idle();
+}
+
+#[test]
+fn legacy_cancellation_spares_a_queued_job_whose_result_is_saved() {
+    let mut cluster = Cluster::with_slots(1);
+    cluster.use_legacy_queries(2);
+    let identity = create_plain_identity(3);
+    let first_call = start_run_granted_by_node_2(&mut cluster, &identity);
+    for index in [0, 2] {
+        cluster.send_call(index, &create_plain_identity(index as u32), Call::new());
+    }
+    // Node 0 does not learn of the run, so its job stays queued.
+    cluster.delivers_replica_messages = false;
+    let call = cluster.send_call(0, &identity, Call::new());
+    cluster.delivers_replica_messages = true;
+    cluster.hosts[1].node.set_ready_workers(0, 0, false);
+    save_result_without_node_2(&mut cluster, first_call);
+    assert_eq!(cluster.get_reply(call), None);
+    let cancel = send_cancel(&mut cluster, 3, 1, InterestFlags::MAY_CANCEL_RUNNING);
+    assert_eq!(cluster.get_reply(cancel), Some(NOT_FOUND));
+    cluster.finish_execution(0, Ok(b""));
+    cluster.advance_time(1000);
+    assert_eq!(
+        cluster.get_reply(call),
+        Some(Reply::Result(b"answer".into()))
+    );
+}
+
 #[test]
 fn cancellation_that_no_device_waits_for_ends_nothing() {
     let (mut cluster, tokens) = create_busy_cluster();
@@ -303,6 +398,52 @@ fn no_run_starts_between_the_rounds_of_a_cancellation() {
         );
     }
     assert_eq!(cluster.count_executions(), 3);
+}
+
+#[test]
+fn job_that_registers_between_the_rounds_waits_for_the_cancellation() {
+    let is_registered_by_node_0 = |identity: &Identity| {
+        let mut cluster = Cluster::with_absent_node();
+        let message_count = cluster.executor_message_count;
+        cluster.send_interest(0, identity);
+        cluster.executor_message_count > message_count
+    };
+    let mut identities = (0..20).map(create_plain_identity);
+    let identity = identities.find(is_registered_by_node_0).unwrap();
+    for is_confirmed in [true, false] {
+        let mut cluster = Cluster::with_absent_node();
+        cluster.delivers_replica_messages = false;
+        cluster.send_call(1, &identity, Call::new());
+        cluster.delivers_replica_messages = true;
+        cluster.hosts[2].confirms_cancellations = false;
+        let cancel = Call {
+            method: Method::Cancel,
+            ..Call::new()
+        };
+        let cancel = cluster.send_call(2, &identity, cancel);
+        let later_call = cluster.send_call(
+            0,
+            &identity,
+            Call {
+                caller: 2,
+                ..Call::new()
+            },
+        );
+        cluster.advance_time(100);
+        // All nodes have one random seed, so two that contend for a claim would never diverge.
+        cluster.hosts[1].node.set_ready_workers(0, 0, false);
+        let mut expected = Reply::Failure(ErrorCode::Unavailable);
+        if is_confirmed {
+            let confirmation = nearfield_wire::link::LinkMessage::ConfirmWaiter(cancel);
+            cluster.hosts[2].push_frame(ROUTER, |buffer| confirmation.encode(buffer));
+            expected = CANCELLED;
+        }
+        // The commit or the abort releases the lock before its timeout.
+        cluster.advance_time(1500);
+        assert_eq!(cluster.get_reply(cancel), Some(expected));
+        assert_eq!(cluster.get_reply(later_call), None);
+        assert_eq!(cluster.count_executions(), 1);
+    }
 }
 
 #[test]
