@@ -50,12 +50,15 @@ impl<O: Observer> Forwarder<O> {
         let blocked_hops: Vec<_> = self
             .fib
             .iter_hops()
-            .filter(|&(index, hop)| match hop.locality == Locality::Parent {
-                true => {
+            .filter(|&(index, hop)| match hop.locality {
+                Locality::Parent => {
                     (hop.silence.is_suspected() || self.fib.lacks_route(index))
                         && has_alternative(index)
                 }
-                false => hop.silence.is_suspected(),
+                Locality::Sibling | Locality::OtherZone => {
+                    hop.silence.is_suspected() || self.fib.lacks_route(index)
+                }
+                _ => hop.silence.is_suspected(),
             })
             .map(|(index, hop)| (index, hop.silence.is_suspected()))
             .collect();

@@ -123,6 +123,23 @@ fn edge_leaves_a_zone_router_that_withdraws_its_routes() {
 }
 
 #[test]
+fn zone_router_leaves_another_zone_that_withdraws_its_routes() {
+    let (mut network, quay) = create_zone(1, 0);
+    let computes = ["yard", "gate"].map(|name| {
+        let zone = network.add_zone(name, 1, 1);
+        network.connect_nodes(quay.routers[0], zone.routers[0]);
+        zone.computes[0]
+    });
+    network.advance_ms(2000);
+    network.send_call(quay.devices[0], &Call::new(1));
+    let job = expect_one(network.take_jobs(&computes));
+    network.disconnect_node(job.node);
+    let retry = expect_one(network.take_jobs(&computes));
+    network.send_result(&retry);
+    network.assert_result(quay.devices[0], 1);
+}
+
+#[test]
 fn backlog_of_images_is_forwarded_over_several_turns_without_delay() {
     let (mut network, zone) = create_zone(1, 1);
     let (edge, device) = start_edge(&mut network);
