@@ -36,6 +36,7 @@ impl<O: Observer> Forwarder<O> {
         let is_cancellation = entry.get_method() == Method::Cancel;
         let retries = entry.ensure_retries();
         retries.is_pinned = is_cancellation;
+        retries.checking_face = Some(self.fib.get_hop(hop).face);
         // The reply of an earlier next hop could contradict what this one does once it is confirmed.
         retries.out_records.retain(|record| record.is_refused);
         let mut oldest_by_caller = BTreeMap::new();
@@ -89,6 +90,10 @@ impl<O: Observer> Forwarder<O> {
         let Some(hop) = self.pit.get_hop(id).map(|hop| self.fib.get_hop(hop)) else {
             return;
         };
+        // A compute node takes a confirmation's time to be later than its own check.
+        if self.pit.get(id).get_checking_face() != Some(hop.face) {
+            return;
+        }
         let message = match call.filter(|_| hop.capabilities.contains(Capabilities::CALL_CUTOFFS)) {
             Some(call) => LinkMessage::ConfirmCall(id.to_token(), call),
             None => LinkMessage::ConfirmWaiter(id.to_token()),

@@ -120,6 +120,8 @@ pub struct Retries {
     pub has_moved: bool,
     /// The current next hop may be applying the entry's cancellation, so no other is asked.
     pub is_pinned: bool,
+    /// The next hop that has last asked for a confirmation.
+    pub checking_face: Option<FaceId>,
     /// A next hop without a route has been asked for the saved outcome.
     pub has_queried_storage: bool,
 }
@@ -325,6 +327,10 @@ impl Entry {
 
     pub fn is_pinned(&self) -> bool {
         self.get_retries().is_some_and(|retries| retries.is_pinned)
+    }
+
+    pub fn get_checking_face(&self) -> Option<FaceId> {
+        self.extension.as_ref()?.retries.as_ref()?.checking_face
     }
 
     pub fn get_last_refusal(&self) -> Option<&Failure> {

@@ -408,6 +408,33 @@ fn cancellation_with_a_cutoff_spares_later_calls() {
 }
 
 #[test]
+fn confirmation_goes_only_to_the_next_hop_that_requested_it() {
+    let (mut network, zone) = create_zone(1, 2);
+    let first_job = network.start_job(&zone, &Call::new(1));
+    let send_check = |network: &mut Network, job: &Job| {
+        network.send_frame(job.face, |buffer| {
+            LinkMessage::CheckWaiter(job.token).encode(buffer)
+        });
+    };
+    let count_confirmed_calls = |network: &mut Network, job: &Job| {
+        let select = |_, frame: &[u8]| {
+            matches!(parse_link_message(frame)?, LinkMessage::ConfirmCall(..)).then_some(())
+        };
+        network.take_frames(job.node, select).len()
+    };
+    network.set_paused(zone.edges[0], true);
+    send_check(&mut network, &first_job);
+    network.send_failure(&first_job, ErrorCode::Unavailable);
+    let second_job = expect_one(network.take_jobs(&zone.computes));
+    assert_ne!(first_job.node, second_job.node);
+    network.set_paused(zone.edges[0], false);
+    network.advance_ms(1);
+    assert_eq!(count_confirmed_calls(&mut network, &second_job), 0);
+    send_check(&mut network, &second_job);
+    assert_eq!(count_confirmed_calls(&mut network, &second_job), 1);
+}
+
+#[test]
 fn call_that_a_cancellation_spares_keeps_its_progress_timeout() {
     let (mut network, zone) = create_zone(1, 1);
     let job = network.start_job(&zone, &Call::new(1));
