@@ -56,13 +56,42 @@ function getNodeUrl(name) {
   return `https://${nodes.find((node) => node.name === name)?.http_address}`;
 }
 
+/**
+ * Opens a second page that receives `overview`, a copy of the cluster's, with the test's edits.
+ * @param {import("node:test").TestContext} context
+ */
+async function openScriptedPage(context) {
+  const url = getNodeUrl("controller-0");
+  /** @type {Overview} */
+  const overview = await (await page.request.get(`${url}/v1/overview`)).json();
+  const scriptedPage = await openViewerPage();
+  context.after(() => scriptedPage.close());
+  await scriptedPage.route("**/v1/overview", (route) => route.fulfill({ json: overview }));
+  await scriptedPage.goto(url);
+  overview.device_connections = 100;
+  const waitForUpdate = () => scriptedPage.getByText(`${++overview.device_connections} device connections`).waitFor();
+  await waitForUpdate();
+  return { scriptedPage, overview, waitForUpdate };
+}
+
+function openViewerPage() {
+  const password = readFileSync(join(directory, "credentials/monitor.token"), "utf8").trim();
+  return browser.newPage({ ignoreHTTPSErrors: true, httpCredentials: { username: "viewer", password } });
+}
+
+/**
+ * Marks a known issue: `assertion` states the right behaviour, and must fail.
+ * @param {() => void} assertion
+ */
+function expectFailure(assertion) {
+  assert.throws(assertion, assert.AssertionError);
+}
+
 before(async () => {
   while (!existsSync(inventoryPath) && cluster.exitCode === null) await sleep(50);
-  const password = readFileSync(join(directory, "credentials/monitor.token"), "utf8").trim();
-  const username = "viewer";
   const executablePath = process.env.CHROMIUM ?? execSync("command -v chromium").toString().trim();
   browser = await chromium.launch({ executablePath });
-  page = await browser.newPage({ ignoreHTTPSErrors: true, httpCredentials: { username, password } });
+  page = await openViewerPage();
   page.on("pageerror", (error) => pageErrors.push(error.message));
   page.on("console", (message) => message.type() === "error" && pageErrors.push(message.text()));
   await page.goto(getNodeUrl("controller-0"));
@@ -190,6 +219,43 @@ test("fits a phone's screen and reports no script or policy error", async () => 
   await page.setViewportSize({ width: 390, height: 800 });
   assert.ok((await page.evaluate(() => document.documentElement.scrollWidth)) <= 390);
   assert.deepEqual(pageErrors, []);
+});
+
+test("known issue: a table with selected text shows live figures or says that it is paused", async (context) => {
+  const { scriptedPage, overview, waitForUpdate } = await openScriptedPage(context);
+  await scriptedPage.locator("#versions td", { hasText: "/port/ocr-container-id" }).selectText();
+  for (const version of overview.versions) version.expected_workers = 987;
+  await waitForUpdate();
+  const text = await scriptedPage.locator("body").innerText();
+  expectFailure(() => assert.match(text, /of 987|paused/i));
+});
+
+test("known issue: the total of failures is unknown without edge routers", async (context) => {
+  const { scriptedPage, overview, waitForUpdate } = await openScriptedPage(context);
+  for (const node of overview.nodes) if (node.role === "edge") node.state = "unreachable";
+  Object.assign(overview.totals, { busy: 0, failures: 0 });
+  await waitForUpdate();
+  const text = await scriptedPage.locator("#tiles .card", { hasText: "Busy or failed/s" }).innerText();
+  expectFailure(() => assert.doesNotMatch(text, /0 busy, 0 failed in total/));
+});
+
+test("known issue: a merged request lists no stage longer than its latency", async (context) => {
+  const { scriptedPage, overview, waitForUpdate } = await openScriptedPage(context);
+  const request = {
+    unix_ms: overview.unix_ms,
+    function: "/port/stack-plan",
+    params_sha256: "ab".repeat(32),
+    device: "crane-17",
+    edge: "edge-0",
+    node: "compute-0",
+    source: "merged",
+    latency_us: 2e6,
+    stage_us: { run: 10e6 },
+  };
+  Object.assign(overview, { slow_requests: [request] });
+  await waitForUpdate();
+  const text = await scriptedPage.locator("#slow-requests tr", { hasText: "crane-17" }).innerText();
+  expectFailure(() => assert.doesNotMatch(text, /run: 10 s/));
 });
 
 test("names a failed node, marks old data, and recovers with its controller", async () => {

@@ -164,4 +164,26 @@ mod tests {
         assert_eq!(add_intervals(1, "/new", 10), [5.0, 0.0]);
         assert_eq!(add_intervals(5, "/old", 2), [0.0, 1.0]);
     }
+
+    mod known_issues {
+        use super::*;
+
+        #[test]
+        #[should_panic(expected = "the rate includes replies from before its window")]
+        fn a_rate_describes_the_present_after_a_gap_between_polls() {
+            let (mut history, interval) = (History::default(), Duration::from_secs(2));
+            history.add_interval(
+                Duration::from_secs(120),
+                create_traffic("/idle", 550, interval),
+            );
+            history.add_interval(interval, create_traffic("/idle", 0, interval));
+            let summaries = history.summarize_versions();
+            assert!(
+                summaries
+                    .iter()
+                    .all(|summary| summary.replies_per_second == 0.0),
+                "the rate includes replies from before its window"
+            );
+        }
+    }
 }

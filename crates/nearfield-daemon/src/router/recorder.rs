@@ -168,3 +168,27 @@ impl Observer for ReplyRecorder {
         }
     }
 }
+
+#[cfg(test)]
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "recent failures are missing")]
+    fn one_edge_reports_the_last_ten_failures_of_a_function() {
+        let directory = tempfile::tempdir().unwrap();
+        let logs = RequestLogs::open(directory.path(), 0);
+        let mut recorder = ReplyRecorder::new("edge-0".into(), logs);
+        let failure = Failure::new(ErrorCode::Unavailable, "no route");
+        for _ in 0..10 {
+            recorder.record_early_refusal("crane-17", "/ocr", None, &failure);
+        }
+        let mut status = RouterStatus::default();
+        recorder.add_to_status(&mut status);
+        assert_eq!(
+            status.recent_failures.len(),
+            10,
+            "recent failures are missing"
+        );
+    }
+}

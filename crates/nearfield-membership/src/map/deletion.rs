@@ -114,4 +114,18 @@ mod tests {
             assert!(*state.unwrap() == map);
         }
     }
+
+    mod known_issues {
+        use super::*;
+
+        #[test]
+        #[should_panic(expected = "the deletion is refused")]
+        fn a_deletion_is_accepted_after_200_000_others() {
+            let (map, selector) = (create_map(200_000), create_deletion(u64::MAX).selector);
+            assert!(
+                map.has_capacity_for_deletion(&selector),
+                "the deletion is refused"
+            );
+        }
+    }
 }

@@ -257,3 +257,100 @@ fn the_shared_python_user_base_is_read_only() {
         assert_eq!(runner.run_execution("{}").unwrap(), "", "{mechanism:?}");
     }
 }
+
+mod known_issues {
+    use anyhow::{Context, ensure};
+    use nix::sys::signal::{Signal, kill};
+    use nix::unistd::{Pid, getpgid, getpgrp};
+
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "a function signalled its node")]
+    fn a_function_cannot_signal_its_node() {
+        // This process is the node. Signal 0 checks the permission and delivers nothing.
+        let script = build_script(&[&format!("kill -0 {}", Pid::this())]);
+        let outputs = MECHANISMS.map(|mechanism| {
+            let directory = TempDir::new().unwrap();
+            let sandbox = create_protected_files(directory.path(), mechanism).unwrap();
+            create_runner(directory.path(), &script, sandbox)
+                .run_execution("{}")
+                .unwrap()
+        });
+        assert_eq!(outputs, ["", ""], "a function signalled its node");
+    }
+
+    fn read_status_field(pid: Pid, prefix: &str) -> Result<String> {
+        let status = fs::read_to_string(format!("/proc/{pid}/status"))?;
+        let value = status.lines().find_map(|line| line.strip_prefix(prefix));
+        Ok(value
+            .with_context(|| format!("no field {prefix}"))?
+            .trim()
+            .into())
+    }
+
+    fn get_parent(pid: Pid) -> Result<Pid> {
+        Ok(Pid::from_raw(read_status_field(pid, "PPid:")?.parse()?))
+    }
+
+    /// Returns the processes that watch the protected paths for the reaper of `function`. It omits
+    /// the sentinel in this process group, because a stopped sentinel also stops `function`.
+    fn list_reaper_helpers(function: Pid) -> Result<Vec<Pid>> {
+        let reaper = get_parent(function)?;
+        ensure!(
+            get_parent(reaper)? == Pid::this(),
+            "{reaper} is not a reaper of this test"
+        );
+        Ok(fs::read_dir("/proc")?
+            .filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok())
+            .map(Pid::from_raw)
+            .filter(|&pid| pid != function && get_parent(pid).ok() == Some(reaper))
+            .filter(|&pid| getpgid(Some(pid)) != Ok(getpgrp()))
+            .collect())
+    }
+
+    /// Returns what a function reads from a replaced key while its reaper gets no CPU time.
+    fn read_replaced_key() -> Result<String> {
+        let (directory, signals) = (TempDir::new()?, TempDir::new()?);
+        let root = directory.path();
+        let script = format!(
+            r#"
+            SIGNALS={:?}
+            echo $$ > "$SIGNALS/function.pid"
+            until [ -e "$SIGNALS/replaced" ]; do sleep 0.01; done
+            cat "$PWD/credentials/key" > "$SIGNALS/key"
+            touch "$SIGNALS/done"
+            sleep 120
+            "#,
+            signals.path()
+        );
+        let sandbox = create_protected_files(root, SandboxMechanism::Namespace)?;
+        let mut runner = create_runner(root, &script, sandbox);
+        runner.start_execution("{}", Vec::new());
+        let function = runner.wait_for_pid(&signals.path().join("function.pid").to_string_lossy());
+        let helpers = list_reaper_helpers(function)?;
+        ensure!(helpers.len() == 1, "expected one helper: {helpers:?}");
+        for &pid in &helpers {
+            kill(pid, Signal::SIGSTOP)?;
+            runner.wait_until(|_| {
+                read_status_field(pid, "State:").is_ok_and(|state| state.starts_with('T'))
+            });
+        }
+        fs::rename(root.join("credentials"), root.join("credentials.old"))?;
+        fs::create_dir(root.join("credentials"))?;
+        fs::write(root.join("credentials/key"), "new key")?;
+        fs::write(signals.path().join("replaced"), "")?;
+        runner.wait_until(|_| signals.path().join("done").exists());
+        for pid in helpers {
+            kill(pid, Signal::SIGCONT)?;
+        }
+        Ok(fs::read_to_string(signals.path().join("key"))?)
+    }
+
+    #[test]
+    #[should_panic(expected = "a function read the new key")]
+    fn replaced_credentials_are_hidden_before_the_reaper_reacts() {
+        let key = read_replaced_key().unwrap();
+        assert_eq!(key, "", "a function read the new key");
+    }
+}

@@ -3,6 +3,7 @@
 mod deployment;
 mod exit_codes;
 mod health;
+mod known_issues;
 mod monitoring;
 mod retention;
 mod saved_outcomes;

@@ -1,9 +1,14 @@
-//! Expected failures: the alerts that RFC 8446 requires in sections 5 and 5.4.
+//! Expected failures: revocation, and the alerts that RFC 8446 requires in sections 5 and 5.4.
 
+use std::fs;
 use std::io::{Read, Write};
+use std::process::Command;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
+use nearfield_testkit::local::FaultAction::Isolate;
+use nearfield_testkit::local::harness::wait_for_value;
+use nearfield_wire::Role;
 use tokio_rustls::rustls::crypto::cipher::{
     AeadKey, InboundOpaqueMessage, Iv, OutboundChunks, OutboundPlainMessage,
 };
@@ -91,4 +96,62 @@ fn tls_record_of_only_zeros_gets_unexpected_message() {
         AlertDescription::UnexpectedMessage,
         "wrong TLS alert"
     );
+}
+
+#[test]
+#[should_panic(expected = "revoke accepted a name that was never issued")]
+fn revoke_refuses_a_misspelled_name() {
+    let cluster = SecureCluster::start(&[]).unwrap();
+    cluster.issue_token("crane-17", "--prefix=/test").unwrap();
+    let result = cluster
+        .local
+        .run_command(&["credentials", "revoke", "crane17"]);
+    // A node that confirms late also fails the command, but only after the name is recorded.
+    let path = cluster
+        .local
+        .get_directory()
+        .join("credentials/revoked-names.txt");
+    let is_recorded = fs::read_to_string(path).is_ok_and(|names| names.contains("crane17"));
+    assert!(
+        result.is_err() && !is_recorded,
+        "revoke accepted a name that was never issued"
+    );
+}
+
+/// Returns the HTTP status of a revoked device's call to an edge that is cut off from the controllers.
+fn call_cut_off_edge_after_revocation() -> Result<u16> {
+    let cluster = SecureCluster::start(&[])?;
+    let token = cluster.issue_token("crane-17", "--prefix=/test")?;
+    cluster.send_request(EDGE, CALL, &token)?.into_result()?;
+    for node in cluster.local.list_nodes(Role::Controller)? {
+        cluster.local.apply_fault(Isolate, &node.name)?;
+    }
+
+    // The command's cluster file has only the controllers, which puts it on their side of the partition.
+    let directory = cluster.local.get_directory();
+    let mut config: toml::Table = fs::read_to_string(directory.join("cluster.toml"))?.parse()?;
+    let nodes = config["node"].as_array_mut().context("no [[node]] table")?;
+    nodes.retain(|node| node["role"].as_str() == Some("controller"));
+    let config_path = directory.join("reachable.toml");
+    fs::write(&config_path, config.to_string())?;
+    let output = Command::new(env!("CARGO_BIN_EXE_nearfield"))
+        .args(["credentials", "revoke", "crane-17", "--config"])
+        .arg(config_path)
+        .output()?;
+    ensure!(output.status.success(), "{output:?}");
+    wait_for_value(
+        "the edge router serves or refuses the device",
+        TIMEOUT,
+        || {
+            let status = cluster.send_request(EDGE, CALL, &token)?.status;
+            Ok([200, 401].contains(&status).then_some(status))
+        },
+    )
+}
+
+#[test]
+#[should_panic(expected = "a revoked device got a result")]
+fn cut_off_edge_serves_no_revoked_device() {
+    let status = call_cut_off_edge_after_revocation().unwrap();
+    assert_ne!(status, 200, "a revoked device got a result");
 }

@@ -211,4 +211,43 @@ mod tests {
         log.write_batch();
         assert_eq!(log.get_lost_count(), 1);
     }
+
+    mod known_issues {
+        use super::*;
+
+        #[test]
+        #[should_panic(expected = "the record was only in memory")]
+        fn a_record_survives_a_crash_directly_after_its_reply() {
+            let directory = tempfile::tempdir().unwrap();
+            // The long delay puts the crash before the batch's write on any machine.
+            let open_log = || {
+                RequestLog::new(
+                    directory.path(),
+                    "results",
+                    1 << 20,
+                    Duration::from_secs(3600),
+                )
+            };
+            open_log().append_record(&RecordRef::default());
+            let records = open_log()
+                .segments
+                .search_records(&RequestQuery::default())
+                .unwrap();
+            assert_eq!(records.len(), 1, "the record was only in memory");
+        }
+
+        #[test]
+        #[should_panic(expected = "the log dropped records")]
+        fn a_stalled_disk_loses_no_record() {
+            let directory = tempfile::tempdir().unwrap();
+            let log = RequestLogs::open(directory.path(), 1 << 30)
+                .results
+                .unwrap();
+            let stalled_writer = log.writer.lock().unwrap();
+            (0..=MAX_QUEUED_RECORDS).for_each(|_| log.append_record(&RecordRef::default()));
+            drop(stalled_writer);
+            log.write_batch();
+            assert_eq!(log.get_lost_count(), 0, "the log dropped records");
+        }
+    }
 }

@@ -1,0 +1,181 @@
+//! Expected failures in deploying, pinning and restoring versions.
+
+use std::process::{Child, Stdio};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use nearfield_daemon::monitor::functions::{FUNCTIONS_PATH, FunctionsStatus};
+use nearfield_testkit::local::FaultAction::{Kill, Restart, RestartEmpty};
+use nearfield_testkit::local::harness::{LocalCluster, send_get, wait_for_value, wait_until};
+
+use crate::support::*;
+
+fn get_functions(cluster: &LocalCluster, node: &str) -> Result<FunctionsStatus> {
+    let reply = send_get(&cluster.get_node(node)?.http_address, FUNCTIONS_PATH)?;
+    Ok(serde_json::from_value(reply.into_result()?)?)
+}
+
+fn start_deployment(project: &Project, cluster: &LocalCluster) -> Result<Child> {
+    let path = project.get_path("functions.toml");
+    let mut command = cluster.build_command(&["function", "deploy", &path.to_string_lossy()]);
+    Ok(command
+        .stdout(Stdio::null())
+        .stderr(Stdio::null())
+        .spawn()?)
+}
+
+fn format_worker_keys(node: &str) -> String {
+    format!("version = '1'\nconcurrency = 1\nnodes = ['{node}']\n{WORKER_KEYS}")
+}
+
+/// Deploys to compute-0 a worker that runs the shell text `startup` before it is ready.
+fn deploy_worker(startup: &str) -> Result<(Project, LocalCluster)> {
+    let project = Project::new(&format_worker_keys(NODES[0]))?;
+    let script = std::fs::read_to_string(project.get_path("worker.sh"))?;
+    project.write_file("worker.sh", format!("{startup}\n{script}"))?;
+    let cluster = start_cluster(&[])?;
+    project.deploy(&cluster)?;
+    ensure!(wait_for_answer(&cluster, 0)? == "old");
+    Ok((project, cluster))
+}
+
+fn wait_for_answer(cluster: &LocalCluster, index: usize) -> Result<String> {
+    wait_for_value("a call succeeds", TIMEOUT, || {
+        Ok(Some(call_model(cluster, index)?.1))
+    })
+}
+
+/// Returns the first failed reply during a move to a node whose worker never becomes ready.
+fn find_failure_during_move() -> Result<Option<String>> {
+    let (project, cluster) = deploy_worker("[ $NEARFIELD_NODE = compute-0 ] || exec sleep 600")?;
+    project.write_declaration(&format_worker_keys(NODES[1]))?;
+    let mut deployment = start_deployment(&project, &cluster)?;
+    let find_failure = || {
+        wait_until("both nodes have the new placement", TIMEOUT, || {
+            let target = get_functions(&cluster, NODES[1])?;
+            Ok(target.find_version(FUNCTION, "1").is_some()
+                && get_functions(&cluster, NODES[0])?.map_version >= target.map_version)
+        })?;
+        for index in 1..50 {
+            let params = format!("{{\"n\": {index}}}");
+            let reply =
+                cluster.call_with_deadline("edge-0", FUNCTION, &params, Duration::from_secs(3))?;
+            if reply.status != 200 {
+                return Ok(Some(reply.get_text()));
+            }
+            std::thread::sleep(Duration::from_millis(100));
+        }
+        Ok(None)
+    };
+    let failure = find_failure();
+    deployment.kill()?;
+    deployment.wait()?;
+    failure
+}
+
+#[test]
+#[should_panic(expected = "the active version stopped serving")]
+fn active_version_serves_until_its_new_placement_is_ready() {
+    let failure = find_failure_during_move().unwrap();
+    assert_eq!(failure, None, "the active version stopped serving");
+}
+
+fn count_workers_after_interrupted_deployment() -> Result<u32> {
+    let (project, cluster) = deploy_worker("sleep 3")?;
+    let keys = format_worker_keys(NODES[0]);
+    project.write_declaration(&format!("{keys}startup_timeout = '100ms'"))?;
+    let mut deployment = start_deployment(&project, &cluster)?;
+    let staging = wait_until("a worker exceeds startup_timeout", TIMEOUT, || {
+        let versions = get_functions(&cluster, NODES[0])?.versions;
+        Ok(versions.iter().any(|status| status.dead_workers > 0))
+    });
+    deployment.kill()?;
+    ensure!(!deployment.wait()?.success());
+    staging?;
+
+    cluster.apply_fault(Restart, NODES[0])?;
+    wait_for_value("the worker is ready or dead", TIMEOUT, || {
+        Ok(get_functions(&cluster, NODES[0])?
+            .find_version(FUNCTION, "1")
+            .filter(|status| status.ready_workers + status.dead_workers > 0)
+            .map(|status| status.ready_workers))
+    })
+}
+
+#[test]
+#[should_panic(expected = "the active version kept the failing settings")]
+fn active_version_restarts_after_an_interrupted_change_of_settings() {
+    let worker_count = count_workers_after_interrupted_deployment().unwrap();
+    assert_eq!(
+        worker_count, 1,
+        "the active version kept the failing settings"
+    );
+}
+
+fn call_after_editing_external_script() -> Result<String> {
+    let external = Project::new("")?;
+    external.write_file("program.sh", "printf old")?;
+    let script_path = external.get_path("program.sh");
+    let project = Project::new(&format!(
+        "kind = 'program'\ncommand = ['sh', {script_path:?}]"
+    ))?;
+    let cluster = project.start_cluster()?;
+    ensure!(wait_for_answer(&cluster, 0)? == "old");
+    external.write_file("program.sh", "printf new")?;
+    wait_for_answer(&cluster, 1)
+}
+
+#[test]
+#[should_panic(expected = "the version ran the edited script")]
+fn script_outside_the_directory_is_pinned() {
+    let answer = call_after_editing_external_script().unwrap();
+    assert_eq!(answer, "old", "the version ran the edited script");
+}
+
+fn call_after_deployment_and_restart_of_up() -> Result<String> {
+    let project = Project::new(&format!("version = '1'\n{WORKER_KEYS}"))?;
+    let mut cluster = project.start_cluster()?;
+    Project::new("")?.deploy_model(&cluster, "2", "deployed")?;
+    cluster.run_command(&["function", "activate", FUNCTION, "2"])?;
+    cluster.stop()?;
+    project.write_file("model.txt", "edited\n")?;
+    cluster.resume(&[])?;
+    wait_for_answer(&cluster, 0)
+}
+
+#[test]
+#[should_panic(expected = "the code on disk is not active")]
+fn up_activates_the_code_on_disk_after_a_deployment() {
+    let answer = call_after_deployment_and_restart_of_up().unwrap();
+    assert_eq!(answer, "edited", "the code on disk is not active");
+}
+
+fn call_after_recovery_and_repeated_restore() -> Result<String> {
+    let (project, mut original) = (Project::new("")?, start_cluster(&[])?);
+    project.deploy_model(&original, "1", "first")?;
+    project.deploy_model(&original, "2", "second")?;
+    original.run_command(&["function", "activate", FUNCTION, "2"])?;
+    let backup = project.get_path("backup").to_string_lossy().into_owned();
+    original.run_command(&["backup", &backup])?;
+    original.stop()?;
+
+    let cluster = original.start_beside(&["--compute-nodes=3", "--zone-routers=1"])?;
+    cluster.run_command(&["restore", &backup])?;
+    cluster.run_command(&["function", "activate", FUNCTION, "1"])?;
+    for action in [Kill, RestartEmpty] {
+        (0..3).try_for_each(|index| cluster.apply_fault(action, &format!("controller-{index}")))?;
+    }
+    wait_for_status_text(&cluster, "bootstrap --recover")?;
+    cluster.run_command(&["bootstrap", "--recover"])?;
+    cluster.run_command(&["status", "--wait", "60s"])?;
+    ensure!(wait_for_answer(&cluster, 0)? == "first");
+    cluster.run_command(&["restore", &backup])?;
+    wait_for_answer(&cluster, 1)
+}
+
+#[test]
+#[should_panic(expected = "the repeated restore undid the rollback")]
+fn repeated_restore_after_a_recovery_undoes_no_rollback() {
+    let answer = call_after_recovery_and_repeated_restore().unwrap();
+    assert_eq!(answer, "first", "the repeated restore undid the rollback");
+}
