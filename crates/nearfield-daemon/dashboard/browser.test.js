@@ -298,6 +298,6 @@ test("names the loss of the controllers' quorum in red", async () => {
 });
 
 test("says that the viewer's token is revoked", async () => {
-  await runCommand("credentials", "revoke", "monitor");
+  await assert.rejects(runCommand("credentials", "revoke", "monitor"), /every running node has saved the revocation/);
   await waitForText("#health.error", /Access denied.*revoked/);
 });
