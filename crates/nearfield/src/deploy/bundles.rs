@@ -26,11 +26,7 @@ pub(crate) fn has_certificate(output_directory: &Path, name: &str) -> bool {
         .all(|file| directory.join(file).exists())
 }
 
-pub(crate) fn write_bundles(
-    output_directory: &Path,
-    config: &ClusterConfig,
-    previous_nodes: &[NodeConfig],
-) -> anyhow::Result<()> {
+pub(crate) fn write_bundles(output_directory: &Path, config: &ClusterConfig) -> anyhow::Result<()> {
     let directory = std::path::absolute(output_directory)?;
     CredentialsDirectory::new(directory.join(CREDENTIALS_DIRECTORY))
         .create(&config.nodes, false)?;
@@ -40,15 +36,10 @@ pub(crate) fn write_bundles(
     if let Some(path) = &config.functions_file {
         shared_files.push(path.strip_prefix(&directory)?);
     }
-    let get_bundle = |node| directory.join("hosts").join(get_host_address(node));
-    for bundle in previous_nodes
-        .iter()
-        .map(get_bundle)
-        .filter(|bundle| bundle.join("install.sh").exists())
-    {
-        std::fs::remove_dir_all(&bundle)
-            .with_context(|| format!("cannot replace {}", bundle.display()))?;
-    }
+    let hosts_directory = directory.join("hosts");
+    let get_bundle = |node| hosts_directory.join(get_host_address(node));
+    remove_bundles(&hosts_directory)
+        .with_context(|| format!("cannot replace the files in {}", hosts_directory.display()))?;
     let data_directory = config.data_directory.to_string_lossy();
     let quoted_directory = format!("'{}'", data_directory.replace('\'', r"'\''"));
     for node in &config.nodes {
@@ -80,6 +71,20 @@ pub(crate) fn write_bundles(
             let content = std::fs::read_to_string(&source)
                 .with_context(|| format!("cannot read {}", source.display()))?;
             write_private_file(&destination, &content)?;
+        }
+    }
+    Ok(())
+}
+
+/// Also removes the bundles of hosts that an interrupted run dropped from the cluster file.
+fn remove_bundles(hosts_directory: &Path) -> std::io::Result<()> {
+    if !hosts_directory.exists() {
+        return Ok(());
+    }
+    for entry in std::fs::read_dir(hosts_directory)? {
+        let bundle = entry?.path();
+        if bundle.join("install.sh").exists() {
+            std::fs::remove_dir_all(bundle)?;
         }
     }
     Ok(())

@@ -56,7 +56,7 @@ impl ClusterFile {
         functions_file: Option<&Path>,
     ) -> anyhow::Result<ClusterConfig> {
         self.replace_nodes(nodes)?;
-        parse_document(
+        let config = parse_document(
             &self.path,
             &self.document.to_string(),
             ClusterConfig::validate,
@@ -68,6 +68,8 @@ impl ClusterFile {
                 &std::fs::read_to_string(source)?,
             )?;
             self.document["functions_file"] = toml_edit::value(FUNCTIONS_FILE_NAME);
+        } else if let Some(installed_path) = config.functions_file {
+            self.validate_functions(&self.path.with_file_name(installed_path))?;
         }
         write_private_file(&self.path, &self.document.to_string())?;
         Ok(ClusterConfig::load(&self.path)?)

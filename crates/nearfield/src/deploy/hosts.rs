@@ -106,10 +106,12 @@ fn parse_address(field: &str) -> anyhow::Result<String> {
 fn parse_role(field: &str) -> anyhow::Result<(Role, usize)> {
     let (name, count) = field.split_once('*').unwrap_or((field, "1"));
     let role = NODE_ROLES.into_iter().find(|role| role.as_str() == name);
+    // A host keeps its zone routers unless its line has a count.
+    let min_count = usize::from(role != Some(Role::ZoneRouter));
     let count = count
         .parse()
         .ok()
-        .filter(|count| (1..=MAX_NODES_PER_ROLE).contains(count));
+        .filter(|count| (min_count..=MAX_NODES_PER_ROLE).contains(count));
     role.zip(count).with_context(|| {
         format!("roles: {field:?} must be edge, zone-router, compute or controller, optionally with a count from *1 to *{MAX_NODES_PER_ROLE}")
     })

@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use nearfield_wire::Role;
 use nearfield_wire::config::{NodeConfig, split_address};
 
@@ -19,17 +19,22 @@ pub(crate) fn assign_nodes(
     previous_nodes: &[NodeConfig],
     was_issued: impl Fn(&str) -> bool,
 ) -> anyhow::Result<Vec<NodeConfig>> {
+    check_previous_hosts(&hosts, previous_nodes)?;
+    let has_listed_controllers =
+        (hosts.iter()).any(|host| host.node_counts.contains_key(&Role::Controller));
     let controller_count = match count_controllers(previous_nodes) {
         0 if hosts.len() >= 5 => 5,
         0 => 3,
         previous_count => previous_count,
     };
-    add_default_role(
-        hosts.iter_mut().collect(),
-        Role::Controller,
-        controller_count,
-        previous_nodes,
-    );
+    if !has_listed_controllers {
+        add_default_role(
+            hosts.iter_mut().collect(),
+            Role::Controller,
+            controller_count,
+            previous_nodes,
+        );
+    }
     for zone in BTreeSet::from_iter(hosts.iter().map(|host| host.zone.clone())) {
         let zone_hosts = hosts.iter_mut().filter(|host| host.zone == zone).collect();
         add_default_role(
@@ -86,30 +91,73 @@ pub(crate) fn assign_nodes(
         "the cluster has {controller_count} controllers and the hosts file lists {}; the number cannot change",
         count_controllers(&nodes)
     );
+    // A later run cannot spread them again: the old process would keep running under the same name.
+    if !has_listed_controllers
+        && count_controllers(previous_nodes) > 0
+        && find_controller_majority_host(previous_nodes).is_none()
+        && let Some(address) = find_controller_majority_host(&nodes)
+    {
+        bail!(
+            "most controllers would run on {address}, whose loss would then stop them all; add a replacement host \
+             in the same edit, or list the `controller` roles to accept that"
+        );
+    }
     Ok(nodes)
 }
 
-/// Gives `role` to `count` of `hosts`, spread over their zones, unless one of them lists the role.
+/// Refuses a hosts file that is probably a mistake, since a dropped node never regains its name.
+fn check_previous_hosts(hosts: &[Host], previous_nodes: &[NodeConfig]) -> anyhow::Result<()> {
+    let previous_addresses = BTreeSet::from_iter(previous_nodes.iter().map(get_host_address));
+    let kept_hosts =
+        Vec::from_iter((hosts.iter()).filter(|host| previous_addresses.contains(&*host.address)));
+    ensure!(
+        !kept_hosts.is_empty() || hosts.len() >= previous_addresses.len(),
+        "the hosts file lists none of the cluster's {} hosts; list every host that stays, or pass another --output \
+         for a new cluster",
+        previous_addresses.len()
+    );
+    for host in kept_hosts {
+        ensure!(
+            previous_nodes.iter().any(|node| is_on_host(node, host)),
+            "the nodes of {} are not in zone {:?}; to move the host, retire its nodes and then add it again",
+            host.address,
+            host.zone
+        );
+    }
+    Ok(())
+}
+
+/// Returns the address of the host that runs more than half of the controllers.
+pub(crate) fn find_controller_majority_host(nodes: &[NodeConfig]) -> Option<&str> {
+    let controllers = nodes.iter().filter(|node| node.role == Role::Controller);
+    let addresses = Vec::from_iter(controllers.map(get_host_address));
+    addresses.iter().copied().find(|address| {
+        addresses.iter().filter(|other| *other == address).count() * 2 > addresses.len()
+    })
+}
+
+/// A host that does not list `role` keeps its nodes of that role. If no host lists it, more are
+/// added up to `count`, spread over the zones.
 fn add_default_role(
     mut hosts: Vec<&mut Host>,
     role: Role,
     count: usize,
     previous_nodes: &[NodeConfig],
 ) {
-    if hosts
+    let is_listed = hosts
         .iter()
-        .any(|host| host.node_counts.contains_key(&role))
-    {
-        return;
-    }
+        .any(|host| host.node_counts.contains_key(&role));
     let mut zone_counts = HashMap::<String, usize>::new();
     for host in &mut hosts {
         let kept_count = previous_nodes
             .iter()
             .filter(|node| node.role == role && is_on_host(node, host))
             .count();
-        host.node_counts.insert(role, kept_count);
+        host.node_counts.entry(role).or_insert(kept_count);
         *zone_counts.entry(host.zone.clone()).or_default() += kept_count;
+    }
+    if is_listed {
+        return;
     }
     for _ in zone_counts.values().sum()..count {
         let host = hosts

@@ -50,7 +50,7 @@ impl Command {
             bundles::has_certificate(&output, name)
         })?;
         let config = cluster_file.save(&nodes, functions.as_deref())?;
-        bundles::write_bundles(&output, &config, &previous_nodes)?;
+        bundles::write_bundles(&output, &config)?;
 
         print_nodes(&config, &previous_nodes);
         let (directory, config_path) = (output.display(), output.join(CLUSTER_FILE_NAME));
@@ -82,6 +82,9 @@ fn print_nodes(config: &ClusterConfig, previous_nodes: &[NodeConfig]) {
             )
         });
         println!("Zone {zone}: {}", counts.join(", "));
+    }
+    if let Some(address) = layout::find_controller_majority_host(&config.nodes) {
+        println!("Most controllers run on {address}, so the cluster does not tolerate its loss.");
     }
     if previous_nodes.is_empty() {
         return;

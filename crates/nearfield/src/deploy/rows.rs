@@ -66,6 +66,8 @@ fn find_column(headings: &[String], names: &[&str]) -> Option<usize> {
 
 /// Selects columns by the header on the first line of `text`, and ignores the others.
 fn split_csv(text: &str, delimiter: char, header_line_number: usize) -> anyhow::Result<Vec<Row>> {
+    // This empty record is the last one, unless a quoted field is still open.
+    let text = &format!("{text}\n{delimiter}");
     let mut reader = csv::ReaderBuilder::new()
         .delimiter(delimiter as u8)
         .comment(Some(b'#'))
@@ -88,9 +90,39 @@ fn split_csv(text: &str, delimiter: char, header_line_number: usize) -> anyhow::
                 == 2,
         "{header_line_number}: the header has no roles column; add one, which may be empty, or keep only host and zone"
     );
+    for column in [host, zone, roles].into_iter().flatten() {
+        let name = headings[column].trim_end_matches('s');
+        let matches = (headings.iter()).filter(|heading| heading.trim_end_matches('s') == name);
+        ensure!(
+            matches.count() == 1,
+            "{header_line_number}: the header has more than one {:?} column",
+            headings[column]
+        );
+    }
+    // The cells of an ignored column may start with #, as in a rack number.
+    if ![host, zone, roles].contains(&Some(0)) {
+        for (line_number, line) in (header_line_number..).zip(text.lines()) {
+            let has_cells = Some(line.matches(delimiter).count()) >= host.max(zone);
+            ensure!(
+                !(has_cells && line.starts_with('#')) || line.starts_with("# "),
+                "{line_number}: this may be a row or a comment; quote its first cell, or put a space after #"
+            );
+        }
+    }
     let mut rows = Vec::new();
-    for record in reader.records() {
+    let mut records = reader.records().peekable();
+    while let Some(record) = records.next() {
         let record = record?;
+        // A record's position precedes the empty lines and comments that the reader skipped.
+        let position = record.position().expect("the reader sets positions");
+        let skipped_lines = text[position.byte() as usize..]
+            .lines()
+            .take_while(|line| line.is_empty() || line.starts_with('#'));
+        let line_number = header_line_number + position.line() as usize - 1 + skipped_lines.count();
+        ensure!(
+            records.peek().is_some() || record.as_slice().is_empty(),
+            "{line_number}: a quoted field has no closing quote"
+        );
         let split_cell = |column: Option<usize>| {
             split_fields(
                 column
@@ -107,15 +139,7 @@ fn split_csv(text: &str, delimiter: char, header_line_number: usize) -> anyhow::
                 .flat_map(|index| split_cell(Some(index))),
         );
         if fields.iter().any(|field| !field.is_empty()) {
-            // A record's position precedes the empty lines and comments that the reader skipped.
-            let position = record.position().expect("the reader sets positions");
-            let skipped_lines = text[position.byte() as usize..]
-                .lines()
-                .take_while(|line| line.is_empty() || line.starts_with('#'));
-            rows.push((
-                header_line_number + position.line() as usize - 1 + skipped_lines.count(),
-                fields,
-            ));
+            rows.push((line_number, fields));
         }
     }
     Ok(rows)
