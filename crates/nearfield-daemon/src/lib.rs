@@ -9,3 +9,4 @@ pub mod node;
 pub mod process;
 pub mod request_arguments;
 pub mod router;
+mod topology;

@@ -1,5 +1,7 @@
 //! Starts a node process: configuration, logging, credentials and the runtime.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::io;
 use std::os::fd::RawFd;
 use std::path::PathBuf;
@@ -29,6 +31,8 @@ pub struct NodeContext {
     /// The node's own data directory, which exists.
     pub directory: PathBuf,
     pub local: Rc<LocalNode>,
+    /// The zone routers that the node dials.
+    pub(crate) upstream_names: RefCell<BTreeSet<String>>,
 }
 
 impl NodeContext {
@@ -69,6 +73,7 @@ impl NodeContext {
             node,
             directory,
             local,
+            upstream_names: RefCell::default(),
         }))
     }
 

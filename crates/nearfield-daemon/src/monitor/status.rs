@@ -3,7 +3,7 @@
 //! Every struct tolerates missing and unknown fields, so that a cluster stays observable during a
 //! rolling upgrade. Counters are cumulative since the process started.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub use nearfield_executor::{Counters as ComputeCounters, RedundancyStatus, SlotUsage};
 use nearfield_wire::Capabilities;
@@ -45,6 +45,8 @@ pub struct RouterStatus {
     pub device_connections: u64,
     /// Connected neighbours that requests can be forwarded to.
     pub next_hops: u64,
+    /// The zone routers that the node dials. `None` up to release 0.5.0.
+    pub upstream_names: Option<BTreeSet<String>>,
     /// The version of each function that new requests get, and the cost of reaching it.
     pub functions: Vec<FunctionRoute>,
     pub counters: RouterCounters,
@@ -94,6 +96,8 @@ pub struct ComputeStatus {
     /// Executions that have run for at least a second.
     pub executions: Vec<RunningExecution>,
     pub functions: FunctionsStatus,
+    /// The zone routers that the node dials. `None` up to release 0.5.0.
+    pub upstream_names: Option<BTreeSet<String>>,
     /// `None` before the node has registered, and up to release 0.5.0.
     pub redundancy: Option<RedundancyStatus>,
 }

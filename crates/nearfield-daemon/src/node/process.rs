@@ -10,7 +10,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use nearfield_executor::{ComputeConfig, ComputeNode, ComputeSettings};
 use nearfield_membership::{HostLockId, Launch, NodeDescriptor};
 use nearfield_transport::{Reactor, create_work_spawner, http, spawn_task};
-use nearfield_wire::{Outbox, Role};
+use nearfield_wire::Role;
 use nearfield_worker::{Event, ExecutionResult, Runner, StartError};
 
 use super::function_table::FunctionTable;
@@ -26,6 +26,7 @@ use crate::node::kill_timer::KillTimer;
 use crate::node::store::{SyncStatus, open_store};
 use crate::node::systemd::extend_stop_timeout;
 use crate::process::NodeContext;
+use crate::topology::{connect_upstreams, watch_nodes};
 
 /// How often the node reads the wall clock, which it needs only for retention.
 const WALL_CLOCK_INTERVAL: Duration = Duration::from_secs(10);
@@ -95,14 +96,9 @@ pub(crate) async fn run_process(
     spawn_task(maintain_controller_links(context.clone(), reactor.clone()));
     spawn_task(sample_store_size(reactor.clone()));
     spawn_task(forward_wall_clock(reactor.clone()));
-    reactor.with(|_, _, links| {
-        let routers = context
-            .config
-            .list_nodes(Role::ZoneRouter)
-            .filter(|router| router.zone == context.node.zone);
-        for peer in routers {
-            links.connect(&peer.name, &peer.ndn_address);
-        }
+    let dialer = reactor.clone();
+    watch_nodes(context.clone(), move |context, nodes| {
+        dialer.with(|_, _, links| connect_upstreams(context, nodes, links));
     });
     tracing::info!(
         node = context.node.name,

@@ -10,7 +10,7 @@ use nearfield_transport::{
     Reactor, create_work_spawner, read_clock, wait_until_output_acknowledged,
 };
 use nearfield_wire::config::NodeConfig;
-use nearfield_wire::{Failure, Outbox, Role, Traceparent};
+use nearfield_wire::{Failure, Role, Traceparent};
 use tokio::time::sleep;
 
 use super::downloads::DownloadTable;
@@ -21,6 +21,7 @@ use crate::process::NodeContext;
 use crate::router::endpoint::RouterEndpoint;
 use crate::router::recorder::ReplyRecorder;
 use crate::router::request_log::RequestLogs;
+use crate::topology::{connect_upstreams, watch_nodes};
 
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The time for the last replies to reach the tasks of their connections.
@@ -59,9 +60,10 @@ impl Router {
             recorder,
         );
         let reactor = Reactor::listen(&context.local, RouterEndpoint::new(forwarder))?;
-        for upstream in list_upstreams(config, node) {
-            reactor.with(|_, _, links| links.connect(&upstream.name, &upstream.ndn_address));
-        }
+        let dialer = reactor.clone();
+        watch_nodes(context.clone(), move |context, nodes| {
+            dialer.with(|_, _, links| connect_upstreams(context, nodes, links));
+        });
         let router = Rc::new(Self {
             reactor,
             upload_budget: UploadBudget::new(&config.router.limits),
@@ -104,6 +106,7 @@ impl Router {
                 blob_store_bytes: statistics.blob_store_bytes,
                 device_connections: statistics.device_faces,
                 next_hops: statistics.next_hops,
+                upstream_names: Some(self.context.upstream_names.borrow().clone()),
                 functions: forwarder.list_functions(),
                 counters: RouterCounters {
                     requests: statistics.requests,
@@ -177,18 +180,6 @@ impl Router {
             sleep(DRAIN_POLL_INTERVAL).await;
         }
     }
-}
-
-/// An edge dials its zone's routers. A zone router dials those before it in the cluster file, so one
-/// that is appended joins the mesh without a restart of the others.
-fn list_upstreams<'a>(
-    config: &'a ClusterConfig,
-    node: &NodeConfig,
-) -> impl Iterator<Item = &'a NodeConfig> {
-    config
-        .list_nodes(Role::ZoneRouter)
-        .take_while(|upstream| upstream.name != node.name)
-        .filter(|upstream| node.role == Role::ZoneRouter || upstream.zone == node.zone)
 }
 
 /// Counts the nodes of the cluster file that have a link to `router`.

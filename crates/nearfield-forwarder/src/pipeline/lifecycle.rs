@@ -9,6 +9,7 @@ use crate::replier::Reply;
 use crate::routing::can_zone_serve;
 use crate::table::entry_id::EntryId;
 use crate::table::face::Face;
+use crate::table::next_hop::{Health, Locality};
 use crate::timing::{DRAIN_GRACE_PERIOD, DRAIN_PERIOD};
 
 impl<O: Observer> Forwarder<O> {
@@ -35,11 +36,22 @@ impl<O: Observer> Forwarder<O> {
             Some("draining")
         } else if !self.has_routes() {
             Some(nearfield_wire::NO_ROUTE_REASON)
+        } else if self.lacks_zone_router(now) {
+            Some("no zone router answers")
         } else if is_starting && count_neighbours() < self.config.neighbour_count {
             Some("waiting for neighbours to connect")
         } else {
             None
         }
+    }
+
+    /// An edge router's direct routes outlast its zone routers, but are unusable once its versions expire.
+    fn lacks_zone_router(&self, now: Time) -> bool {
+        self.config.role == Role::Edge
+            && !self.fib.has_fresh_versions(now)
+            && !self.fib.iter_hops().any(|(_, hop)| {
+                hop.locality == Locality::Parent && hop.get_health() != Health::Suspected
+            })
     }
 
     pub(super) fn answer_probe(&self, now: Time, face: &Face, value: u64, out: &mut impl Outbox) {

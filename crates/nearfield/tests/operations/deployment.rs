@@ -1,3 +1,5 @@
+mod host_changes;
+
 use std::fs;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};

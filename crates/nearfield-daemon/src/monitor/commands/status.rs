@@ -10,6 +10,7 @@ use crate::monitor::overview::{NodeState, NodeSummary, Overview, Totals};
 use crate::monitor::poll_nodes;
 use crate::monitor::status::STATUS_PATH;
 use crate::monitor::versions::VersionSummary;
+use crate::topology::find_unused_zone_router;
 
 /// A larger cluster is summarized by zone and role.
 const MAX_LISTED_NODES: usize = 40;
@@ -36,10 +37,11 @@ pub(super) async fn create_report(arguments: Arguments) -> anyhow::Result<String
         let elapsed = start.elapsed();
         let responses = poll_nodes(&client, &config.nodes, STATUS_PATH).await;
         // A wait covers all that was confirmed before the command started.
-        let overview = match wait {
+        let mut overview = match wait {
             Some(_) => Overview::with_min_record_age(&responses, elapsed),
             None => Overview::new(&responses),
         };
+        overview.outages.extend(find_unused_zone_router(&responses));
         if is_healthy(&overview) || start.elapsed() >= wait.unwrap_or_default() {
             break (responses, overview);
         }
