@@ -28,6 +28,7 @@ struct Startup<S> {
     unix_time: Option<(Time, Duration)>,
     /// The latest reading of each controller's wall clock, with its arrival time.
     controller_clocks: BTreeMap<String, (Time, TimeBounds)>,
+    configured_controllers: BTreeMap<String, String>,
 }
 
 /// One incarnation of a compute node.
@@ -64,6 +65,7 @@ impl<S: Storage> ComputeNode<S> {
                 scheduler: Scheduler::new(&config.settings),
                 unix_time: None,
                 controller_clocks: BTreeMap::new(),
+                configured_controllers: BTreeMap::new(),
             }),
             config,
             agent: Agent::new(agent_config, now),
@@ -98,6 +100,14 @@ impl<S: Storage> ComputeNode<S> {
             startup.unix_time = Some((now, since_epoch));
         } else if let Some(executor) = &mut self.executor {
             executor.engine.set_unix_time(now, since_epoch);
+        }
+    }
+
+    /// Sets the controllers' `addresses` in the cluster file, by name, which assign their clocks to
+    /// hosts. The driver calls it before it dials them.
+    pub fn set_configured_controllers(&mut self, addresses: BTreeMap<String, String>) {
+        if let Some(startup) = &mut self.startup {
+            startup.configured_controllers = addresses;
         }
     }
 
@@ -273,6 +283,7 @@ impl<S: Storage> ComputeNode<S> {
             scheduler,
             unix_time,
             controller_clocks,
+            configured_controllers,
         }) = self.startup.take()
         {
             let settings = nearfield_replication::Settings {
@@ -289,6 +300,7 @@ impl<S: Storage> ComputeNode<S> {
             if let Some((time, since_epoch)) = unix_time {
                 engine.set_unix_time(time, since_epoch);
             }
+            engine.set_configured_controllers(now, configured_controllers);
             for (name, (time, clock)) in controller_clocks {
                 engine.set_controller_clock(now, &name, clock.advance_by(now - time));
             }

@@ -15,14 +15,17 @@ const ADDRESS_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Either the cluster file or the published controllers may be outdated, so both are dialed in turn.
 pub(crate) async fn maintain_controller_links(context: Rc<NodeContext>, reactor: Reactor<Driver>) {
+    let configured: BTreeMap<_, _> = (context.config.list_nodes(Role::Controller))
+        .map(|node| (node.name.clone(), node.ndn_address.clone()))
+        .collect();
+    reactor.with(|driver, _, _| driver.node.set_configured_controllers(configured.clone()));
     let mut dialed_names = BTreeSet::<String>::new();
     for round in 0_usize.. {
         reactor.with(|driver, _, links| {
             let agent = driver.node.get_agent();
-            let configured = context.config.list_nodes(Role::Controller);
             let mut addresses = BTreeMap::<_, Vec<_>>::new();
             for (name, address) in configured
-                .map(|node| (&node.name, &node.ndn_address))
+                .iter()
                 .chain(&agent.get_published_controllers().addresses)
             {
                 addresses.entry(name).or_default().push(address);

@@ -19,6 +19,8 @@ pub(super) struct Clocks {
     readings: BTreeMap<NodeId, (Time, TimeBounds)>,
     /// Likewise for the controllers, by name.
     controller_readings: BTreeMap<String, (Time, TimeBounds)>,
+    /// The controllers' addresses in the cluster file, by name.
+    configured_controllers: BTreeMap<String, String>,
     last_queried: Option<NodeId>,
     has_warned: bool,
 }
@@ -45,7 +47,14 @@ impl<S: Storage> Engine<S> {
         }
     }
 
-    /// Records the wall clock of the controller `name` at `now`. It votes while the map lists `name`.
+    /// Sets the `addresses` of the controllers, by name, whose clocks vote until the map lists any.
+    /// A new cluster can save outcomes before that.
+    pub fn set_configured_controllers(&mut self, now: Time, addresses: BTreeMap<String, String>) {
+        self.clocks.configured_controllers = addresses;
+        self.update_cluster_time(now);
+    }
+
+    /// Records the wall clock of the controller `name` at `now`.
     pub fn set_controller_clock(&mut self, now: Time, name: &str, clock: TimeBounds) {
         (self.clocks.controller_readings).insert(name.into(), (now, clock));
         self.update_cluster_time(now);
@@ -110,7 +119,11 @@ impl<S: Storage> Engine<S> {
                 has_old_peer |= self.supports_clock_messages(node.id) == Some(false);
             }
         }
-        for (name, address) in &topology.map.get_controllers().addresses {
+        let controllers = match &topology.map.get_controllers().addresses {
+            published if published.is_empty() => &self.clocks.configured_controllers,
+            published => published,
+        };
+        for (name, address) in controllers {
             if let Some((time, clock)) = self.clocks.controller_readings.get(name) {
                 readings.add_node(address, Some(clock.advance_by(now - *time)));
             }
