@@ -75,8 +75,7 @@ pub struct Executor<S> {
     unanswered_submit_keys: BTreeSet<Key>,
     copy_handover: CopyHandover,
     packages: PackageDirectory,
-    /// Each with its expiry.
-    retirement_leases: Vec<(RetirementLease, Time)>,
+    retirement_leases: Vec<retirement::HeldLease>,
     pub(crate) load: LoadMonitor,
     rerun_gate: RerunGate,
     claim_deadline: Time,

@@ -29,21 +29,43 @@ impl RetirementLease {
     }
 }
 
+pub(super) struct HeldLease {
+    lease: RetirementLease,
+    expiry: Time,
+    /// A map has shown the version as retired.
+    has_committed: bool,
+}
+
 impl<S: Storage> Executor<S> {
+    /// Ends the leases of the versions that have been retired and then deployed again.
+    pub(super) fn update_retirement_leases(&mut self) {
+        let map = self.engine.get_map();
+        self.retirement_leases.retain_mut(|held| {
+            let is_published =
+                (map.require_published(&held.lease.function, &held.lease.version)).is_ok();
+            held.has_committed |= !is_published;
+            !(held.has_committed && is_published)
+        });
+    }
+
     /// Returns the keys of this node's submissions that run or call the version of `lease`.
     pub fn set_retirement_lease(&mut self, now: Time, lease: RetirementLease) -> Vec<Key> {
         let submissions = (self.submissions.iter_submissions())
             .filter(|submission| lease.covers_identity(&submission.description.identity));
         let keys = submissions.map(|submission| submission.key).collect();
         (self.retirement_leases)
-            .retain(|(other, expiry)| other.command_id != lease.command_id && now < *expiry);
+            .retain(|held| held.lease.command_id != lease.command_id && now < held.expiry);
         let expiry = now + Duration::from_millis(lease.duration_ms.into());
-        self.retirement_leases.push((lease, expiry));
+        self.retirement_leases.push(HeldLease {
+            lease,
+            expiry,
+            has_committed: false,
+        });
         keys
     }
 
     pub(super) fn is_retiring(&self, now: Time, identity: &Identity) -> bool {
         (self.retirement_leases.iter())
-            .any(|(lease, expiry)| now < *expiry && lease.covers_identity(identity))
+            .any(|held| now < held.expiry && held.lease.covers_identity(identity))
     }
 }

@@ -40,6 +40,7 @@ impl<S: Storage> Executor<S> {
             self.discard_pending_results(now, out);
         }
         self.handle_replica_change(now, out);
+        self.update_retirement_leases();
         self.catalog.set_map(map);
         (self.announcer).announce_map(&self.catalog, map, incarnation, out);
     }

@@ -75,10 +75,16 @@ impl SubmissionTable {
                 (submission.holders.iter()).any(|holder| holder.face == face && holder.is_stored)
             };
             let faces = list_replica_faces(engine, submission.key);
+            let peer_count = faces.into_iter().filter(|face| has_synced(*face)).count();
+            let has_quorum = peer_count + usize::from(engine.is_replica(submission.key)) >= QUORUM;
+            // A replica of release 0.5.0 may refuse the third copy until it is upgraded.
+            let is_settled = |face| {
+                has_synced(face)
+                    || has_quorum && engine.lacks_capability(face, Capabilities::SUBMISSION_REPAIR)
+            };
             submission.is_complete()
                 && submission.may_be_accepted
-                && !(is_replicated(engine, submission.key, has_synced)
-                    && faces.into_iter().any(has_synced))
+                && !(peer_count > 0 && is_replicated(engine, submission.key, is_settled))
         })
     }
 

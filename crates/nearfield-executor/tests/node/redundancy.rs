@@ -117,6 +117,11 @@ impl Cluster {
         (0..NODE_COUNT).for_each(|index| self.finish_execution(index, Ok(b"")));
     }
 
+    fn get_redundancy_status(&self, node_index: usize) -> nearfield_executor::RedundancyStatus {
+        let executor = self.hosts[node_index].node.get_executor().unwrap();
+        executor.get_redundancy_status(self.now)
+    }
+
     fn count_job_copies(&self) -> [usize; NODE_COUNT] {
         std::array::from_fn(|index| self.hosts[index].get_statistics().submission_count)
     }
@@ -286,6 +291,52 @@ fn status_counts_a_job_until_every_replica_has_synced_it() {
         );
         cluster.get_disk(2).set_full(false);
     }
+}
+
+#[test]
+fn loaded_job_runs_beside_a_live_node_with_a_placeholder() {
+    let mut cluster = Cluster::with_settings(create_settings());
+    cluster.move_shards([0, 1]);
+    cluster.submit_job(1, 1, 0);
+    cluster.get_disk(2).set_full(true);
+    cluster.delivers_executor_messages = false;
+    for index in [0, 1] {
+        let disk = cluster.get_disk(index).clone();
+        cluster.restart_node(index, disk);
+    }
+    cluster.edit_map(|map, delta| {
+        delta.copysets = map.get_copysets().to_vec();
+        for Copyset { current, .. } in delta.copysets.iter_mut().map(Arc::make_mut) {
+            current.number = delta.version;
+            (current.members).push(Incarnation::new_placeholder(NodeId(2)));
+        }
+    });
+    cluster.delivers_executor_messages = true;
+    cluster.advance_time(10_000);
+    assert_eq!(cluster.count_executions(), 1);
+}
+
+#[test]
+fn status_does_not_wait_for_a_third_copy_that_an_old_replica_refuses() {
+    let mut cluster = Cluster::with_settings(create_settings());
+    cluster.close_faces_to_node(2);
+    let peer = Peer {
+        capabilities: Capabilities::SUBMISSIONS,
+        ..Peer::new_node(get_name(2), Role::Compute, "")
+    };
+    for host in &mut cluster.hosts[..2] {
+        let face = cluster.network.ensure_face(host.index, 2);
+        (host.node).handle_open(cluster.now, face, &peer, &mut host.out);
+    }
+    cluster.get_disk(2).set_full(true);
+    cluster.submit_job(0, 1, 0);
+    cluster.advance_time(2000);
+    assert_eq!(cluster.get_redundancy_status(0).jobs.count, 0);
+
+    // It still waits for the second copy.
+    cluster.move_shards([1, 2]);
+    cluster.advance_time(2000);
+    assert_eq!(cluster.get_redundancy_status(0).jobs.count, 1);
 }
 
 #[test]

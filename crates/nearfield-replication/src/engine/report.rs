@@ -129,10 +129,17 @@ impl<S: Storage> Engine<S> {
             .map(|grant| grant.ballot.owner)
     }
 
-    /// Counts the live and dead replicas of `key`.
+    /// Counts the live and dead replicas of `key`, except for a live node's placeholder, which lasts
+    /// for as long as its disk is stalled.
     pub fn count_replicas(&self, key: Key) -> usize {
-        let configuration = self.shared.topology.get_configuration(key.get_shard());
-        configuration.members.len()
+        let topology = &self.shared.topology;
+        let members = topology.get_configuration(key.get_shard()).members.iter();
+        members
+            .filter(|member| {
+                !member.is_placeholder()
+                    || topology.map[member.node].get_live_incarnation().is_none()
+            })
+            .count()
     }
 
     pub fn is_dead(&self, incarnation: Incarnation) -> bool {

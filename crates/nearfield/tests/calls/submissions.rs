@@ -168,6 +168,22 @@ fn job_whose_callee_is_retired_ends_with_an_error_that_is_not_retryable() -> Res
 }
 
 #[test]
+fn retired_version_accepts_jobs_once_it_is_deployed_again() -> Result<()> {
+    let project = Project::start(&[])?;
+    let script = "wait_for_file released; printf one";
+    project.deploy_program("/job", "1", "", script)?;
+    project.deploy_program("/job", "2", "", "printf two")?;
+    project.run_command("function activate /job 2")?;
+    project.run_command("function retire /job 1")?;
+    project.deploy_program("/job", "1", "", script)?;
+    project.run_command("function activate /job 1")?;
+    assert_eq!(project.send_request("submit/job", "{}")?.status, 202);
+    fs::write(project.get_shared_path("released"), "")?;
+    assert_eq!(wait_for_result(&project, "/job", "{}")?, "one");
+    Ok(())
+}
+
+#[test]
 fn jobs_survive_a_stop_of_the_whole_cluster_unless_cancelled() -> Result<()> {
     let mut project = Project::start(&[])?;
     let script = "echo >> $SHARED/runs; wait_for_file released; printf %s ${#params}";

@@ -115,11 +115,21 @@ impl ControllerClient {
         for response in responses {
             keys.extend(response?);
         }
-        // The two replicas that accepted a job may both be down.
-        let shard_count = map.count_unavailable_shards();
-        ensure!(shard_count == 0, "{shard_count} shards are unavailable");
+        check_job_holders(map)?;
         Ok(keys.len())
     }
+}
+
+/// Fails if the two replicas that accepted a job may both be down.
+fn check_job_holders(map: &ClusterMap) -> anyhow::Result<()> {
+    let shard_count = map.count_unavailable_shards();
+    ensure!(shard_count == 0, "{shard_count} shards are unavailable");
+    let shard_count = map.count_shards(|copyset| !copyset.missing_disks.is_empty());
+    ensure!(
+        shard_count == 0,
+        "{shard_count} shards lack disks, which `nearfield status` names"
+    );
+    Ok(())
 }
 
 fn create_lease(function: &str, version: &str, duration: Duration) -> RetirementLease {
@@ -129,4 +139,31 @@ fn create_lease(function: &str, version: &str, duration: Duration) -> Retirement
         version: version.into(),
         duration_ms: duration.as_millis() as u32,
     }
+}
+
+#[test]
+fn jobs_cannot_be_counted_while_a_shard_continues_without_two_disks() {
+    use nearfield_membership::{MapDelta, NodeDescriptor, NodeId};
+
+    let descriptors = (0..5).map(|index| NodeDescriptor {
+        name: format!("compute-{index}"),
+        zone: "quay".into(),
+        address: format!("compute-{index}:1"),
+    });
+    let mut map = ClusterMap::new_running(descriptors.collect(), 2).unwrap();
+    check_job_holders(&map).unwrap();
+
+    let mut copyset = map.get_shard_copyset(0).clone();
+    copyset.missing_disks = (0..5)
+        .map(NodeId)
+        .filter(|id| !copyset.depends_on(*id))
+        .collect();
+    let delta = MapDelta {
+        version: 2,
+        copysets: vec![copyset.into()],
+        ..MapDelta::default()
+    };
+    map.apply_delta(&delta).unwrap();
+    assert_eq!(map.count_unavailable_shards(), 0);
+    assert!(check_job_holders(&map).is_err());
 }
