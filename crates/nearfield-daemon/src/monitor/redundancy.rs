@@ -8,14 +8,14 @@ use crate::monitor::status::{ComputeStatus, NodeStatus, RedundancyStatus, RoleSt
 
 /// The reports of some compute nodes.
 pub(crate) struct RedundancyReports<'a> {
-    nodes: Vec<(&'a str, &'a ComputeStatus)>,
+    nodes: Vec<(&'a NodeStatus, &'a ComputeStatus)>,
 }
 
 impl<'a> RedundancyReports<'a> {
     /// Ignores the statuses of other roles.
     pub fn new(statuses: impl Iterator<Item = &'a NodeStatus>) -> Self {
         let nodes = statuses.filter_map(|status| match &status.detail {
-            RoleStatus::Compute(compute) => Some((status.name.as_str(), compute)),
+            RoleStatus::Compute(compute) => Some((status, compute)),
             _ => None,
         });
         Self {
@@ -24,7 +24,8 @@ impl<'a> RedundancyReports<'a> {
     }
 
     fn iter_reports(&self) -> impl Iterator<Item = (&'a str, &'a RedundancyStatus)> {
-        (self.nodes.iter()).filter_map(|(name, node)| Some((*name, node.redundancy.as_ref()?)))
+        (self.nodes.iter())
+            .filter_map(|(status, node)| Some((status.name.as_str(), node.redundancy.as_ref()?)))
     }
 
     /// Describes the jobs and cancellations that lack copies under the map `map_version` or a later
@@ -49,6 +50,15 @@ impl<'a> RedundancyReports<'a> {
                     ));
                 }
             }
+        }
+        if !waits.is_empty() {
+            waits.extend(self.nodes.iter().filter_map(|(status, _)| {
+                Some(format!(
+                    "{} is not ready: {}.",
+                    status.name,
+                    status.not_ready_reason.as_ref()?
+                ))
+            }));
         }
         waits
     }
@@ -88,4 +98,32 @@ impl<'a> RedundancyReports<'a> {
             _ => None,
         }
     }
+}
+
+#[test]
+fn a_wait_for_copies_names_the_node_that_is_not_ready() {
+    let create_status = |name: &str, not_ready_reason: Option<&str>, count| {
+        let mut redundancy = RedundancyStatus::default();
+        redundancy.cancellations.count = count;
+        NodeStatus {
+            name: name.into(),
+            not_ready_reason: not_ready_reason.map(String::from),
+            capabilities: Default::default(),
+            detail: RoleStatus::Compute(ComputeStatus {
+                redundancy: Some(redundancy),
+                ..Default::default()
+            }),
+        }
+    };
+    let describe_waits = |count| {
+        let statuses = [
+            create_status("compute-0", Some("its disk hangs"), 0),
+            create_status("compute-1", None, count),
+        ];
+        RedundancyReports::new(statuses.iter())
+            .describe_record_waits(0, Duration::ZERO)
+            .concat()
+    };
+    assert_eq!(describe_waits(0), "");
+    assert!(describe_waits(1).contains("compute-0 is not ready: its disk hangs"));
 }
