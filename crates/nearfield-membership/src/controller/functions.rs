@@ -211,7 +211,7 @@ fn deploy_version(
 /// Keeps only what reserves the version's name, since the map holds it for ever.
 fn retire_version(version: &mut FunctionVersion) {
     version.state = VersionState::Retired;
-    version.declaration.clear();
+    version.discard_declaration();
     if let CodeSource::Installed { file_digests } = &mut version.source {
         file_digests.clear();
     }

@@ -16,6 +16,19 @@ const COMPLETE_CALLS_SUFFIX: char = '\n';
 /// Follows the JSON of a declaration with `relocates_embedded_paths`, for the same reason.
 const EMBEDDED_PATHS_MARKER: char = '\t';
 
+impl crate::FunctionVersion {
+    /// Returns [`FunctionConfig::relocates_embedded_paths`], also for a retired version.
+    pub fn relocates_embedded_paths(&self) -> bool {
+        self.declaration.contains(EMBEDDED_PATHS_MARKER)
+    }
+
+    /// Keeps only the relocation rule, which affects results but is not in the digest.
+    pub(crate) fn discard_declaration(&mut self) {
+        self.declaration
+            .retain(|character| character == EMBEDDED_PATHS_MARKER);
+    }
+}
+
 impl FunctionConfig {
     /// Encodes the declaration for the cluster map.
     pub fn to_declaration(&self) -> String {

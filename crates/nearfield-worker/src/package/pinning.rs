@@ -166,15 +166,15 @@ impl LocalDeclaration {
         self.match_files(pinned).is_ok() || self.match_direct_files(pinned).is_ok()
     }
 
-    /// Returns whether this declares the published package `deployed`. If a release up to 0.5.0 pinned it
-    /// without the files that `command` names through a link or `..`, they leave the manifest.
+    /// Returns whether this declares the published or retired package `deployed`. If a release up to 0.5.0
+    /// pinned it without the files that `command` names through a link or `..`, they leave the manifest.
     pub fn adopt_package(&mut self, deployed: &FunctionVersion) -> bool {
         let Ok(mut manifest) = self.manifest.clone() else {
             return false;
         };
         let is_deployed = |manifest: &Manifest| {
             deployed.is_package()
-                && deployed.state == VersionState::Published
+                && deployed.state != VersionState::Staged
                 && deployed.digest == self.config.compute_digest(manifest.compute_digest())
         };
         if is_deployed(&manifest) {
@@ -231,6 +231,14 @@ impl LocalDeclaration {
             let suffix = format!("+{}", format_short_digest(&new.digest));
             new.version.truncate(MAX_VERSION_BYTES - suffix.len());
             new.version += &suffix;
+        }
+        let retired = function.and_then(|function| function.find_version(&new.version));
+        if let Some(retired) = retired.filter(|old| old.state == VersionState::Retired) {
+            let config = FunctionConfig {
+                relocates_embedded_paths: retired.relocates_embedded_paths(),
+                ..self.config.without_node_settings()
+            };
+            new.declaration = config.to_declaration();
         }
         Ok(new)
     }

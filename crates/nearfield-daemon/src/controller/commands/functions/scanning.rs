@@ -3,7 +3,7 @@
 use anstream::eprintln;
 use anyhow::{Context, anyhow, ensure};
 use nearfield_membership::function::FunctionConfig;
-use nearfield_membership::{ClusterMap, FunctionVersion};
+use nearfield_membership::{ClusterMap, FunctionVersion, VersionState};
 use nearfield_worker::package::{
     FileScanner, LocalDeclaration, Requirements, align_directory, check_redeployment,
     write_lock_file,
@@ -89,17 +89,86 @@ pub(super) fn scan_package(
     let directory = local.config.directory.clone();
     align_directory(&mut local.config, manifest);
     if let Some(deployed) = map.find_version(&name, &version.version)
-        && deployed.is_package()
+        && (deployed.is_package() || deployed.state == VersionState::Retired)
         && deployed.digest == version.digest
-        && let Ok(deployed) = FunctionConfig::from_declaration(&deployed.declaration)
     {
-        if !deployed.relocates_embedded_paths
-            && map.require_published(&name, &version.version).is_ok()
-        {
+        if !deployed.relocates_embedded_paths() && deployed.state != VersionState::Staged {
             local.config.relocates_embedded_paths = false;
             local.config.directory = directory;
         }
-        check_redeployment(&local.config, &deployed, manifest).context(name)?;
+        if let Ok(deployed) = FunctionConfig::from_declaration(&deployed.declaration) {
+            check_redeployment(&local.config, &deployed, manifest).context(name)?;
+        }
     }
     Ok(local)
+}
+
+#[cfg(test)]
+mod tests {
+    use nearfield_membership::{Function, FunctionChange};
+    use serde_json::json;
+    use tempfile::TempDir;
+
+    use super::*;
+
+    /// Declares a program whose script enters `subdirectory` by its absolute path.
+    fn declare_program(subdirectory: &str) -> (TempDir, FunctionConfig) {
+        let directory = TempDir::new().unwrap();
+        std::fs::create_dir(directory.path().join("src")).unwrap();
+        std::fs::write(directory.path().join("src/model"), "").unwrap();
+        let script = format!("cd {}{subdirectory} && ls", directory.path().display());
+        let declaration = json!({
+            "name": "/f", "version": "1", "kind": "program", "command": ["sh", "-c", script],
+            "files": ["src"], "directory": directory.path(),
+        });
+        (directory, serde_json::from_value(declaration).unwrap())
+    }
+
+    fn create_map(function: Function) -> ClusterMap {
+        let map = json!({
+            "cluster_id": 1, "version": 1, "lineage": [[0, 1]], "copyset_width": 1, "nodes": [],
+            "copysets": [], "shard_index": [], "active_versions": {}, "functions": {"/f": function},
+        });
+        serde_json::from_value(map).unwrap()
+    }
+
+    /// Returns a map in which `version` is retired. With `is_old`, release 0.5.0 had pinned it.
+    fn retire_version(mut version: FunctionVersion, is_old: bool) -> ClusterMap {
+        version.state = VersionState::Published;
+        if is_old {
+            version.declaration = format!("{}\n", version.declaration.trim_end());
+        }
+        let map = create_map(Function {
+            versions: vec![version],
+            ..Function::default()
+        });
+        let change = FunctionChange::Retire {
+            version: "1".into(),
+            force: true,
+        };
+        create_map(change.apply_to(&map, "/f").unwrap())
+    }
+
+    #[test]
+    fn a_retired_version_returns_with_its_relocation_rule() {
+        let ((_directory, config), scanner) = (declare_program("/src"), FileScanner::default());
+        let local = LocalDeclaration::scan(config.clone(), &scanner);
+        for is_old in [false, true] {
+            let map = retire_version(local.to_package_version().unwrap(), is_old);
+            let deployed = scan_package(config.clone(), &scanner, &map).unwrap().config;
+            let map = retire_version(local.to_version().unwrap(), is_old);
+            let declaration = local.to_development_version(&map).unwrap().declaration;
+            let installed = FunctionConfig::from_declaration(&declaration).unwrap();
+            let rules = [deployed, installed].map(|config| config.relocates_embedded_paths);
+            assert_eq!(rules, [!is_old; 2]);
+        }
+    }
+
+    #[test]
+    fn a_retired_package_returns_although_a_new_one_would_be_refused() {
+        let ((_directory, config), scanner) = (declare_program(""), FileScanner::default());
+        assert!(scan_package(config.clone(), &scanner, &create_map(Function::default())).is_err());
+        let version = LocalDeclaration::scan(config.clone(), &scanner).to_package_version();
+        assert!(scan_package(config, &scanner, &retire_version(version.unwrap(), true)).is_ok());
+    }
 }
