@@ -107,3 +107,11 @@ nothing crashes, all four calls must succeed, and the setup is repeated. No fail
 | The recovery model excuses shards that are in doubt or given up | As strict. That applies only to the new scenarios with disk steps. |
 | A salvaged store's metadata has a marker | As strict. The table must hold exactly that entry. |
 | Harness capabilities, clocks, constructors and extracted helpers | No assertion changed. |
+
+## A second reading
+
+An independent tester (a model) read these replacements. It found three stricter, two as strict, and these looser:
+
+- The probes accept exhaustion after two executors' deaths without evidence that those held the request. Check 4c has the same limit.
+- The batch crash test has the same assertions, but a full batch now needs to form only once in 20 set-ups.
+- The user base test covers only `lib` and `bin`, as the fix does, and does not try to replace `lib`.
