@@ -263,6 +263,30 @@ fn fast_clock_of_one_of_two_compute_hosts_hides_no_result_from_a_deletion() -> R
 }
 
 #[test]
+fn deletion_by_age_fails_if_the_only_two_clocks_disagree() -> Result<()> {
+    let listener = TcpListener::bind("127.0.0.1:0")?;
+    let port = listener.local_addr()?.port();
+    let address = format!("--set=node.compute-0.ndn_address='127.0.0.2:{port}'");
+    let (_file, cluster) = start_cluster_with_arguments(&["--compute-nodes=3", &address])?;
+    cluster.apply_fault(Kill, "compute-0")?;
+    let library = build_clock_library(-3600)?;
+    let mut node = Command::new(BINARY)
+        .args(["compute", "--node=compute-0", "--config"])
+        .arg(cluster.get_directory().join("cluster.toml"))
+        .env("LD_PRELOAD", &library)
+        .stderr(Stdio::null())
+        .spawn()?;
+    let readiness = cluster.wait_until_ready("compute-0");
+    let result = cluster.run_command(&["delete", FUNCTION, "--older-than=1s", "--yes"]);
+    node.kill()?;
+    node.wait()?;
+    readiness?;
+    let message = result.unwrap_err().to_string();
+    assert!(message.contains("needs the cluster time"), "{message}");
+    Ok(())
+}
+
+#[test]
 fn commands_use_the_cluster_time_instead_of_their_own_clock() -> Result<()> {
     const DAY_SECONDS: i64 = 86_400;
     let (_file, cluster) = start_cluster()?;

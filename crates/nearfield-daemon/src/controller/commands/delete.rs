@@ -58,7 +58,12 @@ impl Arguments {
         let (_, mut selector) = self.target.parse_target(self.function_version)?;
         // Times are whole seconds, so only an age of zero includes the current one.
         if let Some(age) = self.older_than.filter(|age| !age.is_zero()) {
-            let now = client.read_cluster_clock().await.get_bounds().earliest;
+            let bounds = client.read_cluster_clock().await.get_bounds();
+            ensure!(
+                bounds.is_precise(),
+                "nothing was deleted: --older-than needs the cluster time; correct the hosts' clocks, or start the stopped hosts"
+            );
+            let now = bounds.earliest;
             selector.saved_before = Some(now.saturating_sub(age).as_secs());
         }
         selector.includes_undated = self.include_undated;
