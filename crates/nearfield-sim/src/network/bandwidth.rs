@@ -172,7 +172,7 @@ impl Network {
                 (sender.unsent).pop_front_if(|segment| segment.count_bytes() <= sender.sent_bytes)
             {
                 sender.sent_bytes -= segment.count_bytes();
-                if let Segment::Frames(_, transfer_time, _) = &mut segment {
+                if let Segment::Frames(_, transfer_time) = &mut segment {
                     *transfer_time =
                         arrival - std::mem::replace(&mut sender.first_arrival, arrival);
                 }

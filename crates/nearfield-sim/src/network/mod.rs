@@ -55,9 +55,8 @@ impl Default for NetworkModel {
 
 enum Segment {
     Hello,
-    /// With the time from the arrival of their first byte to that of their last, and the delay that a
-    /// retransmission has added.
-    Frames(Vec<u8>, Duration, Duration),
+    /// With the time from the arrival of their first byte to that of their last.
+    Frames(Vec<u8>, Duration),
     Close,
 }
 
@@ -65,7 +64,7 @@ impl Segment {
     fn count_bytes(&self) -> usize {
         match self {
             Self::Hello => HANDSHAKE_BYTES,
-            Self::Frames(frames, ..) => frames.len(),
+            Self::Frames(frames, _) => frames.len(),
             Self::Close => 0,
         }
     }
@@ -282,15 +281,11 @@ impl Network {
     fn flush_buffer(&mut self, timeline: &mut Timeline, id: SocketId, priority: Priority) {
         let frames = std::mem::take(&mut self.get_socket(id).buffers[priority as usize]).frames;
         if !frames.is_empty() {
-            self.send_segment(
-                timeline,
-                id,
-                Segment::Frames(frames, Duration::ZERO, Duration::ZERO),
-            );
+            self.send_segment(timeline, id, Segment::Frames(frames, Duration::ZERO));
         }
     }
 
-    fn send_segment(&mut self, timeline: &mut Timeline, id: SocketId, mut segment: Segment) {
+    fn send_segment(&mut self, timeline: &mut Timeline, id: SocketId, segment: Segment) {
         let hosts = [id, id.get_remote()].map(|id| self.get_socket(id).host);
         if self.uplink.is_some() && self.interfaces[hosts[0]].is_device {
             return self.send_through_uplink(timeline, id, segment);
@@ -302,12 +297,7 @@ impl Network {
             self.model.min_latency_seconds..=self.model.max_latency_seconds
         };
         let sent_at = self.pass_host_links(timeline.now, hosts, segment.count_bytes());
-        let latency = timeline.draw_duration(latency);
-        if is_lost && let Segment::Frames(_, _, retransmission_delay) = &mut segment {
-            let max_latency = Duration::from_secs_f64(self.model.max_latency_seconds);
-            *retransmission_delay = latency.saturating_sub(max_latency);
-        }
-        let arrival = sent_at + latency;
+        let arrival = sent_at + timeline.draw_duration(latency);
         self.get_socket(id).in_flight.push_back((arrival, segment));
         self.schedule_delivery(timeline, id);
     }
@@ -342,14 +332,11 @@ impl Network {
             (Some((_, Segment::Hello)), Some(face)) => {
                 self.arrivals.push_back((to, Input::Open(face)))
             }
-            (
-                Some((time, Segment::Frames(frames, transfer_time, retransmission_delay))),
-                Some(face),
-            ) => {
+            (Some((due_time, Segment::Frames(frames, transfer_time))), Some(face)) => {
                 let arrival_time = timeline.now - transfer_time;
                 let frames = Frames {
                     frames,
-                    due_time: time - retransmission_delay,
+                    due_time,
                     arrival_time,
                     transfer_time,
                 };
@@ -383,46 +370,5 @@ impl Network {
         };
         let time = timeline.now + timeline.rng.random_range(timeout..=2 * timeout);
         timeline.schedule_event(time, Event::Network(NetworkEvent::CheckSilence(id)));
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use rand::SeedableRng;
-    use rand::rngs::SmallRng;
-
-    use super::*;
-
-    #[test]
-    fn retransmission_counts_as_a_delay_by_a_fault() {
-        for loss_probability in [0.0, 1.0] {
-            let peers = ["sender", "receiver"].map(|name| Peer::new_node(name, Role::Compute, ""));
-            let mut timeline = Timeline::new(SmallRng::seed_from_u64(0));
-            let mut network = Network::new(NetworkModel::default(), peers.iter());
-            (0..2).for_each(|host| network.start_listening(host));
-            network.interfaces[0].dial_targets.insert(1, None);
-            network.dial_host(&mut timeline, 0, 1);
-            let deliver_segments = |network: &mut Network, timeline: &mut Timeline| {
-                while let Some(Event::Network(event)) =
-                    timeline.pop_event(timeline.now + Duration::from_secs(1))
-                {
-                    network.handle_event(timeline, event);
-                }
-            };
-            deliver_segments(&mut network, &mut timeline);
-
-            network.loss_probability = loss_probability;
-            let socket = network.interfaces[0].faces.values().next().unwrap().socket;
-            network.get_socket(socket).buffers[Priority::Normal as usize].frames = vec![0];
-            network.flush_buffer(&mut timeline, socket, Priority::Normal);
-            deliver_segments(&mut network, &mut timeline);
-            let Some((_, Input::Frames(_, frames))) = network.arrivals.pop_back() else {
-                panic!("the frames have not arrived");
-            };
-            assert_eq!(
-                frames.due_time < frames.arrival_time,
-                loss_probability > 0.0
-            );
-        }
     }
 }

@@ -56,7 +56,7 @@ impl HostOutbox<'_> {
         let socket = &self.network.connections[id.connection][id.side];
         let buffered_bytes = socket.buffers.iter().map(|buffer| buffer.frames.len());
         let in_flight = socket.in_flight.iter().map(|(_, segment)| match segment {
-            Segment::Frames(frames, ..) => frames.len(),
+            Segment::Frames(frames, _) => frames.len(),
             Segment::Hello | Segment::Close => 0,
         });
         (
