@@ -72,7 +72,7 @@ def test_oversized_input_is_refused_before_it_is_expanded() -> None:
 
 
 def test_a_standard_library_array_is_its_list() -> None:
-    arrays: tuple[Any, ...] = [array.array("i", [1, -2]), array.array("d", [0.1, 2.5])]
+    arrays: list[Any] = [array.array("i", [1, -2]), array.array("d", [0.1, 2.5])]
     for values in arrays:
         expected = canonicalize({"v": list(values)})
         assert canonicalize({"v": values}) == canonicalize({"v": memoryview(values)}) == expected
