@@ -67,16 +67,15 @@ fn parse_host(fields: &[&str], earlier_hosts: &[Host]) -> anyhow::Result<Host> {
         "zone: {zone:?} must be 1 to 63 ASCII letters, digits and inner hyphens"
     );
     let mut node_counts = BTreeMap::new();
-    for field in if roles.is_empty() {
-        &["edge", "compute"]
-    } else {
-        roles
-    } {
+    for field in roles {
         let (role, count) = parse_role(field)?;
         ensure!(
             node_counts.insert(role, count).is_none(),
             "roles: {role} is listed twice; write {role}*2 for two nodes"
         );
+    }
+    if node_counts.values().all(|count| *count == 0) {
+        node_counts.extend([(Role::Edge, 1), (Role::Compute, 1)]);
     }
     Ok(Host {
         address,
@@ -120,6 +119,13 @@ fn parse_role(field: &str) -> anyhow::Result<(Role, usize)> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn dropping_zone_routers_keeps_the_default_roles() {
+        let host = parse_host(&["10.0.0.1", "quay", "zone-router*0"], &[]).unwrap();
+        let expected = [(Role::Edge, 1), (Role::Compute, 1), (Role::ZoneRouter, 0)];
+        assert_eq!(host.node_counts, expected.into());
+    }
 
     #[test]
     fn text_and_spreadsheet_exports_give_the_same_hosts() {
