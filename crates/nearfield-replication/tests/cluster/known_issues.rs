@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nearfield_membership::Operation;
-use nearfield_replication::{Event, Settings};
+use nearfield_replication::{Event, MemoryStorage, Settings};
 
 use crate::harness::{Call, Cluster};
 use crate::node::Node;
@@ -95,6 +95,19 @@ fn only_reachable_clock_does_not_end_a_result_early() {
 #[should_panic(expected = "request 0 has two different outcomes")]
 fn longer_retention_revives_no_result_if_errors_had_the_longer_one() {
     let mut cluster = expire_two_results(Some(Duration::from_secs(3600)));
+    remove_retention(&mut cluster);
+    cluster.start_node(0);
+    cluster.wait_until_replicated();
+    cluster.run_call(Call::Lookup, 0, 0);
+}
+
+/// An empty disk reports no expiry, so the deletion's cutoff is that of the node that is down.
+#[test]
+#[should_panic(expected = "request 0 has two different outcomes")]
+fn longer_retention_revives_no_result_after_a_disk_replacement() {
+    let mut cluster = expire_two_results(Some(Duration::from_secs(2)));
+    cluster.replace_disk(1, MemoryStorage::new());
+    cluster.run_for_millis(5000);
     remove_retention(&mut cluster);
     cluster.start_node(0);
     cluster.wait_until_replicated();
