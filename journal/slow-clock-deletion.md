@@ -7,12 +7,10 @@
 
 **Cause.** The command read two clocks that disagreed, and took the earlier.
 
-**Fix.** `--older-than` fails, and deletes nothing, unless the clocks that answer determine the time.
+**Fix.** `delete` fails, and deletes nothing, unless the clocks that answer determine the time. That covers every deletion,
+since each is logged with its time: one that was logged an hour early let 20 of 20 results return after `restore`.
 
-**Cost.** Deletion by age is unavailable until the clock is corrected or the stopped host returns.
-
-**Still open.** In that state, other deletions are logged with the earlier clock, so `restore` can miss their results.
-`reset --since` and `backup` take that clock too. They should read the compute nodes' cluster time, which keeps a stopped
-host's vote.
+**Cost.** Deletion is unavailable until the clock is corrected or the stopped host returns. Reading the compute nodes'
+cluster time, which keeps a stopped host's vote, would avoid that. `reset --since` and `backup` still take the earlier clock.
 
 **Test.** `deletion_by_age_fails_if_the_only_two_clocks_disagree` in `crates/nearfield/tests/operations/saved_outcomes.rs`.

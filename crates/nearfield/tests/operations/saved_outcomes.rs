@@ -278,11 +278,16 @@ fn deletion_by_age_fails_if_the_only_two_clocks_disagree() -> Result<()> {
         .spawn()?;
     let readiness = cluster.wait_until_ready("compute-0");
     let result = cluster.run_command(&["delete", FUNCTION, "--older-than=1s", "--yes"]);
+    // `restore` repeats any deletion as one by age.
+    let version_result =
+        cluster.run_command(&["delete", FUNCTION, "--function-version=1", "--yes"]);
     node.kill()?;
     node.wait()?;
     readiness?;
-    let message = result.unwrap_err().to_string();
-    assert!(message.contains("needs the cluster time"), "{message}");
+    for result in [result, version_result] {
+        let message = result.unwrap_err().to_string();
+        assert!(message.contains("needs the cluster time"), "{message}");
+    }
     Ok(())
 }
 

@@ -59,6 +59,16 @@ impl ControllerClient {
         combine_clocks(&clocks, true).expect("the local clock is known")
     }
 
+    /// Fails if the clocks leave the time open. A deletion selects by it, and is logged with it.
+    pub(super) async fn read_precise_clock(&self) -> anyhow::Result<RemoteClock> {
+        let clock = self.read_cluster_clock().await;
+        anyhow::ensure!(
+            clock.get_bounds().is_precise(),
+            "nothing was deleted: `delete` needs the cluster time; correct the hosts' clocks, or start the stopped hosts"
+        );
+        Ok(clock)
+    }
+
     async fn read_clocks(
         &self,
         is_selected: impl Fn(Role) -> bool,

@@ -58,12 +58,7 @@ impl Arguments {
         let (_, mut selector) = self.target.parse_target(self.function_version)?;
         // Times are whole seconds, so only an age of zero includes the current one.
         if let Some(age) = self.older_than.filter(|age| !age.is_zero()) {
-            let bounds = client.read_cluster_clock().await.get_bounds();
-            ensure!(
-                bounds.is_precise(),
-                "nothing was deleted: --older-than needs the cluster time; correct the hosts' clocks, or start the stopped hosts"
-            );
-            let now = bounds.earliest;
+            let now = client.read_precise_clock().await?.get_bounds().earliest;
             selector.saved_before = Some(now.saturating_sub(age).as_secs());
         }
         selector.includes_undated = self.include_undated;
@@ -111,7 +106,7 @@ impl ControllerClient {
         offline_nodes: &[String],
     ) -> anyhow::Result<()> {
         let log = RestoreLog::open(&self.config).context("nothing was deleted")?;
-        let clock = self.read_cluster_clock().await;
+        let clock = self.read_precise_clock().await?;
         let probes = self.config.list_nodes(Role::Compute).map(is_stopped);
         let has_offline_node = !offline_nodes.is_empty() || join_all(probes).await.contains(&true);
         let map = self.read_map().await?;
