@@ -80,11 +80,20 @@ function openViewerPage() {
 }
 
 /**
- * Marks a known issue: `assertion` states the right behaviour, and must fail.
- * @param {() => void} assertion
+ * Finds and selects a cell in one task. An update can replace it between the two steps of `selectText`.
+ * @param {import("playwright-core").Page} target
+ * @param {string} selector
+ * @param {string} text
  */
-function expectFailure(assertion) {
-  assert.throws(assertion, assert.AssertionError);
+function selectCell(target, selector, text) {
+  return target.evaluate(
+    ({ selector, text }) => {
+      const cell = [...document.querySelectorAll(selector)].find((cell) => cell.textContent.includes(text));
+      if (!cell) throw new Error(`no ${selector} contains ${text}`);
+      getSelection()?.selectAllChildren(cell);
+    },
+    { selector, text },
+  );
 }
 
 before(async () => {
@@ -202,7 +211,7 @@ test("names a canary that fails every call, in the page and in status, beside an
 
 test("shows a whole failure at every width, and keeps its selection across updates", async () => {
   const message = page.locator("#failures td", { hasText: "unbroken-end" }).first();
-  await message.selectText();
+  await selectCell(page, "#failures td", "unbroken-end");
   for (const width of [390, 800, 1440]) {
     await page.setViewportSize({ width, height: 800 });
     assert.ok(await message.evaluate((cell) => cell.getBoundingClientRect().right <= innerWidth));
@@ -221,25 +230,38 @@ test("fits a phone's screen and reports no script or policy error", async () => 
   assert.deepEqual(pageErrors, []);
 });
 
-test("known issue: a table with selected text shows live figures or says that it is paused", async (context) => {
+test("says that a table is paused for as long as text in it is selected", async (context) => {
   const { scriptedPage, overview, waitForUpdate } = await openScriptedPage(context);
-  await scriptedPage.locator("#versions td", { hasText: "/port/ocr-container-id" }).selectText();
+  await selectCell(scriptedPage, "#versions td", "/port/ocr-container-id");
   for (const version of overview.versions) version.expected_workers = 987;
   await waitForUpdate();
-  const text = await scriptedPage.locator("body").innerText();
-  expectFailure(() => assert.match(text, /of 987|paused/i));
+  const card = scriptedPage.locator(".card:has(#versions)");
+  assert.match(await card.innerText(), /Paused/);
+  await scriptedPage.evaluate(() => getSelection()?.removeAllRanges());
+  await waitForUpdate();
+  assert.match(await card.innerText(), /of 987/);
+  assert.doesNotMatch(await card.innerText(), /Paused/);
 });
 
-test("known issue: the total of failures is unknown without edge routers", async (context) => {
+test("calls the rates unknown in the first update after a gap between polls", async (context) => {
+  const { scriptedPage, overview, waitForUpdate } = await openScriptedPage(context);
+  assert.ok(overview.interval);
+  overview.interval.seconds = 120;
+  await waitForUpdate();
+  assert.match(await scriptedPage.locator("#tiles .card", { hasText: "Requests/s" }).innerText(), /Requests\/s\s+–/);
+  assert.match(await scriptedPage.locator("#versions").innerText(), /\(active\)\s+unknown/);
+});
+
+test("the total of failures is unknown without edge routers", async (context) => {
   const { scriptedPage, overview, waitForUpdate } = await openScriptedPage(context);
   for (const node of overview.nodes) if (node.role === "edge") node.state = "unreachable";
   Object.assign(overview.totals, { busy: 0, failures: 0 });
   await waitForUpdate();
   const text = await scriptedPage.locator("#tiles .card", { hasText: "Busy or failed/s" }).innerText();
-  expectFailure(() => assert.doesNotMatch(text, /0 busy, 0 failed in total/));
+  assert.match(text, /totals unknown/);
 });
 
-test("known issue: a merged request lists no stage longer than its latency", async (context) => {
+test("a merged request lists no stage longer than its latency", async (context) => {
   const { scriptedPage, overview, waitForUpdate } = await openScriptedPage(context);
   const request = {
     unix_ms: overview.unix_ms,
@@ -255,7 +277,7 @@ test("known issue: a merged request lists no stage longer than its latency", asy
   Object.assign(overview, { slow_requests: [request] });
   await waitForUpdate();
   const text = await scriptedPage.locator("#slow-requests tr", { hasText: "crane-17" }).innerText();
-  expectFailure(() => assert.doesNotMatch(text, /run: 10 s/));
+  assert.doesNotMatch(text, /run: 10 s/);
 });
 
 test("names a failed node, marks old data, and recovers with its controller", async () => {

@@ -1,7 +1,10 @@
 // Only edge routers know the devices' traffic, so it is unknown where they do not answer.
 
+/** A longer interval spans a time without viewers, so its average is not the present rate. */
+const MAX_INTERVAL_SECONDS = 15;
+
 /** @param {Overview} overview */
-function countEdges({ nodes }) {
+export function countEdges({ nodes }) {
   const edges = nodes.filter((node) => node.role === "edge");
   return { totalCount: edges.length, silentCount: edges.filter((node) => node.state === "unreachable").length };
 }
@@ -12,7 +15,8 @@ function countEdges({ nodes }) {
  */
 export function findInterval(overview) {
   const { totalCount, silentCount } = countEdges(overview);
-  return silentCount < totalCount ? overview.interval : null;
+  const { interval } = overview;
+  return silentCount < totalCount && interval && interval.seconds <= MAX_INTERVAL_SECONDS ? interval : null;
 }
 
 /**

@@ -95,7 +95,8 @@ export function renderSlowRequests(overview) {
       request.device,
       request.edge,
       `${request.node} (${request.source})`,
-      stageUs ? `${stage}: ${formatDuration(stageUs / 1000)}` : "–",
+      // A merged request has the stages of the run that it joined, which began before it.
+      stageUs && stageUs <= request.latency_us ? `${stage}: ${formatDuration(stageUs / 1000)}` : "–",
     ];
   });
   renderRows("slow-requests", rows, describeEmptyList(overview, "No result in the last minute."));

@@ -1,7 +1,7 @@
 // The health line and the headline figures.
 
 import { createElement, getElement } from "./dom.js";
-import { findInterval } from "./edges.js";
+import { countEdges, findInterval } from "./edges.js";
 import { formatDuration, formatNumber, formatPercent } from "./format.js";
 import { countResults, formatVersion } from "./functions.js";
 
@@ -55,13 +55,21 @@ function createTile(label, value, detail) {
   );
 }
 
+/** @param {Overview} overview */
+function describeFailureTotals(overview) {
+  const { totalCount, silentCount } = countEdges(overview);
+  if (silentCount === totalCount) return "totals unknown";
+  const scope = silentCount ? `on ${totalCount - silentCount} of ${totalCount} edge routers` : "in total";
+  return `${formatNumber(overview.totals.busy)} busy, ${formatNumber(overview.totals.failures)} failed ${scope}`;
+}
+
 /**
  * @param {Overview} overview
  * @param {string} versionName
  */
 export function renderTiles(overview, versionName) {
   const interval = findInterval(overview);
-  const { totals, nodes, device_connections, pending_entries, recent_traffic } = overview;
+  const { nodes, device_connections, pending_entries, recent_traffic } = overview;
   const traffic = recent_traffic.find((version) => formatVersion(version) === versionName);
   const rates = computeSourceRates(recent_traffic);
   const [firstFull] = nodes
@@ -99,7 +107,7 @@ export function renderTiles(overview, versionName) {
     createTile(
       "Busy or failed/s",
       interval && formatNumber((interval.totals.busy + interval.totals.failures) / interval.seconds),
-      `${formatNumber(totals.busy)} busy, ${formatNumber(totals.failures)} failed in total`,
+      describeFailureTotals(overview),
     ),
   );
 }

@@ -5,14 +5,19 @@ import { describeEmptyList, describeSilentEdges } from "./edges.js";
 import { formatDuration, formatPercent, formatTime } from "./format.js";
 
 /**
- * Leaves the rows as they are while the viewer has selected text in them.
+ * Leaves the rows as they are while the viewer has selected text in them, and says so in their heading.
  * @param {string} id
  * @param {(Node | string)[][]} rows
  * @param {string} emptyText
  */
 export function renderRows(id, rows, emptyText) {
   const selection = getSelection();
-  if (selection && !selection.isCollapsed && getElement(id).contains(selection.anchorNode)) return;
+  const heading = getElement(id).closest(".card")?.querySelector(".heading");
+  heading?.querySelector(".paused")?.remove();
+  if (selection && !selection.isCollapsed && getElement(id).contains(selection.anchorNode)) {
+    heading?.append(createElement("p", "paused badge warning", "Paused while text is selected"));
+    return;
+  }
   const createCell = (/** @type {Node | string} */ content) => createElement("td", "", content);
   const placeholder = Object.assign(createElement("td", "muted", emptyText), { colSpan: 5 });
   const cellRows = rows.length ? rows.map((row) => row.map(createCell)) : [[placeholder]];

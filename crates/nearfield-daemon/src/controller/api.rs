@@ -80,6 +80,11 @@ fn get_status(process: &Process) -> NodeStatus {
         status.map_version = map.get_version();
         status.under_replicated_shards = map.count_under_replicated_shards() as u64;
         status.unavailable_shards = map.count_unavailable_shards() as u64;
+        status.live_replicas = Vec::from_iter(map.get_copysets().iter().map(|copyset| {
+            let members = (copyset.current.members.iter()).filter(|member| map.is_live(**member));
+            let names = members.filter_map(|member| Some(map.get_node(member.node)?.name.clone()));
+            (names.collect(), copyset.shards.len() as u64)
+        }));
         status.shard_waits = map.describe_shard_waits();
         let inactive_nodes = map.get_nodes().iter().filter(|node| !node.is_active());
         status.inactive_nodes = inactive_nodes

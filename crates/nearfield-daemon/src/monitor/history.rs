@@ -89,7 +89,8 @@ impl History {
     }
 
     /// Sums a version's newest intervals until they have [`MIN_REPLY_COUNT`] replies, reach
-    /// `max_window`, or include its first reply. Returns `None` if it has no reply at all.
+    /// `max_window`, include its first reply, or precede an interval longer than `max_window`.
+    /// Returns `None` if it has no reply at all.
     fn sum_window(
         &self,
         key: &VersionKey,
@@ -102,6 +103,9 @@ impl History {
         })?;
         let (mut window, mut sum) = (Duration::ZERO, VersionTraffic::default());
         for (duration, traffic) in self.0.range(..=oldest_index) {
+            if !window.is_zero() && *duration > max_window {
+                break;
+            }
             window += *duration;
             if let Some(traffic) = traffic.get(key) {
                 sum.add_traffic(traffic);
@@ -165,25 +169,20 @@ mod tests {
         assert_eq!(add_intervals(5, "/old", 2), [0.0, 1.0]);
     }
 
-    mod known_issues {
-        use super::*;
-
-        #[test]
-        #[should_panic(expected = "the rate includes replies from before its window")]
-        fn a_rate_describes_the_present_after_a_gap_between_polls() {
-            let (mut history, interval) = (History::default(), Duration::from_secs(2));
-            history.add_interval(
-                Duration::from_secs(120),
-                create_traffic("/idle", 550, interval),
-            );
-            history.add_interval(interval, create_traffic("/idle", 0, interval));
-            let summaries = history.summarize_versions();
-            assert!(
-                summaries
-                    .iter()
-                    .all(|summary| summary.replies_per_second == 0.0),
-                "the rate includes replies from before its window"
-            );
-        }
+    #[test]
+    fn a_rate_describes_the_present_after_a_gap_between_polls() {
+        let (mut history, interval) = (History::default(), Duration::from_secs(2));
+        history.add_interval(
+            Duration::from_secs(120),
+            create_traffic("/idle", 550, interval),
+        );
+        history.add_interval(interval, create_traffic("/idle", 0, interval));
+        let summaries = history.summarize_versions();
+        assert!(
+            summaries
+                .iter()
+                .all(|summary| summary.replies_per_second == 0.0),
+            "the rate includes replies from before its window"
+        );
     }
 }

@@ -12,8 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::monitor::functions::FunctionsStatus;
 use crate::monitor::requests::RequestRecord;
-use crate::monitor::traffic::VersionTraffic;
+use crate::monitor::traffic::{ReplyAges, VersionTraffic};
 
+pub(crate) const RECENT_FAILURES_PER_FUNCTION: usize = 10;
 pub const STATUS_PATH: &str = "/v1/status";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -53,6 +54,7 @@ pub struct RouterStatus {
     /// Failure notices to devices, by error code. Busy refusals are only in `counters`.
     pub failures_by_code: BTreeMap<String, u64>,
     pub traffic: Vec<VersionTraffic>,
+    pub reply_ages: Vec<ReplyAges>,
     /// The slowest results of the last minute or two.
     pub slow_requests: Vec<RequestRecord>,
     pub recent_failures: Vec<RequestRecord>,
@@ -125,6 +127,8 @@ pub struct ControllerStatus {
     pub under_replicated_shards: u64,
     /// Shards that lack a quorum of live, caught-up replicas.
     pub unavailable_shards: u64,
+    /// For each copyset, the nodes that the map counts as its live replicas, and its number of shards.
+    pub live_replicas: Vec<(Vec<String>, u64)>,
     /// Each cause for which shards wait, with the command that ends the wait.
     pub shard_waits: Vec<String>,
     /// State in the cluster map (such as `draining` or `dead`) of each compute node that is not active.

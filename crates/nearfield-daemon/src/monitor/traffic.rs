@@ -6,6 +6,22 @@ use serde::{Deserialize, Serialize};
 
 use crate::monitor::LatencyHistogram;
 
+/// A version counts as failing after this many recent failed calls with no result among them.
+pub const FAILED_CALL_COUNT: usize = 10;
+
+/// The times since an edge router's last replies for one version.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ReplyAges {
+    pub function: String,
+    pub version: String,
+    pub result_age_ms: Option<u64>,
+    /// Of the last result that came from a new execution.
+    pub run_age_ms: Option<u64>,
+    /// Of at most [`FAILED_CALL_COUNT`] recent failed calls that followed the last result.
+    pub failure_ages_ms: Vec<u64>,
+}
+
 /// Results by where they came from. Each result counts once, however often it was forwarded.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]

@@ -6,6 +6,7 @@ use serde::Serialize;
 
 use crate::monitor::functions::{FAILED_RUN_COUNT, VersionStatus};
 use crate::monitor::status::{NodeStatus, RoleStatus};
+use crate::monitor::traffic::{FAILED_CALL_COUNT, ReplyAges};
 
 const FULL_SHARE_PPM: u32 = 1_000_000;
 
@@ -23,12 +24,29 @@ pub(crate) struct VersionSummary {
     pub dead_workers: u32,
     pub running: u64,
     pub queued: u64,
-    /// Its last [`FAILED_RUN_COUNT`] runs in the cluster have failed.
+    /// Its last [`FAILED_RUN_COUNT`] runs or [`FAILED_CALL_COUNT`] calls in the cluster have failed.
     pub is_failing: bool,
     #[serde(skip)]
-    success_age_ms: Option<u64>,
+    runs: FailureSequence,
     #[serde(skip)]
+    calls: FailureSequence,
+}
+
+/// The failures on all nodes since the newest success on any.
+#[derive(Debug, Default)]
+struct FailureSequence {
+    success_age_ms: Option<u64>,
     failure_ages_ms: Vec<u64>,
+}
+
+impl FailureSequence {
+    fn add_ages(&mut self, success_age_ms: Option<u64>, failure_ages_ms: &[u64]) {
+        self.success_age_ms = self.success_age_ms.into_iter().chain(success_age_ms).min();
+        self.failure_ages_ms.extend(failure_ages_ms);
+        let success_age_ms = self.success_age_ms.unwrap_or(u64::MAX);
+        self.failure_ages_ms
+            .retain(|&age_ms| age_ms < success_age_ms);
+    }
 }
 
 impl VersionSummary {
@@ -47,13 +65,28 @@ impl VersionSummary {
         self.dead_workers += status.dead_workers;
         self.running += status.running;
         self.queued += status.queued;
-        let success_ages_ms = self.success_age_ms.into_iter().chain(status.success_age_ms);
-        self.success_age_ms = success_ages_ms.min();
-        self.failure_ages_ms.extend(&status.failure_ages_ms);
-        let success_age_ms = self.success_age_ms.unwrap_or(u64::MAX);
-        self.failure_ages_ms
-            .retain(|&age_ms| age_ms < success_age_ms);
-        self.is_failing = self.failure_ages_ms.len() >= FAILED_RUN_COUNT;
+        self.runs
+            .add_ages(status.success_age_ms, &status.failure_ages_ms);
+        self.is_failing = self.describe_failures().is_some();
+    }
+
+    fn add_reply_ages(&mut self, ages: &ReplyAges) {
+        // The node of that run forgets it when it restarts.
+        self.runs.add_ages(ages.run_age_ms, &[]);
+        self.calls
+            .add_ages(ages.result_age_ms, &ages.failure_ages_ms);
+        self.is_failing = self.describe_failures().is_some();
+    }
+
+    /// Names what has failed, such as "3 runs", if the version is failing.
+    pub fn describe_failures(&self) -> Option<String> {
+        [
+            (&self.runs, FAILED_RUN_COUNT, "runs"),
+            (&self.calls, FAILED_CALL_COUNT, "calls"),
+        ]
+        .into_iter()
+        .find(|(sequence, min_count, _)| sequence.failure_ages_ms.len() >= *min_count)
+        .map(|(_, min_count, noun)| format!("{min_count} {noun}"))
     }
 }
 
@@ -65,9 +98,13 @@ pub(crate) fn summarize_versions<'a>(
 ) -> Vec<VersionSummary> {
     let mut summaries = BTreeMap::<(String, String), VersionSummary>::new();
     let mut newest_routes = BTreeMap::new();
+    let mut reply_ages = Vec::new();
     for status in statuses {
         let routes = match &status.detail {
-            RoleStatus::Router(router) => &router.functions,
+            RoleStatus::Router(router) => {
+                reply_ages.extend(&router.reply_ages);
+                &router.functions
+            }
             RoleStatus::Compute(compute) => {
                 for status in &compute.functions.versions {
                     let key = (status.function.clone(), status.version.clone());
@@ -100,6 +137,11 @@ pub(crate) fn summarize_versions<'a>(
                 .or_default();
             summary.is_active = version == active_version;
             (summary.gets_requests, summary.share_ppm) = (true, share_ppm);
+        }
+    }
+    for ages in reply_ages {
+        if let Some(summary) = summaries.get_mut(&(ages.function.clone(), ages.version.clone())) {
+            summary.add_reply_ages(ages);
         }
     }
     let summaries = summaries

@@ -7,11 +7,10 @@ use nearfield_transport::read_clock;
 use nearfield_wire::{ErrorCode, Failure, IdentityRef, Traceparent};
 
 use crate::monitor::requests::{RESULT_CODE, RequestQuery, RequestRecord, read_unix_ms};
-use crate::monitor::status::RouterStatus;
+use crate::monitor::status::{RECENT_FAILURES_PER_FUNCTION, RouterStatus};
 use crate::router::request_log::{FailureSampler, RecordRef, RequestLogs};
 use crate::router::traffic::TrafficRecorder;
 
-const RECENT_FAILURES_PER_FUNCTION: usize = 5;
 /// Devices choose the names, so the function with the oldest failure is forgotten past this count.
 const MAX_FAILING_FUNCTION_COUNT: usize = 16;
 /// How many logged failures a new process reads to fill its recent failures.
@@ -170,11 +169,10 @@ impl Observer for ReplyRecorder {
 }
 
 #[cfg(test)]
-mod known_issues {
+mod tests {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "recent failures are missing")]
     fn one_edge_reports_the_last_ten_failures_of_a_function() {
         let directory = tempfile::tempdir().unwrap();
         let logs = RequestLogs::open(directory.path(), 0);

@@ -9,7 +9,7 @@ use nearfield_wire::{ErrorCode, Source, Stage, Time, Trace};
 use crate::monitor::LatencyHistogram;
 use crate::monitor::requests::RequestRecord;
 use crate::monitor::status::RouterStatus;
-use crate::monitor::traffic::VersionTraffic;
+use crate::monitor::traffic::{FAILED_CALL_COUNT, ReplyAges, VersionTraffic};
 use crate::router::request_log::RecordRef;
 
 /// Versions accumulate as they are deployed, so the oldest are forgotten.
@@ -17,6 +17,8 @@ const MAX_VERSION_COUNT: usize = 256;
 /// Each version lists this many slow requests from the current period, and from the previous one.
 const SLOW_REQUEST_COUNT: usize = 2;
 const SLOW_REQUEST_PERIOD: Duration = Duration::from_secs(60);
+/// An older failed call says nothing about the version's present state.
+const MAX_FAILURE_AGE: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 struct VersionRecord {
@@ -26,6 +28,10 @@ struct VersionRecord {
     period_index: u64,
     /// The current period's and the previous one's, each slowest first.
     slow_requests: [Vec<RequestRecord>; 2],
+    last_result: Option<Time>,
+    last_run: Option<Time>,
+    /// The failed calls since `last_result`, newest first.
+    last_failures: Vec<Time>,
 }
 
 #[derive(Default)]
@@ -33,6 +39,15 @@ pub(crate) struct TrafficRecorder(Vec<VersionRecord>);
 
 fn compute_period_index(now: Time) -> u64 {
     now.as_nanos() / SLOW_REQUEST_PERIOD.as_nanos() as u64
+}
+
+/// Returns false for the codes that a device's own request or action explains.
+fn is_failed_call(code: ErrorCode) -> bool {
+    use ErrorCode::*;
+    matches!(
+        code,
+        Busy | FunctionError | AttemptsExhausted | Unavailable | ProgressTimeout | DeadlineExceeded
+    )
 }
 
 impl TrafficRecorder {
@@ -55,7 +70,16 @@ impl TrafficRecorder {
                 Some(count) => *count += 1,
                 None => _ = counts.insert(failure.code.to_string(), 1),
             }
+            if is_failed_call(failure.code) {
+                version.last_failures.truncate(FAILED_CALL_COUNT - 1);
+                version.last_failures.insert(0, record.sent_at);
+            }
         } else if let Some(trace) = record.trace {
+            version.last_failures.clear();
+            version.last_result = Some(record.sent_at);
+            if trace.source == Source::Run {
+                version.last_run = Some(record.sent_at);
+            }
             version.record_result(record.latency, trace);
             version.record_if_slow(record.sent_at, logged);
         }
@@ -84,6 +108,7 @@ impl TrafficRecorder {
                 stage_latency: names.into_iter().zip(record.stages.clone()).collect(),
                 ..record.traffic.clone()
             });
+            status.reply_ages.push(record.compute_reply_ages(now));
             let elapsed_periods = compute_period_index(now).saturating_sub(record.period_index);
             let recent = record
                 .slow_requests
@@ -95,6 +120,21 @@ impl TrafficRecorder {
 }
 
 impl VersionRecord {
+    fn compute_reply_ages(&self, now: Time) -> ReplyAges {
+        let compute_age_ms = |time: Time| (now - time).as_millis() as u64;
+        let failures = self.last_failures.iter().copied();
+        ReplyAges {
+            function: self.traffic.function.clone(),
+            version: self.traffic.version.clone(),
+            result_age_ms: self.last_result.map(compute_age_ms),
+            run_age_ms: self.last_run.map(compute_age_ms),
+            failure_ages_ms: failures
+                .filter(|&time| now - time <= MAX_FAILURE_AGE)
+                .map(compute_age_ms)
+                .collect(),
+        }
+    }
+
     fn record_result(&mut self, latency: Duration, trace: Trace<'_>) {
         self.traffic.latency.record_latency(latency);
         let results = &mut self.traffic.results;

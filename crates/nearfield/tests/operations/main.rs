@@ -3,8 +3,8 @@
 mod deployment;
 mod exit_codes;
 mod health;
-mod known_issues;
 mod monitoring;
+mod outages;
 mod retention;
 mod saved_outcomes;
 

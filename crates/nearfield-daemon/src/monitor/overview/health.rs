@@ -2,7 +2,6 @@
 
 use nearfield_wire::Role;
 
-use crate::monitor::functions::FAILED_RUN_COUNT;
 use crate::monitor::overview::{NodeState, Overview};
 use crate::monitor::status::ComputeStatus;
 
@@ -67,6 +66,12 @@ pub(crate) fn list_outages(overview: &Overview) -> Vec<String> {
     if let Some(shard_count @ 1..) = overview.unavailable_shards {
         outages.push(format!("{shard_count} shards are unavailable"));
     }
+    if overview.unreachable_shards > overview.unavailable_shards.unwrap_or(0) {
+        outages.push(format!(
+            "most replicas of {} shards do not answer",
+            overview.unreachable_shards
+        ));
+    }
     for version in &overview.versions {
         if version.gets_requests && version.ready_workers == 0 {
             outages.push(format!(
@@ -80,12 +85,14 @@ pub(crate) fn list_outages(overview: &Overview) -> Vec<String> {
 
 pub(crate) fn list_failing_versions(overview: &Overview) -> Vec<String> {
     let versions = overview.versions.iter();
-    let versions = versions.filter(|summary| summary.gets_requests && summary.is_failing);
-    let descriptions = versions.map(|summary| {
-        format!(
-            "the last {FAILED_RUN_COUNT} runs of version {} of {} have failed",
-            summary.version, summary.function
-        )
+    let versions = versions.filter(|summary| summary.gets_requests);
+    let descriptions = versions.filter_map(|summary| {
+        Some(format!(
+            "the last {} of version {} of {} have failed",
+            summary.describe_failures()?,
+            summary.version,
+            summary.function
+        ))
     });
     descriptions.collect()
 }

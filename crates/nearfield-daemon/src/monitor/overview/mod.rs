@@ -3,10 +3,10 @@
 mod health;
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use nearfield_membership::REPLICA_COUNT;
+use nearfield_membership::{QUORUM, REPLICA_COUNT};
 use nearfield_transport::AdminError;
 use nearfield_wire::config::NodeConfig;
 use nearfield_wire::{NO_ROUTE_REASON, Role};
@@ -15,10 +15,11 @@ use serde::Serialize;
 use self::health::{find_degradation, list_failing_versions, list_outages};
 use crate::monitor::redundancy::RedundancyReports;
 use crate::monitor::requests::{RequestRecord, read_unix_ms};
-use crate::monitor::status::{ControllerStatus, NodeStatus, RoleStatus, RunningExecution};
+use crate::monitor::status::{
+    ControllerStatus, NodeStatus, RECENT_FAILURES_PER_FUNCTION, RoleStatus, RunningExecution,
+};
 use crate::monitor::versions::{VersionSummary, summarize_versions};
 
-const RECENT_FAILURES_PER_FUNCTION: usize = 10;
 const MAX_RECENT_FAILURE_COUNT: usize = 100;
 const SLOW_REQUESTS_PER_FUNCTION: usize = 5;
 const SECONDS_PER_DAY: f64 = 86_400.0;
@@ -39,6 +40,10 @@ pub(crate) struct Overview {
     /// The shard counts are `None` when no controller answered.
     pub under_replicated_shards: Option<u64>,
     pub unavailable_shards: Option<u64>,
+    /// Shards without a quorum of replicas that answer. The map does not show them until it evicts the
+    /// nodes, which it cannot do while most are down.
+    #[serde(skip)]
+    unreachable_shards: u64,
     /// Each cause for which shards wait, with the command that ends the wait.
     pub shard_waits: Vec<String>,
     /// Describes the accepted jobs, cancellations and packages that lack synced copies.
@@ -292,6 +297,19 @@ impl Overview {
         }
         self.under_replicated_shards = Some(controller.under_replicated_shards);
         self.unavailable_shards = Some(controller.unavailable_shards);
+        let unreachable_nodes =
+            (self.nodes.iter()).filter(|node| node.state == NodeState::Unreachable);
+        let unreachable_names = BTreeSet::from_iter(unreachable_nodes.map(|node| &node.name));
+        self.unreachable_shards = (controller.live_replicas.iter())
+            .filter(|(names, _)| {
+                names
+                    .iter()
+                    .filter(|name| !unreachable_names.contains(name))
+                    .count()
+                    < QUORUM
+            })
+            .map(|(_, shard_count)| shard_count)
+            .sum();
         self.shard_waits.clone_from(&controller.shard_waits);
         self.function_versions
             .extend(controller.function_versions.clone());

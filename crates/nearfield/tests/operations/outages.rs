@@ -1,11 +1,12 @@
-//! Expected failures in the overview that `status` and the dashboard share.
+//! The outages and failures in the overview that `status` and the dashboard share.
 
 use std::fs;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use nearfield_daemon::monitor::functions::{FAILED_RUN_COUNT, VersionStatus};
 use nearfield_daemon::monitor::status::RoleStatus;
+use nearfield_daemon::monitor::traffic::FAILED_CALL_COUNT;
 use nearfield_testkit::local::FaultAction::{Kill, Pause, Restart, Resume};
 use nearfield_testkit::local::harness::{LocalCluster, wait_for_value, wait_until};
 use serde_json::{Value, json};
@@ -85,7 +86,6 @@ fn has_outage(overview: &Value, text: &str) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "no outage names the function")]
 fn version_whose_calls_all_time_out_is_an_outage() {
     run_with_program("sleep 600", |cluster| {
         for params in (0..20).map(format_params) {
@@ -107,7 +107,6 @@ fn version_whose_calls_all_time_out_is_an_outage() {
 }
 
 #[test]
-#[should_panic(expected = "an outage is reported although the last run succeeded")]
 fn restart_of_the_node_with_the_last_success_is_no_outage() {
     run_with_program("grep -q valid", |cluster| {
         let mut index = 0;
@@ -119,9 +118,14 @@ fn restart_of_the_node_with_the_last_success_is_no_outage() {
             })?;
             Ok(nodes.len() >= 2)
         })?;
-        let params = r#"{"valid": true}"#;
-        wait_until("a run succeeds", TIMEOUT, || {
-            Ok(cluster.call(EDGE, FUNCTION, params)?.status == 200)
+        // Nodes report ages at slightly different times, so only events this far apart have an order.
+        std::thread::sleep(Duration::from_secs(2));
+        wait_until("the edge router sees a run succeed", TIMEOUT, || {
+            index += 1;
+            cluster.call(EDGE, FUNCTION, &json!({ "valid": index }).to_string())?;
+            let detail = cluster.get_status(EDGE)?.detail;
+            Ok(matches!(detail, RoleStatus::Router(router)
+                if router.traffic.iter().any(|traffic| traffic.results.run > 0)))
         })?;
         let nodes = find_nodes(cluster, |status| status.success_age_ms.is_some())?;
         ensure!(!nodes.is_empty(), "no node reports the success");
@@ -138,55 +142,11 @@ fn restart_of_the_node_with_the_last_success_is_no_outage() {
 }
 
 #[test]
-#[should_panic(expected = "the failed job is not listed")]
-fn failed_job_is_a_recent_failure() {
-    run_with_program("exit 1", |cluster| {
-        cluster.run_command(&["submit", FUNCTION, "--params={}"])?;
-        wait_until("the job's error is saved", TIMEOUT, || {
-            let output = cluster.run_command(&["inspect", FUNCTION, "--params={}", "--json"])?;
-            Ok(serde_json::from_str::<Value>(&output)?["outcome"]["kind"] == "function-error")
-        })?;
-        let failures = wait_for_complete_overview(cluster)?["recent_failures"].to_string();
-        assert!(
-            failures.contains("function-error"),
-            "the failed job is not listed"
-        );
-        Ok(())
-    });
-}
-
-#[test]
-#[should_panic(expected = "the function's traffic omits the failure")]
-fn failure_at_an_edge_without_routes_counts_for_its_function() {
-    run_with_program("true", |cluster| {
-        for node in COMPUTE_NODES.into_iter().chain(["zone-router-0"]) {
-            cluster.apply_fault(Kill, node)?;
-        }
-        wait_until("the edge router has no route", TIMEOUT, || {
-            let detail = cluster.get_status(EDGE)?.detail;
-            Ok(matches!(detail, RoleStatus::Router(router) if router.functions.is_empty()))
-        })?;
-        let reply = cluster.call_with_deadline(EDGE, FUNCTION, "{}", Duration::from_secs(5))?;
-        ensure!(reply.status != 200);
-        let RoleStatus::Router(router) = cluster.get_status(EDGE)?.detail else {
-            bail!("{EDGE} is not a router");
-        };
-        let failure_count: u64 = (router.traffic.iter())
-            .filter(|traffic| traffic.function == FUNCTION && traffic.version == "1")
-            .flat_map(|traffic| traffic.failures_by_code.values())
-            .sum();
-        assert_ne!(failure_count, 0, "the function's traffic omits the failure");
-        Ok(())
-    });
-}
-
-#[test]
-#[should_panic(expected = "no outage names the parent or its callee")]
 fn parent_of_a_removed_callee_is_an_outage() {
     run_with_program("true", |cluster| {
         cluster.run_command(&["function", "retire", CALLEE, "1", "--force"])?;
         let mut index = 0;
-        for _ in 0..FAILED_RUN_COUNT {
+        for _ in 0..FAILED_CALL_COUNT {
             wait_until("a call of the parent fails", TIMEOUT, || {
                 index += 1;
                 Ok(cluster.call(EDGE, FUNCTION, &format_params(index))?.status != 200)
@@ -202,29 +162,7 @@ fn parent_of_a_removed_callee_is_an_outage() {
 }
 
 #[test]
-#[should_panic(expected = "a removed stand-in is an outage")]
-fn removing_the_stand_ins_leaves_no_outage() {
-    run_with_program("true", |cluster| {
-        let path = cluster.get_directory().join("cluster.toml");
-        let mut config: toml::Table = fs::read_to_string(&path)?.parse()?;
-        config.remove("stand_ins").context("no [stand_ins] table")?;
-        fs::write(path, config.to_string())?;
-        for node in COMPUTE_NODES {
-            cluster.apply_fault(Restart, node)?;
-            cluster.wait_until_ready(node)?;
-        }
-        let overview = wait_for_complete_overview(cluster)?;
-        assert!(
-            !has_outage(&overview, "/port/"),
-            "a removed stand-in is an outage"
-        );
-        Ok(())
-    });
-}
-
-#[test]
-#[should_panic(expected = "no shard is reported as unavailable")]
-fn loss_of_most_compute_nodes_is_reported_as_unavailable_shards() {
+fn loss_of_most_compute_nodes_is_an_outage() {
     run_with_program("true", |cluster| {
         // Paused controllers cannot evict the first node before the second one stops.
         for (action, nodes) in [
@@ -236,14 +174,79 @@ fn loss_of_most_compute_nodes_is_reported_as_unavailable_shards() {
                 .iter()
                 .try_for_each(|node| cluster.apply_fault(action, node))?;
         }
-        let deadline = Instant::now() + Duration::from_secs(6);
         let reply = cluster.call_with_deadline(EDGE, FUNCTION, "{}", Duration::from_secs(2))?;
         ensure!(reply.status != 200);
-        let shard_count = wait_for_value("a controller counts the shards", TIMEOUT, || {
-            let shard_count = get_overview(cluster)?["unavailable_shards"].as_u64();
-            Ok(shard_count.filter(|&count| count > 0 || Instant::now() > deadline))
-        })?;
-        assert_ne!(shard_count, 0, "no shard is reported as unavailable");
-        Ok(())
+        wait_until("an outage names the shards", TIMEOUT, || {
+            Ok(has_outage(&get_overview(cluster)?, "4096 shards"))
+        })
     });
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the failed job is not listed")]
+    fn failed_job_is_a_recent_failure() {
+        run_with_program("exit 1", |cluster| {
+            cluster.run_command(&["submit", FUNCTION, "--params={}"])?;
+            wait_until("the job's error is saved", TIMEOUT, || {
+                let output =
+                    cluster.run_command(&["inspect", FUNCTION, "--params={}", "--json"])?;
+                Ok(serde_json::from_str::<Value>(&output)?["outcome"]["kind"] == "function-error")
+            })?;
+            let failures = wait_for_complete_overview(cluster)?["recent_failures"].to_string();
+            assert!(
+                failures.contains("function-error"),
+                "the failed job is not listed"
+            );
+            Ok(())
+        });
+    }
+
+    #[test]
+    #[should_panic(expected = "the function's traffic omits the failure")]
+    fn failure_at_an_edge_without_routes_counts_for_its_function() {
+        run_with_program("true", |cluster| {
+            for node in COMPUTE_NODES.into_iter().chain(["zone-router-0"]) {
+                cluster.apply_fault(Kill, node)?;
+            }
+            wait_until("the edge router has no route", TIMEOUT, || {
+                let detail = cluster.get_status(EDGE)?.detail;
+                Ok(matches!(detail, RoleStatus::Router(router) if router.functions.is_empty()))
+            })?;
+            let reply = cluster.call_with_deadline(EDGE, FUNCTION, "{}", Duration::from_secs(5))?;
+            ensure!(reply.status != 200);
+            let RoleStatus::Router(router) = cluster.get_status(EDGE)?.detail else {
+                bail!("{EDGE} is not a router");
+            };
+            let failure_count: u64 = (router.traffic.iter())
+                .filter(|traffic| traffic.function == FUNCTION && traffic.version == "1")
+                .flat_map(|traffic| traffic.failures_by_code.values())
+                .sum();
+            assert_ne!(failure_count, 0, "the function's traffic omits the failure");
+            Ok(())
+        });
+    }
+
+    #[test]
+    #[should_panic(expected = "a removed stand-in is an outage")]
+    fn removing_the_stand_ins_leaves_no_outage() {
+        run_with_program("true", |cluster| {
+            let path = cluster.get_directory().join("cluster.toml");
+            let mut config: toml::Table = fs::read_to_string(&path)?.parse()?;
+            config.remove("stand_ins").context("no [stand_ins] table")?;
+            fs::write(path, config.to_string())?;
+            for node in COMPUTE_NODES {
+                cluster.apply_fault(Restart, node)?;
+                cluster.wait_until_ready(node)?;
+            }
+            let overview = wait_for_complete_overview(cluster)?;
+            assert!(
+                !has_outage(&overview, "/port/"),
+                "a removed stand-in is an outage"
+            );
+            Ok(())
+        });
+    }
 }

@@ -1,0 +1,17 @@
+# The health line missed outages and reported a false one
+
+An independent tester (a model) saw a green line while 2,114 of 2,114 calls failed, and a red one after the restart of the
+node that had run the last success. Later testers saw no outage for a parent whose callee was removed, or with two of three
+compute nodes down.
+
+- **Failed calls.** Only finished runs counted. Edge routers now report the ages of each version's last result and of the
+  failed calls since. Ten of those within a minute, after the newest result on any edge router, are an outage. Codes that the
+  device's own request explains, such as `invalid-params`, do not count. The same rule shows the removed callee, so its test
+  makes ten calls where the expected failure made three.
+- **The false outage.** Only the node of a successful run remembered it. The edge router's record of that run now counts too.
+  It can still occur if both restart, or if the success was a submitted job.
+- **Most nodes down.** The controllers evict no node then, so the map shows every shard as available. The overview now also
+  counts shards by the replicas that answer its poll. `unavailable_shards` keeps its meaning, so the test checks the outage.
+
+The tests are in crates/nearfield/tests/operations/outages.rs. The cost is three stores for each reply, and a list of the
+copysets in a controller's status; neither was timed.
