@@ -100,6 +100,9 @@ impl Capabilities {
     /// [`ADMITTED`](crate::InterestFlags::ADMITTED), and a busy compute node answers a holder query.
     pub const READMISSION: Self = Self(1 << 24);
 
+    /// [`TransferMessage::Queued`](crate::link::TransferMessage::Queued).
+    pub const QUEUED_TRANSFERS: Self = Self(1 << 29);
+
     /// Every addition that this release has.
     pub const SUPPORTED: Self = Self(
         Self::CALLS.0
@@ -108,6 +111,7 @@ impl Capabilities {
             | Self::CONDITIONAL_CHANGES.0
             | Self::CLUSTER_TIME.0
             | Self::DELETION_NUMBERS.0
+            | Self::QUEUED_TRANSFERS.0
             | Self::READMISSION.0
             | Self::REFERENCES.0
             | Self::LOAD_REPORTS.0
@@ -269,6 +273,10 @@ pub trait Endpoint {
     ) {
         self.handle_frame(now, face, &frame, out);
     }
+
+    /// More bytes of a frame have arrived, at least [`SLOW_FRAME_INTERVAL`](crate::limits::SLOW_FRAME_INTERVAL)
+    /// after its first ones or after the last call.
+    fn handle_slow_frame(&mut self, _now: Time, _face: FaceId, _out: &mut impl Outbox) {}
 
     /// The connection has closed. Any suffix of the frames sent on it may be lost.
     fn handle_close(&mut self, now: Time, face: FaceId, out: &mut impl Outbox);

@@ -40,6 +40,9 @@ pub const MAX_TOKEN_BYTES: usize = 32;
 pub const PROGRESS_TIMEOUT: Duration = Duration::from_secs(3);
 /// The period at which a compute node reports the progress of long executions.
 pub const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
+/// A frame that takes longer to arrive shows a slow link. Its receiver reports the link's activity at
+/// this interval, which is shorter than a device's default probe timeout.
+pub const SLOW_FRAME_INTERVAL: Duration = Duration::from_millis(50);
 /// The deadline of a request whose caller names none.
 pub const DEFAULT_DEADLINE: Duration = Duration::from_secs(120);
 /// A request that has waited in a socket for longer than its lifetime is stale, but not before this

@@ -166,6 +166,10 @@ impl Endpoint for Driver {
         self.device.handle_frame(now, face, frame, out);
     }
 
+    fn handle_slow_frame(&mut self, now: Time, face: FaceId, out: &mut impl Outbox) {
+        self.device.handle_slow_frame(now, face, out);
+    }
+
     fn handle_close(&mut self, now: Time, face: FaceId, out: &mut impl Outbox) {
         self.device.handle_close(now, face, out);
     }

@@ -23,6 +23,8 @@ pub(super) struct Call {
     pub started_at: Time,
     pub deadline: Time,
     pub last_progress: Time,
+    /// When a slow link to `edge` last carried bytes, behind which the call's packets may be queued.
+    pub last_slow_activity: Time,
     pub fraction: Option<f32>,
     /// The edge that was asked last. Earlier ones may still supply the result.
     pub edge: usize,
@@ -67,6 +69,7 @@ impl Call {
             deadline: now + request.get_deadline(),
             request,
             last_progress: now,
+            last_slow_activity: Time::ZERO,
             fraction: None,
             edge: 0,
             pending_edges: 0,
@@ -127,12 +130,12 @@ impl Call {
     }
 
     pub fn get_expiry(&self) -> Time {
+        let last_activity = self.last_progress.max(self.last_slow_activity);
         if self.is_displaced {
-            self.get_reply_time()
-                .min(self.last_progress + PROGRESS_TIMEOUT)
+            self.get_reply_time().min(last_activity + PROGRESS_TIMEOUT)
         } else {
             self.get_reply_time()
-                .min(self.last_progress + PROGRESS_TIMEOUT + NOTICE_MARGIN)
+                .min(last_activity + PROGRESS_TIMEOUT + NOTICE_MARGIN)
                 + self.grace
         }
     }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use nearfield_wire::link::LinkMessage;
+use nearfield_wire::transfer::ActivityLimiter;
 use nearfield_wire::{FaceId, Outbox, SilenceDetector, SilenceEvent, Time};
 
 /// An Interest with more attached bytes is sent at low priority.
@@ -51,6 +52,7 @@ pub(super) struct Connection {
     /// The same, after the device has left it for slowness.
     pub slow_until: Time,
     pub redial_time: Time,
+    pub activity_limiter: ActivityLimiter,
 }
 
 impl Connection {
@@ -70,6 +72,7 @@ impl Connection {
             avoid_until: Time::ZERO,
             slow_until: Time::ZERO,
             redial_time: Time::MAX,
+            activity_limiter: ActivityLimiter::default(),
         }
     }
 

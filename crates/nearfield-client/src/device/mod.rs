@@ -8,6 +8,7 @@ mod links;
 mod pool;
 mod prober;
 mod replies;
+mod slow_link;
 mod uploads;
 
 use std::collections::{HashMap, VecDeque};
@@ -16,7 +17,7 @@ use std::time::Duration;
 use foldhash::fast::FixedState;
 use nearfield_wire::limits::PROGRESS_TIMEOUT;
 use nearfield_wire::link::{InterestUpdate, LinkMessage};
-use nearfield_wire::transfer::{Fetcher, WorkSpawner, send_to};
+use nearfield_wire::transfer::{Fetcher, LinkActivity, WorkSpawner, send_to};
 use nearfield_wire::{
     Endpoint, ErrorCode, FaceId, Failure, InterestFlags, Method, Outbox, Peer, Priority, Time,
 };
@@ -31,6 +32,10 @@ use crate::{CallResult, Edge, MAX_EDGE_COUNT, Progress, Request, RequestStatus, 
 
 /// Calls expire up to twice this much early, so that one scan serves nearby expiries.
 const EXPIRY_MARGIN: Duration = Duration::from_micros(500);
+
+/// The downloads from one edge router that request bytes at once. Their windows fill a quarter of its
+/// default `max_device_queue_bytes`, past which it closes the connection.
+const MAX_PARALLEL_DOWNLOADS: usize = 16;
 
 #[derive(Clone, Debug)]
 pub struct DeviceConfig {
@@ -135,7 +140,9 @@ impl Device {
             routes: None,
             deadline_grace: config.deadline_grace,
             // The caller bounds memory by how many calls it makes; each result is at most 64 MiB.
-            fetcher: Fetcher::new(u64::MAX, config.work_spawner).for_offers(),
+            fetcher: Fetcher::new(u64::MAX, config.work_spawner)
+                .for_offers()
+                .with_max_link_transfer_count(MAX_PARALLEL_DOWNLOADS),
             uploads: Uploads::default(),
             events: VecDeque::new(),
             statuses: VecDeque::new(),
@@ -354,6 +361,13 @@ impl Endpoint for Device {
         };
         self.handle_packet(now, Source { edge, face }, frame, out);
         self.route_calls(now, out);
+    }
+
+    fn handle_slow_frame(&mut self, now: Time, face: FaceId, out: &mut impl Outbox) {
+        if let Some(edge) = self.links.pool.find_edge(face) {
+            self.record_link_activity(now, Source { edge, face }, LinkActivity::SlowFrame, out);
+            self.route_calls(now, out);
+        }
     }
 
     fn handle_close(&mut self, now: Time, face: FaceId, out: &mut impl Outbox) {

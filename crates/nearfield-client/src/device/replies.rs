@@ -7,7 +7,7 @@ use nearfield_wire::limits::{MAX_BLOB_BYTES, PROGRESS_INTERVAL, PROGRESS_TIMEOUT
 use nearfield_wire::link::{
     LinkMessage, PendingCall, ProgressReport, RequestState, TransferMessage, decode_token,
 };
-use nearfield_wire::transfer::{FetchEvent, send_to, serve_range};
+use nearfield_wire::transfer::{FetchEvent, LinkActivity, send_to, serve_range};
 use nearfield_wire::{
     BlobReference, Channel, Content, Data, ErrorCode, FaceId, Failure, Method, Outbox, Packet,
     SilenceDetector, Time,
@@ -287,6 +287,12 @@ impl Device {
                 self.fetcher
                     .handle_message(now, source.face, &message, &mut send_to(out));
                 self.handle_fetch_events(now, out);
+                if matches!(message, TransferMessage::Segment(_)) {
+                    self.record_link_activity(now, source, LinkActivity::Segment, out);
+                }
+            }
+            LinkMessage::Receiving => {
+                self.record_link_activity(now, source, LinkActivity::PeerReport, out)
             }
             _ => {}
         }

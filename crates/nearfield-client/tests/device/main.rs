@@ -3,6 +3,7 @@
 mod failover;
 mod replies;
 mod selection;
+mod slow_link;
 mod transfers;
 
 use std::time::Duration;

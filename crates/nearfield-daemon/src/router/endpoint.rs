@@ -89,6 +89,10 @@ impl Endpoint for RouterEndpoint {
         self.dispatch_frame(now, face, frame, out);
     }
 
+    fn handle_slow_frame(&mut self, now: Time, face: FaceId, out: &mut impl Outbox) {
+        self.forwarder.handle_slow_frame(now, face, out);
+    }
+
     fn handle_close(&mut self, now: Time, face: FaceId, out: &mut impl Outbox) {
         self.device_names.remove(&face);
         self.forwarder.handle_close(now, face, out);

@@ -4,11 +4,12 @@
 //! waiter leaves or lacks the blob, the router interrupts the transfer, and binds the fetcher's
 //! next one to another waiter.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use nearfield_wire::limits::PROGRESS_INTERVAL;
 use nearfield_wire::link::{CloseReason, RangeRequest, Segment, TransferMessage};
 use nearfield_wire::transfer::{WINDOW_BYTES, send_to, serve_range};
-use nearfield_wire::{FaceId, Outbox, Sha256Digest};
+use nearfield_wire::{Capabilities, FaceId, Outbox, Sha256Digest, Time};
 
 use super::cache::BlobCache;
 use crate::ForwarderConfig;
@@ -30,9 +31,25 @@ struct Relay {
     source: (FaceId, u64),
     /// Bytes requested and not yet relayed. A source cannot fill the upstream queue with more.
     credit_bytes: u32,
+    /// The source owes the bytes from `next_offset` to `requested_end`.
+    next_offset: u64,
+    requested_end: u64,
+    /// When the transfer began, or the fetcher was last sent a segment or a report.
+    reported_at: Time,
+    /// The fetcher has closed the transfer as stalled, and its next one may resume the relay.
+    is_stalled: bool,
 }
 
 impl Relay {
+    fn report_queued(&mut self, now: Time, faces: &FaceTable, out: &mut impl Outbox) {
+        let (face, transfer) = self.upstream;
+        self.reported_at = now;
+        let capabilities = faces.get(face).map(|face| face.peer.capabilities);
+        if capabilities.is_some_and(|set| set.contains(Capabilities::QUEUED_TRANSFERS)) {
+            send_to(out)(face, TransferMessage::Queued { transfer });
+        }
+    }
+
     fn penalize_source(&self, pit: &mut Pit, amount: u32) {
         let search = pit
             .get_mut(self.entry)
@@ -52,6 +69,8 @@ pub struct BlobRelay {
     pub cache: BlobCache,
     relays: BTreeMap<u64, Relay>,
     by_upstream: BTreeMap<(FaceId, u64), u64>,
+    /// Each relay's source face and key.
+    by_source: BTreeSet<(FaceId, u64)>,
     created_count: u64,
 }
 
@@ -61,6 +80,7 @@ impl BlobRelay {
             cache: BlobCache::new(config),
             relays: BTreeMap::new(),
             by_upstream: BTreeMap::new(),
+            by_source: BTreeSet::new(),
             created_count: 0,
         }
     }
@@ -72,6 +92,7 @@ impl BlobRelay {
     /// `entry` is the one that `request` names, if the next hop behind `face` owes it a reply.
     pub fn handle_request(
         &mut self,
+        now: Time,
         pit: &mut Pit,
         face: FaceId,
         entry: Option<EntryId>,
@@ -95,11 +116,10 @@ impl BlobRelay {
         if existing_id.is_none() && entry.is_some() && self.cache.serve_blob(face, request, out) {
             return;
         }
-        let send = &mut send_to(out);
         let Some(relay_id) =
-            existing_id.or_else(|| self.create_relay(pit, entry?, upstream, request.digest))
+            existing_id.or_else(|| self.bind_transfer(now, pit, entry?, face, request, out))
         else {
-            return send(
+            return send_to(out)(
                 face,
                 TransferMessage::Missing {
                     transfer: request.transfer,
@@ -110,23 +130,35 @@ impl BlobRelay {
             .relays
             .get_mut(&relay_id)
             .expect("an indexed relay exists");
-        relay.credit_bytes = relay
-            .credit_bytes
-            .saturating_add(request.length)
-            .min(WINDOW_BYTES);
+        let end = request.offset.saturating_add(request.length.into());
+        let is_resumed = std::mem::take(&mut relay.is_stalled);
+        let offset = if is_resumed {
+            relay.requested_end
+        } else {
+            request.offset
+        };
+        let length = (end - offset) as u32;
+        if is_resumed && length == 0 {
+            return;
+        }
+        relay.requested_end = end;
+        relay.credit_bytes = relay.credit_bytes.saturating_add(length).min(WINDOW_BYTES);
         let request = RangeRequest {
             transfer: relay_id,
             token: relay.source.1,
             digest: relay.digest,
-            ..*request
+            offset,
+            length,
         };
-        send(relay.source.0, TransferMessage::Request(request));
+        send_to(out)(relay.source.0, TransferMessage::Request(request));
     }
 
     /// Passes a source's message upstream. Returns false if it belongs to no relay.
     pub fn relay_response(
         &mut self,
+        now: Time,
         pit: &mut Pit,
+        faces: &FaceTable,
         face: FaceId,
         message: TransferMessage<'_>,
         out: &mut impl Outbox,
@@ -140,10 +172,19 @@ impl BlobRelay {
             return false;
         };
         match message {
+            _ if relay.is_stalled => {
+                self.remove_relay(pit, relay_id, CloseReason::Stalled, out);
+            }
+            TransferMessage::Queued { .. } if !is_device(faces, face) => {
+                relay.report_queued(now, faces, out)
+            }
             TransferMessage::Segment(segment)
                 if segment.bytes.len().max(1) <= relay.credit_bytes as usize =>
             {
                 relay.credit_bytes -= segment.bytes.len().max(1) as u32;
+                relay.next_offset += segment.bytes.len() as u64;
+                relay.requested_end = relay.requested_end.min(segment.total_length);
+                relay.reported_at = now;
                 let (digest, (face, transfer)) = (relay.digest, relay.upstream);
                 if !pit.get(relay.entry).has_private_inputs() {
                     self.cache
@@ -166,6 +207,32 @@ impl BlobRelay {
         true
     }
 
+    /// Tells the fetchers that wait for the device on `face` that its link is carrying bytes. Returns
+    /// whether there were any.
+    pub fn report_queued_transfers(
+        &mut self,
+        now: Time,
+        faces: &FaceTable,
+        face: FaceId,
+        out: &mut impl Outbox,
+    ) -> bool {
+        let mut has_reported = false;
+        for (_, relay_id) in self.by_source.range((face, 0)..=(face, u64::MAX)) {
+            let relay = self
+                .relays
+                .get_mut(relay_id)
+                .expect("an indexed relay exists");
+            if !relay.is_stalled
+                && relay.next_offset < relay.requested_end
+                && relay.reported_at + PROGRESS_INTERVAL <= now
+            {
+                relay.report_queued(now, faces, out);
+                has_reported = true;
+            }
+        }
+        has_reported
+    }
+
     pub fn close_transfer(
         &mut self,
         pit: &mut Pit,
@@ -179,10 +246,16 @@ impl BlobRelay {
         let Some(&relay_id) = self.by_upstream.get(&(face, transfer)) else {
             return;
         };
-        let relay = self.remove_relay(pit, relay_id, reason, out);
-        let is_device = faces
-            .get(relay.source.0)
-            .is_some_and(|face| face.is_device());
+        let relay = self
+            .relays
+            .get_mut(&relay_id)
+            .expect("an indexed relay exists");
+        let is_device = is_device(faces, relay.source.0);
+        relay.is_stalled = is_device && reason == CloseReason::Stalled;
+        let relay = *relay;
+        if !relay.is_stalled {
+            self.remove_relay(pit, relay_id, reason, out);
+        }
         match reason {
             CloseReason::Finished => {}
             CloseReason::Corrupt if is_device => relay.penalize_source(pit, BlobSearch::EXCLUDED),
@@ -210,13 +283,17 @@ impl BlobRelay {
         send_to(out)(face, TransferMessage::Interrupted { transfer });
     }
 
-    fn create_relay(
+    /// Selects a source for the transfer that `request` from `face` begins, and returns its relay.
+    fn bind_transfer(
         &mut self,
+        now: Time,
         pit: &mut Pit,
         id: EntryId,
-        upstream: (FaceId, u64),
-        digest: Sha256Digest,
+        face: FaceId,
+        request: &RangeRequest,
+        out: &mut impl Outbox,
     ) -> Option<u64> {
+        let (upstream, digest) = ((face, request.transfer), request.digest);
         let entry = pit.get_mut(id);
         let source = entry.select_blob_source(&digest);
         let extension = entry.ensure_extension();
@@ -229,6 +306,17 @@ impl BlobRelay {
                 .is_exhausted = true;
             return None;
         };
+        let stalled_id = extension.inputs.relay_ids.iter().copied().find(|relay_id| {
+            let relay = &self.relays[relay_id];
+            relay.is_stalled && (relay.digest, relay.source) == (digest, source)
+        });
+        if let Some(relay_id) = stalled_id {
+            if self.try_resume_relay(now, relay_id, upstream, request) {
+                return Some(relay_id);
+            }
+            self.remove_relay(pit, relay_id, CloseReason::Stalled, out);
+        }
+        let extension = pit.get_mut(id).ensure_extension();
         self.created_count += 1;
         let relay_id = RELAY_ID_FLAG | self.created_count;
         extension.inputs.relay_ids.push(relay_id);
@@ -240,10 +328,39 @@ impl BlobRelay {
                 upstream,
                 source,
                 credit_bytes: 0,
+                next_offset: request.offset,
+                requested_end: request.offset,
+                reported_at: now,
+                is_stalled: false,
             },
         );
         self.by_upstream.insert(upstream, relay_id);
+        self.by_source.insert((source.0, relay_id));
         Some(relay_id)
+    }
+
+    /// Binds a stalled relay to the transfer `upstream`, if `request` asks for all that its device owes.
+    /// The device sends those bytes in any case, so on a slow link a second copy would queue behind them.
+    fn try_resume_relay(
+        &mut self,
+        now: Time,
+        relay_id: u64,
+        upstream: (FaceId, u64),
+        request: &RangeRequest,
+    ) -> bool {
+        let relay = self
+            .relays
+            .get_mut(&relay_id)
+            .expect("an indexed relay exists");
+        let range = request.offset..=request.offset.saturating_add(request.length.into());
+        if relay.next_offset != request.offset || !range.contains(&relay.requested_end) {
+            return false;
+        }
+        self.by_upstream.remove(&relay.upstream);
+        self.cache.discard_assembly(relay.upstream);
+        self.by_upstream.insert(upstream, relay_id);
+        (relay.upstream, relay.reported_at) = (upstream, now);
+        true
     }
 
     fn remove_relay(
@@ -258,6 +375,7 @@ impl BlobRelay {
             .remove(&relay_id)
             .expect("an indexed relay exists");
         self.by_upstream.remove(&relay.upstream);
+        self.by_source.remove(&(relay.source.0, relay_id));
         self.cache.discard_assembly(relay.upstream);
         if let Some(id) = pit.find_token(relay.entry.to_token()) {
             pit.get_mut(id)
@@ -275,4 +393,8 @@ impl BlobRelay {
         );
         relay
     }
+}
+
+fn is_device(faces: &FaceTable, face: FaceId) -> bool {
+    faces.get(face).is_some_and(|face| face.is_device())
 }

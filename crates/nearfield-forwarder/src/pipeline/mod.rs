@@ -16,6 +16,7 @@ mod lookup;
 mod refusal;
 mod result_fetch;
 mod saved_outcomes;
+mod slow_links;
 mod updates;
 mod version_selection;
 
@@ -23,7 +24,7 @@ use std::rc::Rc;
 
 use foldhash::fast::FixedState;
 use nearfield_wire::link::{LinkMessage, TransferMessage};
-use nearfield_wire::transfer::{Fetcher, send_to};
+use nearfield_wire::transfer::{Fetcher, LinkActivity, send_to};
 use nearfield_wire::{Channel, Endpoint, FaceId, Outbox, Packet, Peer, RetryBudget, Role, Time};
 
 use crate::blobs::BlobRelay;
@@ -247,6 +248,9 @@ impl<O: Observer> Forwarder<O> {
             (LinkMessage::Transfer(message), _) => {
                 self.handle_transfer(now, id, face, message, out)
             }
+            (LinkMessage::Receiving, _) => {
+                self.record_link_activity(now, face, LinkActivity::PeerReport, out)
+            }
             (LinkMessage::Status(status), Some(hop)) => self.handle_status(now, hop, status, out),
             (LinkMessage::CheckWaiter(token), Some(hop)) => self.check_waiter(now, hop, token, out),
             (LinkMessage::ConfirmWaiter(token), _) => {
@@ -275,7 +279,7 @@ impl<O: Observer> Forwarder<O> {
                 if !self.replier.offers.contains(id, &request) =>
             {
                 let entry = self.find_awaiting_entry(hop, request.token);
-                (self.blob_relay).handle_request(&mut self.pit, id, entry, &request, out);
+                (self.blob_relay).handle_request(now, &mut self.pit, id, entry, &request, out);
             }
             (TransferMessage::Request(request), _) => {
                 self.replier.downloads.record_request(now, id, &request);
@@ -296,10 +300,20 @@ impl<O: Observer> Forwarder<O> {
                 )
             }
             _ => {
-                if !(self.blob_relay).relay_response(&mut self.pit, id, message, out) {
+                if !(self.blob_relay).relay_response(
+                    now,
+                    &mut self.pit,
+                    &self.faces,
+                    id,
+                    message,
+                    out,
+                ) {
                     self.result_fetcher
                         .handle_message(now, id, &message, &mut send_to(out));
                     self.handle_fetch_events(now, out);
+                }
+                if matches!(message, TransferMessage::Segment(_)) {
+                    self.record_link_activity(now, face, LinkActivity::Segment, out);
                 }
             }
         }
@@ -318,6 +332,12 @@ impl<O: Observer> Endpoint for Forwarder<O> {
 
     fn handle_frame(&mut self, now: Time, id: FaceId, frame: &[u8], out: &mut impl Outbox) {
         self.dispatch_frame(now, id, frame, None, out);
+    }
+
+    fn handle_slow_frame(&mut self, now: Time, id: FaceId, out: &mut impl Outbox) {
+        if let Some(face) = self.faces.get(id).map(Rc::clone) {
+            self.record_link_activity(now, &face, LinkActivity::SlowFrame, out);
+        }
     }
 
     fn handle_close(&mut self, now: Time, id: FaceId, out: &mut impl Outbox) {

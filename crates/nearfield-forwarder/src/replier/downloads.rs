@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use nearfield_wire::limits::PROGRESS_TIMEOUT;
 use nearfield_wire::link::{LinkMessage, ProgressReport, RangeRequest};
-use nearfield_wire::transfer::WINDOW_BYTES;
+use nearfield_wire::transfer::{Reader, WINDOW_BYTES};
 use nearfield_wire::{FaceId, Failure, InterestFlags, Outbox, Sha256Digest, Time, Trace};
 
 use super::paced::LargeResult;
@@ -254,8 +254,14 @@ impl<O: Observer> Replier<O> {
         (sha256, content, trace): (&Sha256Digest, &Bytes, Trace<'_>),
         out: &mut impl Outbox,
     ) {
+        let reader = match waiter.face.is_device() {
+            true => Reader {
+                deadline: waiter.deadline,
+            },
+            false => Reader::default(),
+        };
         if let Some((face, token)) = waiter.get_link()
-            && !self.offers.insert(now, face, token, *sha256, content)
+            && !(self.offers).insert_for_reader(now, (face, token, *sha256), content, reader)
         {
             return self.refuse_large_result(now, waiter, request, out);
         }

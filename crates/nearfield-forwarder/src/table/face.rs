@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::rc::{Rc, Weak};
 
 use hashbrown::HashMap;
+use nearfield_wire::transfer::ActivityLimiter;
 use nearfield_wire::{FaceId, Peer, Role, compute_caller_id};
 use slotmap::{SecondaryMap, SlotMap};
 
@@ -39,6 +40,7 @@ pub struct Face {
     pub admitted_offer_count: Cell<u32>,
     /// The length of the last large result that was queued whole.
     pub large_reply_bytes: Cell<usize>,
+    pub activity_limiter: ActivityLimiter,
     /// The identifier under which compute nodes share capacity among devices.
     pub caller: u64,
     /// The entries in which the peer waits, by [`Waiter::get_key`](super::waiter::Waiter::get_key).
@@ -183,6 +185,7 @@ impl FaceTable {
             has_sent_large_packet: Cell::new(false),
             admitted_offer_count: Cell::new(0),
             large_reply_bytes: Cell::new(0),
+            activity_limiter: ActivityLimiter::default(),
             usage,
         })
     }

@@ -79,7 +79,7 @@ impl Download {
 }
 
 impl Network {
-    fn take_range_requests(&mut self, node: NodeId) -> Vec<(FaceId, RangeRequest)> {
+    pub fn take_range_requests(&mut self, node: NodeId) -> Vec<(FaceId, RangeRequest)> {
         self.take_frames(node, |face, frame| match parse_link_message(frame)? {
             LinkMessage::Transfer(TransferMessage::Request(request)) => Some((face, request)),
             _ => None,
@@ -101,7 +101,7 @@ impl Network {
 }
 
 /// Lets `device_count` devices send one request, and starts the compute node's fetch of `blob`.
-fn start_upload(device_count: usize, blob: &[u8]) -> (Network, Vec<NodeId>, Job, Download) {
+pub fn start_upload(device_count: usize, blob: &[u8]) -> (Network, Vec<NodeId>, Job, Download) {
     let (mut network, zone) = create_zone(2, 1);
     let devices = network.add_devices(&zone, device_count);
     devices

@@ -20,6 +20,7 @@ mod random_events;
 mod references;
 mod retention;
 mod retries;
+mod slow_links;
 mod stock_clients;
 mod versions;
 mod window;

@@ -9,6 +9,7 @@ use tokio::io::{AsyncRead, ReadBuf};
 
 use super::Links;
 use super::framer::{self, Framer, FramerEvent};
+use super::slow_frames::SlowFrameDetector;
 use super::timer::Timer;
 use crate::yielding_stream::BYTES_PER_TURN;
 use crate::{BoxedStream, LastArrival, read_clock};
@@ -29,6 +30,7 @@ pub(super) struct FaceInput {
     /// The endpoint has received a frame, which follows the peer's preamble.
     pub has_endpoint_frame: bool,
     framer: Framer,
+    slow_frames: SlowFrameDetector,
     pub last_arrival: Option<LastArrival>,
 }
 
@@ -62,6 +64,7 @@ impl<E: Endpoint> Core<E> {
             is_node,
             has_endpoint_frame: false,
             framer: Framer::new(is_node),
+            slow_frames: SlowFrameDetector::default(),
             last_arrival,
         }
     }
@@ -84,6 +87,7 @@ impl<E: Endpoint> Core<E> {
             is_node,
             ref mut has_endpoint_frame,
             ref mut framer,
+            ref mut slow_frames,
             ref last_arrival,
         } = *input;
         let Self {
@@ -97,6 +101,7 @@ impl<E: Endpoint> Core<E> {
         let Some(stream) = links.get_open_stream(face) else {
             return Poll::Ready(false);
         };
+        let previous_arrival = last_arrival.as_ref().map(LastArrival::get_time);
         // TLS returns one record per read. Collecting them first lets the framer borrow whole frames.
         let mut input = ReadBuf::new(read_buffer);
         let outcome = loop {
@@ -110,7 +115,9 @@ impl<E: Endpoint> Core<E> {
         };
         let now = read_clock();
         let arrival = last_arrival.as_ref().map_or(now, LastArrival::get_time);
+        let mut has_ended_frame = false;
         let handle_event = |event: FramerEvent<'_>, start: Time| {
+            has_ended_frame = true;
             (links.input_delay, links.read_delay) = (now - start, now - arrival);
             match event {
                 _ if links.get_open_stream(face).is_none() => {}
@@ -133,6 +140,17 @@ impl<E: Endpoint> Core<E> {
         };
         framer.split_frames(input.filled(), arrival, partial_frame_bytes, handle_event);
         (links.input_delay, links.read_delay) = Default::default();
+        // TLS returns nothing of an incomplete record.
+        let is_inside_record =
+            input.filled().is_empty() && previous_arrival.is_some_and(|time| time != arrival);
+        let is_inside_frame = is_inside_record || framer.get_partial_bytes() > 0;
+        if (is_inside_record || !input.filled().is_empty())
+            && slow_frames.record_input(arrival, has_ended_frame, is_inside_frame)
+            && outcome != Poll::Ready(false)
+            && links.get_open_stream(face).is_some()
+        {
+            endpoint.handle_slow_frame(now, face, links);
+        }
         match links.get_open_stream(face) {
             Some(_) => outcome,
             None => Poll::Ready(false),

@@ -7,6 +7,7 @@ mod links;
 #[cfg(feature = "server")]
 mod node;
 mod redial;
+mod slow_frames;
 mod timer;
 
 pub use self::device::DeviceReactor;

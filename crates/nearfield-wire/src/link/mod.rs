@@ -68,6 +68,9 @@ pub enum LinkMessage<'a> {
     /// call, which release 0.5.0 ignores. Between nodes it requires
     /// [`Capabilities::CALL_CUTOFFS`](crate::Capabilities::CALL_CUTOFFS).
     ConfirmCall(u64, #[serde(borrow)] PendingCall<'a>),
+    /// Between a device and its edge router, on a slow link: the sender is still receiving the other's
+    /// bytes, so the other's requests may be queued behind them.
+    Receiving,
 }
 
 impl<'a> LinkMessage<'a> {

@@ -30,6 +30,12 @@ pub enum TransferMessage<'a> {
         /// The transfer that has ended.
         transfer: u64,
     },
+    /// To the fetcher: the next segment is delayed by other bytes that the device's link is carrying.
+    /// Requires [`Capabilities::QUEUED_TRANSFERS`](crate::Capabilities::QUEUED_TRANSFERS).
+    Queued {
+        /// The transfer that has not stalled.
+        transfer: u64,
+    },
 }
 
 impl TransferMessage<'_> {
@@ -40,6 +46,7 @@ impl TransferMessage<'_> {
             | Self::Segment(Segment { transfer, .. })
             | Self::Close { transfer, .. }
             | Self::Missing { transfer }
+            | Self::Queued { transfer }
             | Self::Interrupted { transfer } => transfer,
         }
     }

@@ -46,6 +46,8 @@ pub(crate) struct Transfer<L> {
     /// The buffer's length when the transfer began. Earlier bytes came from other transfers.
     pub start_offset: u64,
     pub last_activity: Time,
+    /// It requests nothing until an earlier transfer on `link` ends.
+    pub is_deferred: bool,
 }
 
 #[derive(Debug)]
@@ -112,6 +114,7 @@ impl<L: Copy> Fetch<L> {
             .clamp(REFILL_BYTES, self.window_bytes);
         let length = (self.total_length).unwrap_or(self.max_length.max(WINDOW_BYTES.into()));
         if let Some(transfer) = self.transfer
+            && !transfer.is_deferred
             && let Some(range) =
                 (self.window).poll_range(window_bytes.into(), REFILL_BYTES.into(), length)
         {
@@ -150,6 +153,10 @@ impl<L: Copy> Fetch<L> {
             .get_or_insert_with(|| Assembly::new(segment.total_length as usize, spawner))
             .append_segment(segment.bytes);
         self.window.record_arrival(segment.bytes.len() as u64);
+        self.record_activity(now);
+    }
+
+    pub fn record_activity(&mut self, now: Time) {
         self.last_advance = now;
         if let Some(transfer) = &mut self.transfer {
             transfer.last_activity = now;

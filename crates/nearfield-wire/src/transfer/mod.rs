@@ -15,6 +15,7 @@
 //! [`Outbox`]. It starts no thread, and is deterministic unless the driver supplies a
 //! [`WorkSpawner`].
 
+mod activity;
 mod assembly;
 mod fetch;
 mod fetcher;
@@ -23,10 +24,11 @@ mod window;
 
 use std::time::Duration;
 
+pub use activity::{ActivityLimiter, LinkActivity};
 pub use assembly::WorkSpawner;
 pub use fetch::FetchError;
 pub use fetcher::{FetchEvent, Fetcher};
-pub use source::{Offers, serve_range};
+pub use source::{Offers, Reader, serve_range};
 pub use window::ReceiveWindow;
 
 use crate::limits::PROGRESS_TIMEOUT;
@@ -48,7 +50,8 @@ const MAX_UNASSEMBLED_BYTES: u32 = 4 * WINDOW_BYTES;
 /// The window is refilled once it has room for this much.
 const REFILL_BYTES: u32 = 4 * SEGMENT_BYTES as u32;
 
-/// A transfer that receives no segment for this long moves to another source.
+/// A transfer that neither receives a segment nor is reported as queued for this long moves to another
+/// source.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A fetch or an offer that does not advance for this long is abandoned. By then its waiters have

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 
@@ -49,15 +50,34 @@ pub fn serve_range<L: Copy>(
 ///
 /// An offer is made to one Interest on one link, so a peer can pull only the results that it was
 /// sent. It ends when its last byte has been served, when its link closes, or after a few seconds
-/// without a request.
+/// without a request or a [renewal](Offers::renew_offers).
 #[derive(Debug)]
 pub struct Offers<L> {
-    /// The expiry time of each offer.
-    offers: BTreeMap<(L, u64, Sha256Digest), Time>,
+    offers: BTreeMap<OfferKey<L>, Offer>,
     contents: BTreeMap<Sha256Digest, SharedContent>,
     held_bytes: u64,
     capacity_bytes: u64,
     next_sweep: Option<Time>,
+}
+
+/// A link, a PIT token and the content's SHA-256.
+type OfferKey<L> = (L, u64, Sha256Digest);
+
+fn get_key_range<L: Copy>(link: L) -> RangeInclusive<OfferKey<L>> {
+    (link, 0, [0; 32])..=(link, u64::MAX, [u8::MAX; 32])
+}
+
+/// The device for which an offer holds its content. The default stands for every node.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Reader {
+    /// The call's deadline, after which only a request renews the offer.
+    pub deadline: Time,
+}
+
+#[derive(Debug)]
+struct Offer {
+    expiry: Time,
+    reader: Reader,
 }
 
 #[derive(Debug)]
@@ -88,6 +108,18 @@ impl<L: Copy + Ord> Offers<L> {
         digest: Sha256Digest,
         content: &Bytes,
     ) -> bool {
+        self.insert_for_reader(now, (link, token, digest), content, Reader::default())
+    }
+
+    /// Like [`Offers::insert`], for a device.
+    #[must_use = "a refused offer needs a busy reply"]
+    pub fn insert_for_reader(
+        &mut self,
+        now: Time,
+        (link, token, digest): OfferKey<L>,
+        content: &Bytes,
+        reader: Reader,
+    ) -> bool {
         let shared = match self.contents.entry(digest) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(_) if self.held_bytes + content.len() as u64 > self.capacity_bytes => {
@@ -101,9 +133,10 @@ impl<L: Copy + Ord> Offers<L> {
                 })
             }
         };
+        let expiry = now + IDLE_TIMEOUT;
         if self
             .offers
-            .insert((link, token, digest), now + IDLE_TIMEOUT)
+            .insert((link, token, digest), Offer { expiry, reader })
             .is_none()
         {
             shared.offer_count += 1;
@@ -127,8 +160,8 @@ impl<L: Copy + Ord> Offers<L> {
         send: &mut impl FnMut(L, TransferMessage<'_>),
     ) {
         let key = (link, request.token, request.digest);
-        let content = self.offers.get_mut(&key).map(|expiry| {
-            *expiry = now + IDLE_TIMEOUT;
+        let content = self.offers.get_mut(&key).map(|offer| {
+            offer.expiry = now + IDLE_TIMEOUT;
             &self.contents[&request.digest].bytes[..]
         });
         if serve_range(link, request, content, send) {
@@ -136,10 +169,18 @@ impl<L: Copy + Ord> Offers<L> {
         }
     }
 
+    /// Postpones the expiry of the offers to a slow `link`, whose bytes delay their next requests.
+    pub fn renew_offers(&mut self, now: Time, link: L) {
+        for (_, offer) in self.offers.range_mut(get_key_range(link)) {
+            if now < offer.reader.deadline {
+                offer.expiry = now + IDLE_TIMEOUT;
+            }
+        }
+    }
+
     /// Ends the offers to a closed link.
     pub fn handle_close(&mut self, link: L) {
-        let range = (link, 0, [0; 32])..=(link, u64::MAX, [u8::MAX; 32]);
-        while let Some((&key, _)) = self.offers.range(range.clone()).next() {
+        while let Some((&key, _)) = self.offers.range(get_key_range(link)).next() {
             self.remove(key);
         }
     }
@@ -152,7 +193,7 @@ impl<L: Copy + Ord> Offers<L> {
         let expired: Vec<_> = self
             .offers
             .iter()
-            .filter(|(_, expiry)| **expiry <= now)
+            .filter(|(_, offer)| offer.expiry <= now)
             .map(|(key, _)| *key)
             .collect();
         for key in expired {
@@ -171,7 +212,7 @@ impl<L: Copy + Ord> Offers<L> {
         self.held_bytes
     }
 
-    fn remove(&mut self, key: (L, u64, Sha256Digest)) {
+    fn remove(&mut self, key: OfferKey<L>) {
         self.offers.remove(&key);
         let Entry::Occupied(mut shared) = self.contents.entry(key.2) else {
             unreachable!("every offer has content");

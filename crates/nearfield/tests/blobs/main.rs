@@ -1,6 +1,6 @@
 //! Blob uploads from the client library through a running cluster.
 
-mod known_issues;
+mod slow_links;
 mod uplink;
 
 use std::time::Duration;

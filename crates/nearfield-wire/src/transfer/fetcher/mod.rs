@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::limits::MAX_BLOB_BYTES;
+use crate::limits::{MAX_BLOB_BYTES, PROGRESS_INTERVAL};
 use crate::link::{CloseReason, TransferMessage};
 use crate::transfer::fetch::{Fetch, FetchError};
 use crate::transfer::{IDLE_TIMEOUT, STALL_TIMEOUT, WorkSpawner};
@@ -24,7 +24,8 @@ const DEFAULT_MAX_DISCARD_COUNT: u32 = 64;
 /// What happened to a fetch.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum FetchEvent<K> {
-    /// A segment arrived for one of `key`'s fetches, which counts as progress.
+    /// One of `key`'s fetches has received a segment, or awaits one on a link that carries other
+    /// bytes. Both count as progress.
     Advanced {
         /// The owner of the fetch.
         key: K,
@@ -57,6 +58,7 @@ pub struct Fetcher<L, K> {
     spawner: Option<WorkSpawner>,
     restarts_stalled_transfers: bool,
     max_discard_count: u32,
+    max_link_transfer_count: Option<usize>,
 }
 
 impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
@@ -74,6 +76,7 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
             spawner,
             restarts_stalled_transfers: true,
             max_discard_count: DEFAULT_MAX_DISCARD_COUNT,
+            max_link_transfer_count: None,
         }
     }
 
@@ -87,6 +90,13 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
     /// Makes a fetch fail once it has discarded more than `count` invalid copies.
     pub fn with_max_discard_count(mut self, count: u32) -> Self {
         self.max_discard_count = count;
+        self
+    }
+
+    /// Lets only the `count` oldest transfers on each link request bytes, which bounds the source's
+    /// send queue. The others stall unless the owner calls [`Fetcher::record_link_activity`].
+    pub fn with_max_link_transfer_count(mut self, count: usize) -> Self {
+        self.max_link_transfer_count = Some(count);
         self
     }
 
@@ -181,8 +191,13 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
         match message {
             _ if self.get_fetch(&id).is_fully_received() => {}
             TransferMessage::Segment(segment) => self.handle_segment(now, id, segment, send),
+            TransferMessage::Queued { .. } => {
+                self.get_fetch(&id).record_activity(now);
+                self.events.push_back(FetchEvent::Advanced { key: id.0 });
+            }
             TransferMessage::Missing { .. } => {
                 self.take_transfer(&id);
+                self.start_deferred_transfer(link, send);
                 let fetch = self.get_fetch(&id);
                 if fetch.sources.is_empty() {
                     let error = fetch.final_error;
@@ -195,6 +210,22 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
             }
             TransferMessage::Request(_) | TransferMessage::Close { .. } => {}
         }
+    }
+
+    /// Records that `link` is carrying bytes, behind which its transfers are queued. Returns whether
+    /// one of them had been waiting. The link's peer must itself be the source: on a link to a
+    /// relaying router, this would hide a silent device.
+    pub fn record_link_activity(&mut self, now: Time, link: L) -> bool {
+        let event_count = self.events.len();
+        for (_, id) in self.transfers.range((link, 0)..=(link, u64::MAX)) {
+            let fetch = self.fetches.get_mut(id).expect("the fetch is running");
+            if fetch.last_advance + PROGRESS_INTERVAL <= now && !fetch.is_waiting_for_assembly() {
+                fetch.record_activity(now);
+                let key = id.0.clone();
+                self.events.push_back(FetchEvent::Advanced { key });
+            }
+        }
+        self.events.len() > event_count
     }
 
     /// Moves the transfers on a closed link to other sources. A fetch without one waits for

@@ -35,6 +35,9 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
         let Some((link, token)) = fetch.sources.pop_front() else {
             return;
         };
+        let mut link_transfers = self.transfers.range((link, 0)..=(link, u64::MAX));
+        let is_deferred = (self.max_link_transfer_count)
+            .is_some_and(|count| link_transfers.nth(count - 1).is_some());
         self.next_transfer_id += 1;
         self.transfers
             .insert((link, self.next_transfer_id), id.clone());
@@ -45,6 +48,7 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
             token,
             start_offset,
             last_activity: now,
+            is_deferred,
         });
         fetch.window.reset_requests();
         fetch.send_requests(id.1, send);
@@ -59,7 +63,25 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
         let closed = self.take_transfer(id)?;
         let transfer = closed.id;
         send(closed.link, TransferMessage::Close { transfer, reason });
+        self.start_deferred_transfer(closed.link, send);
         Some(closed)
+    }
+
+    /// Starts the oldest deferred transfer on `link` after another has ended.
+    pub(super) fn start_deferred_transfer(
+        &mut self,
+        link: L,
+        send: &mut impl FnMut(L, TransferMessage<'_>),
+    ) {
+        let mut link_transfers = self.transfers.range((link, 0)..=(link, u64::MAX));
+        if let Some(count) = self.max_link_transfer_count
+            && let Some((_, id)) = link_transfers.nth(count - 1)
+            && let Some(fetch) = self.fetches.get_mut(id)
+            && let Some(transfer) = &mut fetch.transfer
+            && std::mem::take(&mut transfer.is_deferred)
+        {
+            fetch.send_requests(id.1, send);
+        }
     }
 
     pub(super) fn take_transfer(&mut self, id: &(K, Sha256Digest)) -> Option<Transfer<L>> {

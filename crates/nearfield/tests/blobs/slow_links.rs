@@ -1,6 +1,4 @@
-//! Expected failures: transfers that time out while a slow link carries their bytes.
-//!
-//! A busy machine only makes the link slower, so no test passes by chance.
+//! Transfers finish while a slow link carries their bytes.
 
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
@@ -9,9 +7,9 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use futures_util::future::try_join_all;
-use nearfield_client::{Blob, Client, ClientConfig, ErrorCode, Request};
+use nearfield_client::{Blob, Client, ClientConfig, Request};
 use nearfield_testkit::local::harness::wait_until;
 use serde_json::json;
 
@@ -60,13 +58,13 @@ fn start_proxy(
     Ok(address)
 }
 
-/// Sends `requests` at once over one link of `bit_rate`, and returns whether one timed out. First
-/// saves the download function's result for each of `saved_params`. Another failure is an error.
-async fn detect_timeout(
+/// Completes `requests` at once over one link of `bit_rate`, and returns the bytes that it has carried.
+/// First saves the download function's result for each of `saved_params`.
+async fn complete_calls(
     bit_rate: u32,
     saved_params: &[String],
     requests: Vec<Request>,
-) -> Result<bool> {
+) -> Result<usize> {
     let cluster = start_cluster(1)?;
     for params in saved_params {
         wait_until("the result is saved", SETUP_TIMEOUT, || {
@@ -78,23 +76,8 @@ async fn detect_timeout(
     let address = start_proxy(edge_address, bit_rate, byte_count.clone())?;
     let client = Client::new(ClientConfig::from_addresses([address]))?;
     let calls = requests.into_iter().map(|request| client.call(request));
-    let Err(failure) = try_join_all(calls).await else {
-        return Ok(false);
-    };
-    let has_started = byte_count.load(Ordering::Relaxed) >= BUFFER_BYTES;
-    ensure!(has_started, "no transfer started before {failure:?}");
-    // The code depends on whose timer expires first: the device's, a router's or the executor's.
-    ensure!(
-        matches!(
-            failure.code,
-            ErrorCode::ProgressTimeout
-                | ErrorCode::DeadlineExceeded
-                | ErrorCode::MissingBlob
-                | ErrorCode::Unavailable
-        ),
-        "unexpected failure {failure:?}"
-    );
-    Ok(true)
+    try_join_all(calls).await?;
+    Ok(byte_count.load(Ordering::Relaxed))
 }
 
 /// Returns a request with one blob of `blob_bytes` for each of `fill_bytes`.
@@ -110,47 +93,43 @@ fn create_upload(fill_bytes: impl IntoIterator<Item = u8>, blob_bytes: usize) ->
 }
 
 async fn assert_uploads_finish(bit_rate: u32, requests: Vec<Request>) {
-    let has_timed_out = detect_timeout(bit_rate, &[], requests).await.unwrap();
-    assert!(!has_timed_out, "an upload timed out");
+    complete_calls(bit_rate, &[], requests).await.unwrap();
 }
 
 async fn assert_downloads_finish(bit_rate: u32, call_count: usize) {
     let params = Vec::from_iter((0..call_count).map(|key| json!({"key": key}).to_string()));
     let create_request = |params: &String| Request::new(DOWNLOAD_FUNCTION, params).unwrap();
     let requests = params.iter().map(create_request).collect();
-    let has_timed_out = detect_timeout(bit_rate, &params, requests).await.unwrap();
-    assert!(!has_timed_out, "a download timed out");
+    complete_calls(bit_rate, &params, requests).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-#[should_panic(expected = "an upload timed out")]
 async fn call_with_several_blobs_finishes_on_a_slow_uplink() {
-    // The link carries these bytes in 6.7 s.
-    let request = create_upload(0..8, 1 << 20).with_deadline(Duration::from_secs(11));
-    assert_uploads_finish(TEN_MEGABITS, vec![request]).await;
+    let requests = vec![create_upload(0..8, 1 << 20)];
+    let byte_count = complete_calls(TEN_MEGABITS, &[], requests).await.unwrap();
+    assert!(
+        byte_count < 13 << 20,
+        "8 MiB of blobs took {byte_count} bytes"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-#[should_panic(expected = "an upload timed out")]
 async fn concurrent_uploads_finish_on_a_slow_uplink() {
     let requests = (0..4).map(|fill_byte| create_upload([fill_byte], 1 << 20));
     assert_uploads_finish(TEN_MEGABITS / 4, requests.collect()).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-#[should_panic(expected = "a download timed out")]
 async fn concurrent_downloads_finish_on_a_slow_downlink() {
     assert_downloads_finish(TEN_MEGABITS / 4, 6).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-#[should_panic(expected = "an upload timed out")]
 async fn single_upload_finishes_at_300_kilobits_per_second() {
     assert_uploads_finish(300_000, vec![create_upload([0], 600_000)]).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-#[should_panic(expected = "a download timed out")]
 async fn single_download_finishes_at_100_kilobits_per_second() {
     assert_downloads_finish(100_000, 1).await;
 }

@@ -1,0 +1,75 @@
+//! Calls and downloads on a link that is slow and carries bytes.
+
+use std::collections::VecDeque;
+
+use crate::*;
+
+#[test]
+fn queued_downloads_finish_within_the_edge_s_queue_limit() {
+    const CALL_COUNT: usize = 70;
+    let result = vec![7; 600_000];
+    let content = Content::Reference(BlobReference::from_content(&result));
+    let (mut harness, face) = Harness::start();
+    let interests = Vec::from_iter((0..CALL_COUNT).map(|id| {
+        harness.submit(id as u64, build_request());
+        harness.take_interest(face)
+    }));
+    for interest in interests {
+        harness.send_data(
+            face,
+            Data {
+                content,
+                ..build_data(&interest)
+            },
+        );
+    }
+    let (mut queue, mut last_report) = (VecDeque::new(), harness.now);
+    while harness.device.get_pending_count() > 0 {
+        let mut segments = MemoryOutbox::default();
+        for frame in harness.out.take_frames(face) {
+            let Ok(Packet::Message(_, payload)) = Packet::parse(&frame) else {
+                panic!("a call was sent again");
+            };
+            match LinkMessage::decode(payload).unwrap() {
+                LinkMessage::Transfer(TransferMessage::Request(range)) => {
+                    serve_range(face, &range, Some(&result), &mut send_to(&mut segments));
+                }
+                LinkMessage::Receiving => last_report = harness.now,
+                _ => {}
+            }
+        }
+        queue.extend(segments.take_frames(face));
+        assert!(queue.iter().map(Vec::len).sum::<usize>() < 32 << 20);
+        assert!(
+            harness.device.get_pending_count() == 1 || (harness.now - last_report).as_secs() < 1
+        );
+        // One segment in 50 ms is 10 Mbit/s.
+        harness.advance_to(harness.now.as_millis() + 50);
+        harness.send_frame(face, |frame| *frame = queue.pop_front().unwrap());
+    }
+    let is_result = |event: &Event| matches!(event, Event::Reply { reply: Ok(_), .. });
+    assert_eq!(
+        harness.take_events().into_iter().filter(is_result).count(),
+        CALL_COUNT
+    );
+}
+
+#[test]
+fn call_outlasts_a_slow_frame_in_either_direction_and_fails_3_s_into_a_silence() {
+    for is_upload in [false, true] {
+        let (mut harness, face) = Harness::start();
+        harness.submit(1, build_request());
+        for millis in (0..=10_000).step_by(50) {
+            harness.advance_to(millis);
+            match is_upload {
+                true => harness.send_message(face, LinkMessage::Receiving),
+                false => (harness.device).handle_slow_frame(harness.now, face, &mut harness.out),
+            }
+        }
+        assert_eq!(harness.out.dials.len(), 1);
+        harness.advance_to(12_990);
+        assert_eq!(harness.take_reply(), None);
+        harness.advance_to(13_000);
+        assert_eq!(harness.take_reply().unwrap().0, Err(ErrorCode::Unavailable));
+    }
+}
