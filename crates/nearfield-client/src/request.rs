@@ -244,7 +244,7 @@ impl Request {
         buffer: &mut Vec<u8>,
     ) {
         let mut flags = InterestFlags::NATIVE | InterestFlags::PROGRESS;
-        flags.set(InterestFlags::CONFIRMS_CALL, self.method.may_start_work());
+        flags.set(InterestFlags::CONFIRMS_CALL, self.method != Method::Lookup);
         flags.set(InterestFlags::CHILD, self.is_child);
         flags.set(InterestFlags::DETACH, self.is_detached);
         flags.set(InterestFlags::NO_CONTENT, self.omits_content);

@@ -265,6 +265,27 @@ fn cancellation_fails_instead_of_moving_to_another_edge() {
 }
 
 #[test]
+fn cancellation_is_confirmed_only_until_it_has_failed() {
+    let (mut harness, face) = Harness::start();
+    let request = build_request().with_method(nearfield_wire::Method::Cancel);
+    harness.submit(1, request.with_deadline(Duration::from_millis(50)));
+    let flags = parse_interest(&harness.take_interest(face)).flags;
+    assert!(flags.contains(nearfield_wire::InterestFlags::CONFIRMS_CALL));
+    harness.send_message(face, LinkMessage::CheckWaiter(1));
+    assert_eq!(harness.out.take_frames(face).len(), 1);
+
+    harness.advance_to(50);
+    assert!(
+        harness
+            .take_reply()
+            .is_some_and(|(reply, _)| reply.is_err())
+    );
+    harness.out.frames.clear();
+    harness.send_message(face, LinkMessage::CheckWaiter(1));
+    assert!(harness.out.take_frames(face).is_empty());
+}
+
+#[test]
 fn confirms_a_moved_call_with_its_original_start_time() {
     let (mut harness, first) = Harness::start();
     harness.submit(1, build_request());
