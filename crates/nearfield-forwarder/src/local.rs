@@ -58,6 +58,8 @@ pub struct LocalRequest<'a> {
     pub params: Params<'a>,
     /// Attached blobs, each with the SHA-256 that the caller has computed from it.
     pub blobs: Vec<(Sha256Digest, Bytes)>,
+    /// When the first part of the request arrived. A later cancellation applies to the request.
+    pub started_at: nearfield_wire::Time,
     pub timeout: Duration,
     pub reports_progress: bool,
     pub options: CallOptions<'a>,

@@ -84,7 +84,7 @@ impl<O: Observer> Forwarder<O> {
         let target = self.authorize_request(now, face, function.as_bytes(), request.options)?;
         let mut flags = InterestFlags::NATIVE;
         flags.set(InterestFlags::PROGRESS, request.reports_progress);
-        let waiter = Waiter::new(
+        let mut waiter = Waiter::new(
             now,
             face.clone(),
             flags,
@@ -92,6 +92,7 @@ impl<O: Observer> Forwarder<O> {
             NameDigest::Absent,
         )
         .with_timeout(request.timeout);
+        waiter.lower_start_time(request.started_at);
         let incoming = IncomingRequest {
             uploads: request.blobs,
             references: request.options.references,

@@ -252,6 +252,7 @@ impl Network {
                 .iter()
                 .map(|blob| (compute_sha256(blob), blob.clone()))
                 .collect(),
+            started_at: nearfield_wire::Time::MAX,
             timeout: Duration::from_secs(10),
             reports_progress: true,
             options: Default::default(),

@@ -1,6 +1,8 @@
 //! Submitted jobs, which no device waits for.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 
 use anyhow::Result;
 use nearfield_testkit::local::FaultAction;
@@ -47,6 +49,32 @@ fn running_and_queued_jobs_survive_the_crash_of_their_only_executor() -> Result<
     }
     assert_eq!(project.count_lines("runs"), requests.len() + 1);
     assert_failure(&project.send_request("lookup/job", "{}")?, "not-found", "");
+    Ok(())
+}
+
+#[test]
+fn http_call_whose_body_ends_after_a_cancellation_starts_no_run() -> Result<()> {
+    let project = Project::start(&[])?;
+    let script = "echo >> $SHARED/runs; [ $(wc -l < $SHARED/runs) -gt 1 ] || wait_for_file never";
+    project.deploy_serial_program("/job", script)?;
+    project.run_command("submit /job --params {}")?;
+    project.wait_for_file("runs")?;
+
+    let mut stream = TcpStream::connect(project.cluster.get_node("edge-0")?.http_address)?;
+    stream.set_read_timeout(Some(TIMEOUT))?;
+    stream.write_all(
+        b"POST /v1/call/job HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\
+          Expect: 100-continue\r\nContent-Length: 2\r\n\r\n",
+    )?;
+    // The interim response shows that the edge router has the headers.
+    stream.peek(&mut [0])?;
+    project.run_command("cancel /job --params {}")?;
+    stream.write_all(b"{}")?;
+
+    let mut response = String::new();
+    stream.read_to_string(&mut response)?;
+    assert!(response.contains(r#""code":"cancelled""#), "{response}");
+    assert_eq!(project.count_lines("runs"), 1);
     Ok(())
 }
 

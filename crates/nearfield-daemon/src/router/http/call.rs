@@ -192,6 +192,7 @@ async fn start_call(
         function: &exchange.function,
         params: params.as_params(),
         blobs,
+        started_at: arrival,
         timeout: deadline - read_clock(),
         reports_progress: is_streamed,
         options,
