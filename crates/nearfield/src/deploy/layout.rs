@@ -20,6 +20,14 @@ pub(crate) fn assign_nodes(
     was_issued: impl Fn(&str) -> bool,
 ) -> anyhow::Result<Vec<NodeConfig>> {
     check_previous_hosts(&hosts, previous_nodes)?;
+    // A line with only `zone-router*0` changes none of the host's other roles.
+    for host in (hosts.iter_mut()).filter(|host| host.node_counts.values().all(|count| *count == 0))
+    {
+        for role in [Role::Edge, Role::Compute] {
+            host.node_counts
+                .insert(role, count_host_nodes(previous_nodes, host, role));
+        }
+    }
     let has_listed_controllers =
         (hosts.iter()).any(|host| host.node_counts.contains_key(&Role::Controller));
     let controller_count = match count_controllers(previous_nodes) {
@@ -149,10 +157,7 @@ fn add_default_role(
         .any(|host| host.node_counts.contains_key(&role));
     let mut zone_counts = HashMap::<String, usize>::new();
     for host in &mut hosts {
-        let kept_count = previous_nodes
-            .iter()
-            .filter(|node| node.role == role && is_on_host(node, host))
-            .count();
+        let kept_count = count_host_nodes(previous_nodes, host, role);
         host.node_counts.entry(role).or_insert(kept_count);
         *zone_counts.entry(host.zone.clone()).or_default() += kept_count;
     }
@@ -177,6 +182,13 @@ pub(crate) fn get_host_address(node: &NodeConfig) -> &str {
 
 fn is_on_host(node: &NodeConfig, host: &Host) -> bool {
     node.zone == host.zone && get_host_address(node) == host.address
+}
+
+fn count_host_nodes(nodes: &[NodeConfig], host: &Host, role: Role) -> usize {
+    nodes
+        .iter()
+        .filter(|node| node.role == role && is_on_host(node, host))
+        .count()
 }
 
 fn count_controllers(nodes: &[NodeConfig]) -> usize {
@@ -236,6 +248,26 @@ mod tests {
         assert_eq!(list_hosts(&nodes, Role::Controller), "abdef");
         assert_eq!(list_hosts(&nodes, Role::ZoneRouter), "abdefg");
         assert_eq!(list_hosts(&nodes, Role::Compute), "abcdefg");
+    }
+
+    #[test]
+    fn dropping_zone_routers_changes_no_other_node() {
+        for (hosts, edited_hosts) in [
+            (
+                "a quay\nb quay\nc quay",
+                "a quay zone-router*0\nb quay\nc quay",
+            ),
+            (
+                "b quay\nc quay\nd quay\na quay zone-router\ne quay zone-router",
+                "b quay\nc quay\nd quay\na quay zone-router*0\ne quay zone-router",
+            ),
+        ] {
+            let mut expected = assign_from_text(hosts, &[]).unwrap();
+            let nodes = assign_from_text(edited_hosts, &expected).unwrap();
+            expected.retain(|node| node.name != "zone-router-0");
+            assert_eq!(nodes, expected);
+            assert_eq!(assign_from_text(edited_hosts, &nodes).unwrap(), expected);
+        }
     }
 
     #[test]
