@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use nearfield_testkit::local::harness::{LocalCluster, OCR_FUNCTION, build_ocr_params, wait_until};
-use nearfield_testkit::local::{Inventory, LocalNode};
+use nearfield_testkit::local::{FaultAction, Inventory, LocalNode};
 use nix::unistd::{Pid, getpgid};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_nearfield");
@@ -133,12 +133,34 @@ fn up_keeps_running_until_both_empty_disks_are_accepted() -> Result<()> {
         let output = cluster.build_command(&["status"]).output()?;
         Ok(String::from_utf8(output.stdout)?.contains("previous disks of compute-0, compute-1"))
     })?;
+    let reset = ["reset", OCR_FUNCTION, "--all"];
+    let error = cluster
+        .run_command(&reset)
+        .expect_err("the absent disks may hold failures");
+    assert!(format!("{error:#}").contains("remain"), "{error:#}");
     for node in empty_nodes {
         assert!(cluster.run_command(&["status", "--wait", "1s"]).is_err());
         cluster.run_command(&["node", "accept-disk", node])?;
     }
     cluster.run_command(&["status", "--wait", "60s"])?;
     assert_eq!(call_edge(&cluster, "edge-0")?, None);
+    cluster.run_command(&reset)?;
+    Ok(())
+}
+
+#[test]
+fn accept_disk_fails_for_a_stopped_node_that_the_map_counts_as_live() -> Result<()> {
+    let cluster = LocalCluster::start(BINARY, SMALL_CLUSTER)?;
+    // While most nodes are silent, none is evicted.
+    for action in [FaultAction::Pause, FaultAction::Kill] {
+        for node in ["compute-0", "compute-1"] {
+            cluster.apply_fault(action, node)?;
+        }
+    }
+    let error = cluster
+        .run_command(&["node", "accept-disk", "compute-0"])
+        .unwrap_err();
+    assert!(format!("{error:#}").contains("is not running"), "{error:#}");
     Ok(())
 }
 

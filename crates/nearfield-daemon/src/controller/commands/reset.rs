@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use jiff::Timestamp;
@@ -12,6 +12,7 @@ use nearfield_wire::{ErrorCode, Failure, Role, Selector};
 
 use super::ControllerClient;
 use super::delete::{check_selector_names, is_removed};
+use super::functions::pending_jobs::check_job_holders;
 use crate::monitor::inspection::{HAS_RESULT_MESSAGE, InspectRequest, RESET_PATH};
 use crate::monitor::parse_time;
 use crate::monitor::search::{SearchKind, TargetArguments, search_node};
@@ -164,6 +165,13 @@ impl ControllerClient {
             "cleared {cleared_count} requests, but failures that only these nodes know of remain:\n  {}",
             errors.join("\n  ")
         );
+        if let Ok(map) = self.read_map().await {
+            check_job_holders(&map).with_context(|| {
+                format!(
+                    "cleared {cleared_count} requests, but others may remain, so repeat the command"
+                )
+            })?;
+        }
         Ok(cleared_count)
     }
 

@@ -7,7 +7,7 @@ mod deploy;
 mod development;
 mod download;
 mod list;
-mod pending_jobs;
+pub(super) mod pending_jobs;
 mod propagation;
 mod restore_history;
 mod retention;

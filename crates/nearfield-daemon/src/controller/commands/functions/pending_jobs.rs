@@ -120,8 +120,8 @@ impl ControllerClient {
     }
 }
 
-/// Fails if the two replicas that accepted a job may both be down.
-fn check_job_holders(map: &ClusterMap) -> anyhow::Result<()> {
+/// Fails if the two replicas that accepted a job or saved an outcome may both be down.
+pub(crate) fn check_job_holders(map: &ClusterMap) -> anyhow::Result<()> {
     let shard_count = map.count_unavailable_shards();
     ensure!(shard_count == 0, "{shard_count} shards are unavailable");
     let shard_count = map.count_shards(|copyset| !copyset.missing_disks.is_empty());

@@ -2,10 +2,11 @@
 
 mod handover;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use nearfield_membership::{ClusterMap, Node, NodeState, Operation, OperationError};
 
 use super::ControllerClient;
+use crate::monitor::status::{NodeStatus, RoleStatus, STATUS_PATH};
 
 impl ControllerClient {
     /// Drains the node `name` and waits for it to exit. Returns the number of its shards that had
@@ -61,12 +62,23 @@ impl ControllerClient {
 
     /// Gives up the disks that the node `name` had before the one that it runs on.
     pub async fn accept_disk(&self, name: &str) -> anyhow::Result<()> {
-        let map = self.read_map().await?;
-        let node = find_node(&map, name)?;
-        ensure!(
-            node.get_live_incarnation().is_some(),
+        find_node(&self.read_map().await?, name)?;
+        let not_running = format!(
             "{name} is not running; start it with the disk to accept, or use `node remove --force`"
         );
+        // Until the node's process has registered, the map describes the disk of the previous one.
+        let config = (self.config.nodes.iter().find(|config| config.name == name))
+            .with_context(|| format!("the cluster file has no node {name}"))?;
+        let status: NodeStatus =
+            (self.admin.get_json(config, STATUS_PATH).await).context(not_running.clone())?;
+        ensure!(
+            status.not_ready_reason.is_none()
+                || matches!(status.detail, RoleStatus::Compute(compute) if compute.redundancy.is_some()),
+            "{name} has not reported its disk to the controllers yet; repeat the command"
+        );
+        let map = self.read_map().await?;
+        let node = find_node(&map, name)?;
+        ensure!(node.get_live_incarnation().is_some(), not_running);
         let operation = Operation::AcceptDisk {
             node: name.to_owned(),
         };
