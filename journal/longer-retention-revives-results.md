@@ -21,8 +21,7 @@ to lengthen their retention.
 **Cost.** One metadata key, one trailing heartbeat field, and one of the map's 1,000 deletions per lengthened version. It
 needs an upgraded leader and two upgraded compute nodes. Speed was not measured.
 
-**Still open.** A deletion cannot select results or errors alone, so it spares what the longer of `retention` and
-`error_retention` covered. An outcome of the other kind can still return.
+**Later.** `expiry-cutoff.md` corrects the cutoff, and gives results and errors separate ones.
 
 **Tests.** `longer_retention_does_not_revive_a_superseded_result` in
 `crates/nearfield-replication/tests/cluster/retention.rs` fails without the fix. `longer_retention_keeps_every_live_result`

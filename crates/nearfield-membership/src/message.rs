@@ -106,7 +106,7 @@ pub struct Heartbeat {
     /// The sender's disk is too full or too slow to receive shards. Releases up to 0.5.0 omit this.
     #[serde(deserialize_with = "deserialize_appended_field")]
     pub is_copy_stalled: bool,
-    /// The Unix second of the latest expiry that the sender's disk has applied, or 0. Releases up
+    /// The Unix second up to which the sender has applied expiries, or 0. Releases up
     /// to 0.5.0 omit this.
     #[serde(deserialize_with = "deserialize_appended_field")]
     pub latest_expiry: u64,

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use nearfield_membership::Deletion;
-use nearfield_wire::Identity;
+use nearfield_wire::{Identity, OutcomeClass};
 use serde::{Deserialize, Serialize};
 
 use crate::Ballot;
@@ -181,12 +181,21 @@ impl OutcomeRecord {
     pub fn is_deleted_by(&self, deletions: &[Deletion]) -> bool {
         let stamp = self.header.stamp;
         let (identity, params_sha256) = (self.identity.as_ref(), std::cell::OnceCell::new());
+        let class = Some(match self.header.kind {
+            OutcomeKind::Result => OutcomeClass::Results,
+            OutcomeKind::Error | OutcomeKind::Tombstone => OutcomeClass::Failures,
+        });
         deletions
             .iter()
             .rev()
             .take_while(|deletion| deletion.number > stamp.map_version)
             .any(|deletion| {
-                (deletion.selector).matches_with_digest(identity, stamp.saved_at, &params_sha256)
+                (deletion.selector).matches_with_digest(
+                    identity,
+                    class,
+                    stamp.saved_at,
+                    &params_sha256,
+                )
             })
     }
 

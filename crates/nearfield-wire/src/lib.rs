@@ -46,7 +46,7 @@ pub use packet::{
 pub use packet_error::PacketError;
 pub use reference::Reference;
 pub use retry_budget::RetryBudget;
-pub use selector::Selector;
+pub use selector::{OutcomeClass, Selector};
 pub use silence::{SilenceDetector, SilenceEvent};
 pub use time::Time;
 pub use traceparent::Traceparent;

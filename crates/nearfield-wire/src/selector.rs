@@ -9,11 +9,30 @@ use crate::binding::covers_version;
 use crate::limits::SHARD_COUNT;
 use crate::{FunctionName, IdentityRef, Sha256Digest, Shard};
 
+/// The outcomes that share a retention.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OutcomeClass {
+    Results,
+    /// Errors and crashed attempts.
+    Failures,
+}
+
+impl OutcomeClass {
+    /// Returns the encoding of this class in [`Selector::version`]. Releases up to 0.5.0 read it as a
+    /// callee that no version binds, and so select nothing.
+    fn get_version_suffix(self) -> &'static str {
+        match self {
+            Self::Results => ",results",
+            Self::Failures => ",failures",
+        }
+    }
+}
+
 /// Selects the outcomes of one function that satisfy every condition. Times are Unix seconds.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Selector {
     pub function: FunctionName,
-    /// Selects every binding that it [covers](covers_version).
+    /// Selects every binding that it [covers](covers_version). It may end with an [`OutcomeClass`].
     pub version: Option<String>,
     pub params_sha256: Option<Sha256Digest>,
     /// The shard of those parameters, if it is known. It only shortens a search.
@@ -38,20 +57,32 @@ impl Selector {
         }
     }
 
+    /// Selects the outcomes of `version` of `function`, or only those of `class`.
+    pub fn for_version(function: FunctionName, version: &str, class: Option<OutcomeClass>) -> Self {
+        let suffix = class.map_or("", OutcomeClass::get_version_suffix);
+        Self {
+            version: Some(format!("{version}{suffix}")),
+            ..Self::new(function)
+        }
+    }
+
     pub fn get_shards(&self) -> Range<Shard> {
         let shard = self.shard.filter(|shard| usize::from(*shard) < SHARD_COUNT);
         shard.map_or(0..SHARD_COUNT as Shard, |shard| shard..shard + 1)
     }
 
+    /// Returns false if this selector has an [`OutcomeClass`].
     pub fn matches(&self, identity: IdentityRef, saved_at: Option<u64>) -> bool {
-        self.matches_with_digest(identity, saved_at, &OnceCell::new())
+        self.matches_with_digest(identity, None, saved_at, &OnceCell::new())
     }
 
-    /// Like [`Self::matches`]. `params_sha256` caches the digest of `identity` between selectors.
+    /// Like [`Self::matches`], for an outcome of `class`. `params_sha256` caches the digest of
+    /// `identity` between selectors.
     #[inline]
     pub fn matches_with_digest(
         &self,
         identity: IdentityRef,
+        class: Option<OutcomeClass>,
         saved_at: Option<u64>,
         params_sha256: &OnceCell<Sha256Digest>,
     ) -> bool {
@@ -61,10 +92,11 @@ impl Selector {
         };
         matches_time
             && identity.function == self.function.as_bytes()
-            && self
-                .version
-                .as_ref()
-                .is_none_or(|version| covers_version(version.as_bytes(), identity.version))
+            && self.version.as_ref().is_none_or(|version| {
+                let suffix = class.map_or("", OutcomeClass::get_version_suffix);
+                let version = version.strip_suffix(suffix).unwrap_or(version);
+                covers_version(version.as_bytes(), identity.version)
+            })
             && self.params_sha256.is_none_or(|digest| {
                 digest == *params_sha256.get_or_init(|| identity.compute_params_sha256())
             })

@@ -2,13 +2,14 @@
 //!
 //! A replica that was down may hold a result whose request has run again, and whose successor has
 //! expired too. So the map version that lengthens a retention also deletes what had expired by the
-//! latest expiry that two nodes have applied. The leader reads no clock.
+//! latest time up to which a node has applied expiries. The leader reads no clock.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nearfield_wire::{Selector, Time};
+use nearfield_wire::{OutcomeClass, Selector, Time};
 
 use super::Operation;
 use crate::map::*;
@@ -42,23 +43,30 @@ impl Expiries {
             let current = Arc::clone(&draft.get_functions()[name]);
             if !Arc::ptr_eq(&current, previous) && !restored_functions.contains(name) {
                 (current.iter_lengthened_versions(previous))
-                    .filter_map(|version| self.select_expired_outcomes(name, version))
+                    .flat_map(|version| self.select_expired_outcomes(name, version))
                     .for_each(|selector| draft.add_deletion(selector));
             }
         }
     }
 
-    fn select_expired_outcomes(&self, name: &str, version: &FunctionVersion) -> Option<Selector> {
-        let mut expiries = Vec::from_iter(self.latest_expiries.values().copied());
-        expiries.sort_unstable();
-        let unix_time = Duration::from_secs(expiries.into_iter().nth_back(1)?);
-        // A deletion also selects errors, which may have the longer retention.
+    /// Selects what both retentions of `version` have ended, which nodes of any release apply, and
+    /// then what only the shorter one has.
+    fn select_expired_outcomes(&self, name: &str, version: &FunctionVersion) -> Vec<Selector> {
+        let latest_expiry = self.latest_expiries.values().copied().max();
         let [results, errors] = version.get_retentions();
-        Some(Selector {
-            version: Some(version.version.clone()),
-            saved_before: Some(unix_time.checked_sub(results.max(errors))?.as_secs()),
-            ..Selector::new(name.parse().ok()?)
-        })
+        let shorter = match results.cmp(&errors) {
+            Ordering::Less => Some((Some(OutcomeClass::Results), results)),
+            Ordering::Greater => Some((Some(OutcomeClass::Failures), errors)),
+            Ordering::Equal => None,
+        };
+        let retentions = std::iter::once((None, results.max(errors))).chain(shorter);
+        Vec::from_iter(retentions.filter_map(|(class, retention)| {
+            let cutoff = Duration::from_secs(latest_expiry?).checked_sub(retention)?;
+            Some(Selector {
+                saved_before: Some(cutoff.as_secs()),
+                ..Selector::for_version(name.parse().ok()?, &version.version, class)
+            })
+        }))
     }
 }
 

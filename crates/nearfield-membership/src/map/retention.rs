@@ -62,14 +62,13 @@ impl FunctionVersion {
 }
 
 impl Function {
-    /// Iterates over the versions of `previous` whose results this function keeps for longer.
+    /// Iterates over the versions of `previous` whose results or errors this function keeps for longer.
     pub(crate) fn iter_lengthened_versions<'a>(
         &'a self,
         previous: &'a Self,
     ) -> impl Iterator<Item = &'a FunctionVersion> {
         previous.versions.iter().filter(|old| {
-            (self.find_version(&old.version))
-                .is_some_and(|new| new.get_retentions()[0] > old.get_retentions()[0])
+            (self.find_version(&old.version)).is_some_and(|new| old.shortens_retention(new))
         })
     }
 
@@ -88,7 +87,10 @@ impl ClusterMap {
     pub(super) fn replace_function(&mut self, name: &str, function: &Arc<Function>) {
         let previous = self.functions.insert(name.to_owned(), function.clone());
         for old in function.iter_lengthened_versions(&previous.unwrap_or_default()) {
-            if let Some(retention) = old.retention {
+            if let Some(retention) = old.retention
+                && (function.find_version(&old.version))
+                    .is_some_and(|new| new.get_retentions()[0] > retention)
+            {
                 self.former_retentions.retain(|earlier| {
                     earlier.function != name
                         || earlier.version != old.version

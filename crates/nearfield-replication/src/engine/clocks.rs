@@ -23,6 +23,8 @@ pub(super) struct Clocks {
     configured_controllers: BTreeMap<String, String>,
     last_queried: Option<NodeId>,
     has_warned: bool,
+    /// Outcomes expire by this host's clock alone, because the peers run a release up to 0.5.0.
+    expires_by_local_clock: bool,
 }
 
 impl Clocks {
@@ -60,8 +62,11 @@ impl<S: Storage> Engine<S> {
         self.update_cluster_time(now);
     }
 
-    /// Returns the Unix second of the latest expiry that this disk has applied, or 0.
+    /// Returns the second of the cluster time up to which this node has applied expiries, or 0.
     pub fn get_latest_expiry(&self) -> u64 {
+        if self.clocks.expires_by_local_clock {
+            return 0;
+        }
         self.acceptor.replica.get_latest_expiry()
     }
 
@@ -131,6 +136,7 @@ impl<S: Storage> Engine<S> {
         let bounds = readings.compute_bounds().unwrap_or(local_clock);
         // The first upgraded node expires outcomes as its peers still do, by its own clock.
         let is_confirmed = readings.has_second_clock() || has_old_peer;
+        self.clocks.expires_by_local_clock = has_old_peer && !readings.has_second_clock();
         (self.acceptor.replica.lifetimes).set_cluster_time(now, bounds, is_confirmed);
 
         let offset = (local_clock.earliest.abs_diff(bounds.earliest))

@@ -48,8 +48,11 @@ impl Expiration {
 pub(super) struct Expirations {
     entries: BTreeMap<[u8; 34], Expiration>,
     is_tracked: bool,
-    /// The highest `expired_at` of any entry so far, cleared or not.
+    /// The highest `expired_at` of any entry so far, cleared or not, and at least the time of the
+    /// disk's first expiry pass.
     latest_expiry: u64,
+    /// The Unix second of this process's latest expiry pass. It is not stored.
+    latest_pass: u64,
 }
 
 impl Expirations {
@@ -61,6 +64,7 @@ impl Expirations {
             latest_expiry: database
                 .read(Table::Metadata, &LATEST_EXPIRY_KEY)?
                 .unwrap_or(0),
+            latest_pass: 0,
         })
     }
 }
@@ -73,11 +77,7 @@ impl<S: Storage> Replica<S> {
         let Some(expired_at) = expiry.filter(|_| !self.lifetimes.is_deleted(record)) else {
             return Ok(());
         };
-        if expired_at > self.expirations.latest_expiry {
-            self.expirations.latest_expiry = expired_at;
-            self.database
-                .write(Table::Metadata, &LATEST_EXPIRY_KEY, &expired_at)?;
-        }
+        self.advance_latest_expiry(expired_at)?;
         let identity = record.identity.as_ref();
         let identity = IdentityRef {
             function: identity.function,
@@ -109,11 +109,29 @@ impl<S: Storage> Replica<S> {
         Ok(())
     }
 
-    /// Returns the Unix second of the latest expiry, limited by a time that may have stepped back.
+    fn advance_latest_expiry(&mut self, unix_seconds: u64) -> StorageResult {
+        if unix_seconds <= self.expirations.latest_expiry {
+            return Ok(());
+        }
+        self.expirations.latest_expiry = unix_seconds;
+        (self.database).write(Table::Metadata, &LATEST_EXPIRY_KEY, &unix_seconds)
+    }
+
+    /// Records that this replica applies the expiries up to `unix_seconds`, whether or not it has
+    /// those outcomes. A disk's first pass stands for all that the node's previous disks applied.
+    pub(super) fn record_expiry_pass(&mut self, unix_seconds: u64) -> StorageResult {
+        self.expirations.latest_pass = unix_seconds;
+        match self.expirations.latest_expiry {
+            0 => self.advance_latest_expiry(unix_seconds),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the Unix second up to which expiries have been applied, limited by a time that may
+    /// have stepped back.
     pub fn get_latest_expiry(&self) -> u64 {
-        (self.lifetimes.get_time_bounds()).map_or(0, |bounds| {
-            (self.expirations.latest_expiry).min(bounds.earliest.as_secs())
-        })
+        let latest = (self.expirations.latest_expiry).max(self.expirations.latest_pass);
+        (self.lifetimes.get_time_bounds()).map_or(0, |bounds| latest.min(bounds.earliest.as_secs()))
     }
 
     /// Returns whether a discarded outcome may be live under the current map and time.

@@ -23,6 +23,7 @@ impl<S: Storage> Replica<S> {
         let Some(now) = self.lifetimes.get_unix_seconds() else {
             return Ok(false);
         };
+        self.record_expiry_pass(now)?;
         if !(self.database).prefetch_expiries(self.expiry_start, DELETE_BATCH_SIZE) {
             return Ok(true);
         }

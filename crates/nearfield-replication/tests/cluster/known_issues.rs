@@ -3,11 +3,10 @@
 use std::time::Duration;
 
 use nearfield_membership::Operation;
-use nearfield_replication::{Event, MemoryStorage, Settings};
+use nearfield_replication::{Event, Settings};
 
 use crate::harness::{Call, Cluster};
 use crate::node::Node;
-use crate::retention::{expire_two_results, remove_retention};
 use crate::scenario::Scenario;
 
 /// Five of nine nodes are given up. They return with stale controllers and the survivor's stale disk.
@@ -88,28 +87,4 @@ fn only_reachable_clock_does_not_end_a_result_early() {
         !matches!(event, Event::NotFound { .. }),
         "the result has expired early"
     );
-}
-
-/// A deletion cannot select only results, so it spares whatever `error_retention` still covers.
-#[test]
-#[should_panic(expected = "request 0 has two different outcomes")]
-fn longer_retention_revives_no_result_if_errors_had_the_longer_one() {
-    let mut cluster = expire_two_results(Some(Duration::from_secs(3600)));
-    remove_retention(&mut cluster);
-    cluster.start_node(0);
-    cluster.wait_until_replicated();
-    cluster.run_call(Call::Lookup, 0, 0);
-}
-
-/// An empty disk reports no expiry, so the deletion's cutoff is that of the node that is down.
-#[test]
-#[should_panic(expected = "request 0 has two different outcomes")]
-fn longer_retention_revives_no_result_after_a_disk_replacement() {
-    let mut cluster = expire_two_results(Some(Duration::from_secs(2)));
-    cluster.replace_disk(1, MemoryStorage::new());
-    cluster.run_for_millis(5000);
-    remove_retention(&mut cluster);
-    cluster.start_node(0);
-    cluster.wait_until_replicated();
-    cluster.run_call(Call::Lookup, 0, 0);
 }

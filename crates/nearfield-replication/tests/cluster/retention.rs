@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nearfield_membership::{FunctionChange, FunctionVersion, Operation};
-use nearfield_replication::{Event, FailureReason, Storage, Table};
+use nearfield_replication::{Event, FailureReason, MemoryStorage, Storage, Table};
 
 use crate::harness::{Call, Cluster};
 use crate::node::compute_key;
@@ -267,13 +267,13 @@ pub fn commit_change(cluster: &mut Cluster, change: FunctionChange) {
     });
 }
 
-pub fn remove_retention(cluster: &mut Cluster) {
+fn remove_retention(cluster: &mut Cluster) {
     let version = create_version(cluster, [None; 2]);
     commit_change(cluster, FunctionChange::Deploy(version));
 }
 
 /// Leaves node 0 down with the first result of request 0, whose second result has expired too.
-pub fn expire_two_results(error_retention: Option<Duration>) -> Cluster {
+fn expire_two_results(error_retention: Option<Duration>) -> Cluster {
     let mut cluster = Cluster::start(3);
     cluster.function.retention = SHORT_RETENTION;
     cluster.set_retention(SHORT_RETENTION);
@@ -309,6 +309,80 @@ fn longer_retention_does_not_revive_a_superseded_result() {
             matches!(event, Event::NotFound { .. } | Event::Saved { .. }),
             "{event:?}"
         );
+    }
+}
+
+/// Starts node 0, whose disk has an expired outcome of request 0.
+fn expect_no_revival(cluster: &mut Cluster) {
+    cluster.start_node(0);
+    cluster.wait_until_replicated();
+    let event = cluster.run_call(Call::Lookup, 0, 0);
+    assert!(matches!(event, Event::NotFound { .. }), "{event:?}");
+}
+
+#[test]
+fn longer_retention_revives_no_result_if_errors_had_the_longer_one() {
+    let mut cluster = expire_two_results(Some(Duration::from_secs(3600)));
+    remove_retention(&mut cluster);
+    expect_no_revival(&mut cluster);
+}
+
+#[test]
+fn longer_retention_revives_no_result_after_a_disk_replacement() {
+    for delay_millis in [5000, 0] {
+        let mut cluster = expire_two_results(SHORT_RETENTION);
+        cluster.replace_disk(1, MemoryStorage::new());
+        cluster.run_for_millis(delay_millis);
+        remove_retention(&mut cluster);
+        expect_no_revival(&mut cluster);
+    }
+}
+
+/// The new leader hears only from nodes that have never had the result.
+#[test]
+fn longer_retention_revives_no_result_whose_replicas_are_down() {
+    let mut cluster = Cluster::start(9);
+    cluster.set_retention(SHORT_RETENTION);
+    let replicas = cluster.get_replicas(0);
+    cluster.expect_outcome(Call::Claim, replicas[0], 0);
+    cluster.run_for_millis(300);
+    cluster.kill_node(replicas[0]);
+    cluster.run_for_millis(4000);
+    cluster.history.allow_rerun(0);
+    cluster.expect_outcome(Call::Claim, replicas[1], 0);
+    cluster.run_for_millis(5000);
+    replicas[1..]
+        .iter()
+        .for_each(|node| cluster.kill_node(*node));
+    cluster.restart_controller(cluster.get_map().clone());
+    remove_retention(&mut cluster);
+    replicas.iter().for_each(|node| cluster.start_node(*node));
+    cluster.wait_until_replicated();
+    let event = cluster.run_call(Call::Lookup, replicas[0], 0);
+    assert!(matches!(event, Event::NotFound { .. }), "{event:?}");
+}
+
+/// Request 0 has an outcome of the class with the shorter retention, and request 1 one of the other.
+#[test]
+fn longer_retention_of_one_class_deletes_only_that_class() {
+    for (retentions, result_bytes) in [
+        ([SHORT_RETENTION, LONG_RETENTION], [Some(10), None]),
+        ([None, SHORT_RETENTION], [None, Some(10)]),
+    ] {
+        let mut cluster = Cluster::start(3);
+        cluster.set_retention(None);
+        let version = create_version(&cluster, retentions);
+        commit_change(&mut cluster, FunctionChange::Deploy(version));
+        for (request, result_bytes) in (0..).zip(result_bytes) {
+            cluster.function.result_bytes = result_bytes;
+            cluster.expect_outcome(Call::Claim, 0, request);
+        }
+        cluster.run_for_millis(300);
+        cluster.kill_node(0);
+        cluster.run_for_millis(6000);
+        remove_retention(&mut cluster);
+        expect_no_revival(&mut cluster);
+        cluster.expect_outcome(Call::Lookup, 0, 1);
     }
 }
 
