@@ -193,3 +193,25 @@ fn backlog_of_several_buffers_is_counted_and_keeps_its_order() {
         reactor.with(|_, _, out| assert_eq!(out.get_queued_bytes(face), 0));
     });
 }
+
+#[test]
+fn incomplete_frames_of_one_device_leave_memory_for_another() {
+    run_with_reactor(async |reactor| {
+        let attach_device = |name| {
+            let ((client, server), attached) = (tokio::io::duplex(64 << 10), reactor.clone());
+            spawn_task(async move { attached.attach(server, &Peer::new_device(name)).await });
+            client
+        };
+        let mut streams = [(); 16].map(|()| attach_device("stalled"));
+        let frame = create_frame(1, 16 << 20);
+        for stream in &mut streams {
+            stream
+                .write_all(&frame[..frame.len() - 1000])
+                .await
+                .unwrap();
+        }
+        let (mut stream, frame) = (attach_device("other"), create_frame(2, 2 << 20));
+        stream.write_all(&frame).await.unwrap();
+        expect_bytes(&mut stream, &frame[..10]).await;
+    });
+}

@@ -232,17 +232,33 @@ impl<S: Storage> Executor<S> {
         {
             self.inputs
                 .request_blobs(now, key, fetch, waiters, referenced.as_deref(), out)?;
-            if fetch.is_complete()
-                && let Phase::Uploading {
-                    function_index,
-                    step: UploadStep::FetchingBlobs(fetch),
-                } = self.leave_phase(now, key, out)
+            if !fetch.is_complete() {
+                return self.check_device_share(key);
+            }
+            if let Phase::Uploading {
+                function_index,
+                step: UploadStep::FetchingBlobs(fetch),
+            } = self.leave_phase(now, key, out)
             {
                 let work = Some(Work::new(function_index, fetch.inputs));
                 self.admit_job(now, key, work, Preparation::Uploaded, out);
             }
         }
         Ok(())
+    }
+
+    /// Refuses the incomplete upload of `key` if its device's other ones exceed their share of the memory.
+    fn check_device_share(&self, key: Key) -> Result<(), Reply> {
+        let get_caller = |job: &Job| job.waiters.compute_options().flow.caller;
+        let caller = get_caller(self.jobs.get_job(key));
+        let uploads = (self.jobs.iter_jobs()).filter_map(|(other_key, job)| match &job.phase {
+            Phase::Uploading {
+                step: UploadStep::FetchingBlobs(fetch),
+                ..
+            } if other_key != key && get_caller(job) == caller => Some(fetch),
+            _ => None,
+        });
+        Ok(self.inputs.check_device_share(uploads)?)
     }
 
     /// Ends a failed upload. `missing-blob` is withheld while another node's devices may supply

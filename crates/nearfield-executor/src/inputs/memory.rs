@@ -17,7 +17,7 @@ const CACHE_ENTRY_BYTES: u64 = 256;
 #[derive(Debug)]
 pub(super) struct MemoryBudget {
     used_bytes: AtomicU64,
-    capacity_bytes: u64,
+    pub capacity_bytes: u64,
 }
 
 impl MemoryBudget {

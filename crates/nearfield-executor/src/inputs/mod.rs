@@ -146,6 +146,21 @@ impl InputStore {
         self.budget.get_used_bytes() + self.fetcher.get_reserved_bytes()
     }
 
+    /// Fails if one device's incomplete `uploads` hold over half of the budget. They hold their complete
+    /// parts for as long as its link needs for the rest.
+    pub fn check_device_share<'a>(
+        &self,
+        uploads: impl Iterator<Item = &'a BlobFetch>,
+    ) -> Result<(), Refusal> {
+        let lengths =
+            uploads.map(|fetch| (fetch.inputs.params.len() + fetch.inputs.blob_bytes) as u64);
+        let share_bytes = self.budget.capacity_bytes / 2;
+        match self.budget.get_used_bytes() > share_bytes && lengths.sum::<u64>() > share_bytes {
+            true => Err(Refusal::NoInputMemory),
+            false => Ok(()),
+        }
+    }
+
     /// Keeps the usable part of a job's attachments, so that no upload pulls it again.
     pub fn cache_valid_blobs<'a>(
         &mut self,
@@ -257,10 +272,23 @@ impl InputStore {
         let content = self.cache.get(&reference.sha256).cloned();
         if content.is_none() {
             let (digest, length) = (reference.sha256, reference.length.into());
-            let sources = waiters.iter_sources();
-            (self.fetcher).start(now, key, digest, length, sources, &mut send_to(out));
+            self.start_fetch(now, key, digest, length, waiters, out);
         }
         Ok(content)
+    }
+
+    fn start_fetch(
+        &mut self,
+        now: Time,
+        key: Key,
+        digest: Sha256Digest,
+        max_length: u64,
+        waiters: &Waiters,
+        out: &mut impl Outbox,
+    ) {
+        let sources = waiters.iter_sources();
+        (self.fetcher).start(now, key, digest, max_length, sources, &mut send_to(out));
+        (self.fetcher).set_caller(&key, waiters.compute_options().flow.caller);
     }
 
     /// Takes pending blobs from the cache, and starts to pull as many of the others as it may.
@@ -283,8 +311,7 @@ impl InputStore {
                 fetch.inputs.add_blob(digest, content.clone())?;
             } else {
                 fetch.active_count += 1;
-                let (length, sources) = (MAX_BLOB_BYTES as u64, waiters.iter_sources());
-                (self.fetcher).start(now, key, digest, length, sources, &mut send_to(out));
+                self.start_fetch(now, key, digest, MAX_BLOB_BYTES as u64, waiters, out);
             }
         }
         Ok(())

@@ -1,5 +1,7 @@
 //! Large parameters, blobs and large results.
 
+use nearfield_executor::ComputeSettings;
+use nearfield_wire::limits::MAX_BLOB_BYTES;
 use nearfield_wire::link::{RangeRequest, TransferMessage};
 use nearfield_wire::{BlobReference, ErrorCode, Identity, Sha256Digest, compute_sha256};
 
@@ -193,37 +195,57 @@ fn large_parameters_are_not_claimed_until_a_task_has_parsed_them() {
     assert_eq!(cluster.hosts[0].upload_count, 1);
 }
 
-mod known_issues {
-    use nearfield_wire::limits::MAX_BLOB_BYTES;
-
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "another device got busy")]
-    fn uploads_of_a_slow_device_leave_memory_for_another_device() {
-        let mut cluster = Cluster::with_slots(16);
-        cluster.hosts[0].are_uploads_paused = true;
-        for digest in (0..8).map(|byte| [byte; 32]) {
-            cluster.hosts[0]
-                .blobs
-                .insert(digest, Some(vec![0; MAX_BLOB_BYTES]));
-            cluster.send_call(0, &create_blob_identity(&[digest]), Call::new());
-        }
-        cluster.hosts[0].serve_range_requests();
-        cluster.advance_time(100);
-
-        let identity = create_blob_identity(&[offer_blob(&mut cluster, &[1; 300_000])]);
-        let token = cluster.send_call(
-            0,
-            &identity,
-            Call {
-                caller: 2,
-                ..Call::new()
-            },
-        );
-        assert_eq!(cluster.get_reply(token), None);
-        cluster.hosts[0].serve_range_requests();
-        cluster.advance_time(100);
-        assert_ne!(cluster.get_reply(token), BUSY, "another device got busy");
+#[test]
+fn uploads_of_a_slow_device_leave_memory_for_another_device() {
+    let mut cluster = Cluster::with_slots(16);
+    cluster.hosts[0].are_uploads_paused = true;
+    for digest in (0..8).map(|byte| [byte; 32]) {
+        cluster.hosts[0]
+            .blobs
+            .insert(digest, Some(vec![0; MAX_BLOB_BYTES]));
+        cluster.send_call(0, &create_blob_identity(&[digest]), Call::new());
     }
+    cluster.hosts[0].serve_range_requests();
+    cluster.advance_time(100);
+
+    let identity = create_blob_identity(&[offer_blob(&mut cluster, &[1; 300_000])]);
+    let token = cluster.send_call(
+        0,
+        &identity,
+        Call {
+            caller: 2,
+            ..Call::new()
+        },
+    );
+    assert_eq!(cluster.get_reply(token), None);
+    cluster.hosts[0].serve_range_requests();
+    cluster.advance_time(100);
+    assert_ne!(cluster.get_reply(token), BUSY, "another device got busy");
+}
+
+#[test]
+fn complete_blobs_of_incomplete_uploads_leave_memory_for_another_device() {
+    let mut cluster = Cluster::with_settings(ComputeSettings {
+        slots: 16,
+        input_memory_bytes: 1_050_000,
+        ..ComputeSettings::default()
+    });
+    cluster.hosts[0].blobs.insert([7; 32], None);
+    for byte in 0..10 {
+        let digests = [[7; 32], offer_blob(&mut cluster, &[byte; 100_000])];
+        cluster.send_call(0, &create_blob_identity(&digests), Call::new());
+    }
+    let identity = create_blob_identity(&[offer_blob(&mut cluster, &[10; 300_000])]);
+    let token = cluster.send_call(
+        0,
+        &identity,
+        Call {
+            caller: 2,
+            ..Call::new()
+        },
+    );
+    assert_eq!(
+        (cluster.get_reply(token), cluster.count_executions()),
+        (None, 1)
+    );
 }

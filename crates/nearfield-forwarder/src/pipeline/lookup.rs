@@ -141,6 +141,7 @@ impl<O: Observer> Forwarder<O> {
         }
         let upload_bytes: usize = uploads.iter().map(|(_, content)| content.len()).sum();
         let new_bytes = upload_bytes
+            + uploads.len() * Upload::OVERHEAD_BYTES
             + if pending.is_some() {
                 0
             } else {

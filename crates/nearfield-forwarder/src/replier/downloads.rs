@@ -256,6 +256,7 @@ impl<O: Observer> Replier<O> {
     ) {
         let reader = match waiter.face.is_device() {
             true => Reader {
+                caller: waiter.caller,
                 deadline: waiter.deadline,
             },
             false => Reader::default(),

@@ -9,6 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use nearfield_wire::transfer::{Charge, MemoryShares};
 use nearfield_wire::{FaceId, Failure, Outbox, Sha256Digest, Time, Trace};
 
 use super::{Replier, Reply, Request};
@@ -56,7 +57,8 @@ impl LargeResult {
 
 #[derive(Debug)]
 pub struct PacedReplies {
-    queue: VecDeque<(LargeResult, Vec<Waiter>)>,
+    queue: VecDeque<(LargeResult, Vec<Waiter>, Charge)>,
+    shares: MemoryShares<()>,
     /// The faces whose send queue holds a copy, each with the time of its last copy, oldest first.
     readers: Vec<(FaceId, Time)>,
     pub held_bytes: usize,
@@ -68,6 +70,7 @@ impl PacedReplies {
     pub fn new(capacity_bytes: usize) -> Self {
         Self {
             queue: VecDeque::new(),
+            shares: MemoryShares::default(),
             readers: Vec::new(),
             held_bytes: 0,
             capacity_bytes,
@@ -108,19 +111,43 @@ impl<O: Observer> Replier<O> {
     ) {
         let paced = &mut self.paced;
         let is_same = |result: &LargeResult| result.sha256 == *sha256 && result.is_for(request);
-        if let Some((_, waiters)) = paced.queue.iter_mut().rfind(|(result, _)| is_same(result)) {
+        if let Some((_, waiters, _)) = paced.queue.iter_mut().rfind(|(result, ..)| is_same(result))
+        {
             if waiters.len() >= MAX_WAITERS {
                 return self.refuse_large_result(now, waiter, request, out);
             }
             return waiters.push(waiter);
         }
-        if paced.held_bytes + content.len() > paced.capacity_bytes {
+        let (length, free_bytes) = (
+            content.len() as u64,
+            paced.capacity_bytes - paced.held_bytes,
+        );
+        let Some(evictions) =
+            (paced.shares).select_evictions(waiter.caller, length, free_bytes as u64)
+        else {
             return self.refuse_large_result(now, waiter, request, out);
+        };
+        for (charge, ()) in evictions {
+            self.evict_paced_reply(now, charge, out);
         }
+        let paced = &mut self.paced;
+        let charge = paced.shares.insert(waiter.caller, (), length);
         let result = LargeResult::new(request, sha256, content);
         paced.held_bytes += content.len();
-        paced.queue.push_back((result, vec![waiter]));
+        paced.queue.push_back((result, vec![waiter], charge));
         paced.next_time = paced.next_time.min(now);
+    }
+
+    fn evict_paced_reply(&mut self, now: Time, charge: Charge, out: &mut impl Outbox) {
+        let paced = &mut self.paced;
+        let index = paced.queue.iter().rposition(|entry| entry.2 == charge);
+        let entry = index.and_then(|index| paced.queue.remove(index));
+        let (result, waiters, _) = entry.expect("a charged result is queued");
+        paced.held_bytes -= result.content.len();
+        paced.shares.remove(charge);
+        for waiter in waiters {
+            self.refuse_large_result(now, waiter, result.get_request(), out);
+        }
     }
 
     /// When [`Self::send_paced_replies`] is due.
@@ -137,7 +164,7 @@ impl<O: Observer> Replier<O> {
         } else {
             0
         };
-        for (result, waiters) in std::mem::take(&mut self.paced.queue) {
+        for (result, waiters, charge) in std::mem::take(&mut self.paced.queue) {
             let mut remaining = Vec::with_capacity(waiters.len());
             for waiter in waiters {
                 let Some(face) = waiter.face.id.filter(|_| waiter.face.is_open.get()) else {
@@ -164,8 +191,9 @@ impl<O: Observer> Replier<O> {
             }
             if remaining.is_empty() {
                 self.paced.held_bytes -= result.content.len();
+                self.paced.shares.remove(charge);
             } else {
-                self.paced.queue.push_back((result, remaining));
+                self.paced.queue.push_back((result, remaining, charge));
             }
         }
         self.paced.next_time = Time::MAX;
@@ -178,7 +206,7 @@ impl<O: Observer> Replier<O> {
 
     pub fn fail_paced_replies(&mut self, now: Time, failure: &Failure, out: &mut impl Outbox) {
         let empty = PacedReplies::new(self.paced.capacity_bytes);
-        for (result, waiters) in std::mem::replace(&mut self.paced, empty).queue {
+        for (result, waiters, _) in std::mem::replace(&mut self.paced, empty).queue {
             for waiter in waiters {
                 self.write_reply(
                     now,

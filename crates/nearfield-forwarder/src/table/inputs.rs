@@ -32,10 +32,13 @@ pub struct Upload {
 }
 
 impl Upload {
+    /// What an upload is charged on top of its content, for its table entry and its allocation.
+    pub const OVERHEAD_BYTES: usize = 256;
+
     pub fn get_usage(&self) -> Usage {
         Usage {
             requests: 0,
-            bytes: self.content.len(),
+            bytes: Self::OVERHEAD_BYTES + self.content.len(),
         }
     }
 }

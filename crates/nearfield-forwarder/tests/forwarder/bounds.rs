@@ -68,6 +68,16 @@ fn blobs_count_once_towards_the_byte_limit() {
 }
 
 #[test]
+fn tiny_blobs_count_with_their_overhead() {
+    let (mut network, zone) =
+        create_configured_zone(1, 1, |config| config.limits.max_device_bytes = 100_000);
+    let blobs =
+        Vec::from_iter((0..4096_u16).map(|index| Bytes::from(index.to_be_bytes().to_vec())));
+    let reply = network.submit_local(zone.edges[0], &encode_params(1), &blobs);
+    assert!(reply.is_some_and(|reply| reply.unwrap_err().message.contains("max_device_bytes")));
+}
+
+#[test]
 fn device_that_never_reads_is_disconnected_and_delays_nobody() {
     let (mut network, zone) = create_configured_zone(1, 1, |config| {
         config.limits.max_device_queue_bytes = 100_000

@@ -3,8 +3,6 @@
 use nearfield_wire::tlv::{self, types};
 use nearfield_wire::{Content, ErrorCode, InterestFlags};
 
-use crate::blobs::create_content;
-use crate::large_results::send_large_result;
 use crate::network::{Network, NodeId};
 use crate::peers::*;
 
@@ -19,26 +17,6 @@ fn assert_standard_packets(network: &mut Network, device: NodeId) {
             .all(|&length| length <= STANDARD_PACKET_BYTES),
         "a packet would close a forwarder's face: {lengths:?} bytes"
     );
-}
-
-#[test]
-#[should_panic(expected = "another device got busy")]
-fn downloads_of_a_slow_device_leave_memory_for_another_device() {
-    let (mut network, zone) = create_configured_zone(1, 1, |config| {
-        config.limits.max_transfer_bytes = 1_000_000;
-        config.limits.max_device_bytes = 500_000;
-    });
-    let other_device = network.add_devices(&zone, 1)[0];
-    let devices = [zone.devices[0]; 4].into_iter().chain([other_device]);
-    for (id, device) in devices.enumerate() {
-        network.send_call(device, &Call::new(id));
-        for job in network.take_jobs(&zone.computes) {
-            send_large_result(&mut network, &job, &create_content(240_000 + id));
-        }
-        network.advance_ms(200);
-    }
-    let reply = expect_one(network.take_replies(other_device));
-    assert_ne!(reply, Err(ErrorCode::Busy), "another device got busy");
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Transfers of a device whose link is slow.
 
-use nearfield_wire::Endpoint;
 use nearfield_wire::link::LinkMessage;
+use nearfield_wire::{Endpoint, ErrorCode};
 
 use crate::blobs::{create_content, start_upload};
 use crate::large_results::send_large_result;
@@ -78,4 +78,48 @@ fn result_is_held_for_a_device_that_is_receiving_until_its_deadline() {
             expected_bytes
         );
     }
+}
+
+#[test]
+fn downloads_of_a_slow_device_leave_memory_for_another_device() {
+    let (mut network, zone) = create_configured_zone(1, 1, |config| {
+        config.limits.max_transfer_bytes = 1_000_000;
+        config.limits.max_device_bytes = 500_000;
+    });
+    let other_device = network.add_devices(&zone, 1)[0];
+    let devices = [zone.devices[0]; 4].into_iter().chain([other_device]);
+    for (id, device) in devices.enumerate() {
+        network.send_call(device, &Call::new(id));
+        for job in network.take_jobs(&zone.computes) {
+            send_large_result(&mut network, &job, &create_content(240_000 + id));
+        }
+        network.advance_ms(200);
+    }
+    let reply = expect_one(network.take_replies(other_device));
+    assert_ne!(reply, Err(ErrorCode::Busy), "another device got busy");
+}
+
+#[test]
+fn results_of_a_slow_stock_client_leave_memory_for_another() {
+    let (mut network, zone) =
+        create_configured_zone(1, 1, |config| config.limits.max_transfer_bytes = 2_000_000);
+    let other_device = network.add_devices(&zone, 1)[0];
+    network.set_paused(zone.devices[0], true);
+    let devices = [zone.devices[0]; 4].into_iter().chain([other_device]);
+    for (id, device) in devices.enumerate() {
+        network.send_call(device, &Call::new_stock(encode_params(id)));
+        let job = expect_one(network.take_jobs(&zone.computes));
+        send_large_result(&mut network, &job, &create_content(600_000 + id));
+        network.advance_ms(10);
+    }
+    assert!(network.take_replies(other_device) == [Ok(create_content(600_004).to_vec())]);
+
+    network.set_paused(zone.devices[0], false);
+    network.advance_ms(10);
+    let replies = network.take_replies(zone.devices[0]);
+    assert!(matches!(
+        replies[..],
+        [Ok(_), Err(ErrorCode::Busy), Ok(_), Ok(_)]
+    ));
+    network.assert_tables_empty();
 }

@@ -4,11 +4,12 @@ use std::borrow::Cow;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
-use nearfield_wire::{Channel, Endpoint, FaceId, Outbox, Peer, Time};
+use nearfield_wire::{Channel, Endpoint, FaceId, Outbox, Peer, Role, Time, compute_caller_id};
 use tokio::io::{AsyncRead, ReadBuf};
 
 use super::Links;
 use super::framer::{self, Framer, FramerEvent};
+use super::partial_frames::PartialFrameUsage;
 use super::slow_frames::SlowFrameDetector;
 use super::timer::Timer;
 use crate::yielding_stream::BYTES_PER_TURN;
@@ -19,14 +20,15 @@ pub(super) struct Core<E> {
     pub links: Links,
     pub timer: Timer,
     read_buffer: Box<[u8]>,
-    /// The bytes of incomplete frames, over all faces.
-    partial_frame_bytes: usize,
+    partial_frames: PartialFrameUsage,
 }
 
 /// The reading side of one face.
 pub(super) struct FaceInput {
     pub face: FaceId,
     is_node: bool,
+    /// Set if the peer is a device.
+    caller: Option<u64>,
     /// The endpoint has received a frame, which follows the peer's preamble.
     pub has_endpoint_frame: bool,
     framer: Framer,
@@ -41,7 +43,7 @@ impl<E: Endpoint> Core<E> {
             links: Links::default(),
             timer: Timer::new(),
             read_buffer: vec![0; BYTES_PER_TURN].into(),
-            partial_frame_bytes: 0,
+            partial_frames: PartialFrameUsage::default(),
         }
     }
 
@@ -62,6 +64,8 @@ impl<E: Endpoint> Core<E> {
         FaceInput {
             face,
             is_node,
+            caller: matches!(peer.role, Role::Device | Role::Admin)
+                .then(|| compute_caller_id(&peer.name)),
             has_endpoint_frame: false,
             framer: Framer::new(is_node),
             slow_frames: SlowFrameDetector::default(),
@@ -70,7 +74,7 @@ impl<E: Endpoint> Core<E> {
     }
 
     pub fn close_face(&mut self, input: &FaceInput) {
-        self.partial_frame_bytes -= input.framer.get_partial_bytes();
+        (self.partial_frames).record_change(input.caller, input.framer.get_partial_bytes(), 0);
         self.links.remove_after_flush(input.face);
         (self.endpoint).handle_close(read_clock(), input.face, &mut self.links);
     }
@@ -85,6 +89,7 @@ impl<E: Endpoint> Core<E> {
         let FaceInput {
             face,
             is_node,
+            caller,
             ref mut has_endpoint_frame,
             ref mut framer,
             ref mut slow_frames,
@@ -94,7 +99,7 @@ impl<E: Endpoint> Core<E> {
             endpoint,
             links,
             read_buffer,
-            partial_frame_bytes,
+            partial_frames,
             ..
         } = self;
         links.register_task(face, context.waker());
@@ -138,7 +143,10 @@ impl<E: Endpoint> Core<E> {
                 }),
             }
         };
-        framer.split_frames(input.filled(), arrival, partial_frame_bytes, handle_event);
+        let old_bytes = framer.get_partial_bytes();
+        let mut used_bytes = partial_frames.get_used_bytes(caller);
+        framer.split_frames(input.filled(), arrival, &mut used_bytes, handle_event);
+        partial_frames.record_change(caller, old_bytes, framer.get_partial_bytes());
         (links.input_delay, links.read_delay) = Default::default();
         // TLS returns nothing of an incomplete record.
         let is_inside_record =

@@ -7,8 +7,8 @@ use nearfield_wire::{Channel, ErrorCode, Failure, Nack, Packet, Signature, Time,
 
 use crate::yielding_stream::{BYTES_PER_TURN, grow_buffer};
 
-/// The most that all faces together buffer of incomplete frames before large ones are refused.
-const MAX_PARTIAL_BYTES: usize = 256 << 20;
+/// The most that all devices, or all nodes, buffer of incomplete frames before large ones are refused.
+pub(super) const MAX_PARTIAL_BYTES: usize = 256 << 20;
 /// The limit for a node's control message, which may hold a whole map or a controller's whole log.
 const MAX_CONTROL_FRAME_BYTES: usize = 256 << 20;
 /// Replaces `MAX_PARTIAL_BYTES` for those. A starting controller reads four peers' logs at once.

@@ -6,6 +6,7 @@ mod framer;
 mod links;
 #[cfg(feature = "server")]
 mod node;
+mod partial_frames;
 mod redial;
 mod slow_frames;
 mod timer;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use crate::link::{RangeRequest, Segment, TransferMessage};
 use crate::transfer::assembly::{Assembly, WorkSpawner};
-use crate::transfer::{MAX_UNASSEMBLED_BYTES, REFILL_BYTES, ReceiveWindow, WINDOW_BYTES};
+use crate::transfer::{Charge, MAX_UNASSEMBLED_BYTES, REFILL_BYTES, ReceiveWindow, WINDOW_BYTES};
 use crate::{Sha256Digest, Time};
 
 /// Why a fetch failed.
@@ -58,6 +58,9 @@ pub(crate) struct Fetch<L> {
     pub transfer: Option<Transfer<L>>,
     /// Known, and reserved in the fetcher's budget, from the first segment.
     pub total_length: Option<u64>,
+    pub caller: u64,
+    /// Present with `total_length`.
+    pub charge: Option<Charge>,
     pub last_advance: Time,
     /// Reported if the sources run out.
     pub final_error: FetchError,
@@ -75,6 +78,8 @@ impl<L: Copy> Fetch<L> {
             sources,
             transfer: None,
             total_length: None,
+            caller: 0,
+            charge: None,
             last_advance: now,
             final_error: FetchError::Missing,
             discard_count: 0,

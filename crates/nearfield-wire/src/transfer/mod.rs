@@ -19,6 +19,7 @@ mod activity;
 mod assembly;
 mod fetch;
 mod fetcher;
+mod shares;
 mod source;
 mod window;
 
@@ -28,6 +29,7 @@ pub use activity::{ActivityLimiter, LinkActivity};
 pub use assembly::WorkSpawner;
 pub use fetch::FetchError;
 pub use fetcher::{FetchEvent, Fetcher};
+pub use shares::{Charge, MemoryShares};
 pub use source::{Offers, Reader, serve_range};
 pub use window::ReceiveWindow;
 

@@ -1,13 +1,15 @@
 //! The serving side of a transfer.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 
 use crate::link::{RangeRequest, Segment, TransferMessage};
-use crate::transfer::{IDLE_TIMEOUT, SEGMENT_BYTES, STALL_TIMEOUT, WINDOW_BYTES};
+use crate::transfer::{
+    Charge, IDLE_TIMEOUT, MemoryShares, SEGMENT_BYTES, STALL_TIMEOUT, WINDOW_BYTES,
+};
 use crate::{Sha256Digest, Time};
 
 /// Answers `request` with segments of `content`, or with [`TransferMessage::Missing`] if `content`
@@ -57,6 +59,7 @@ pub struct Offers<L> {
     contents: BTreeMap<Sha256Digest, SharedContent>,
     held_bytes: u64,
     capacity_bytes: u64,
+    shares: MemoryShares<Sha256Digest>,
     next_sweep: Option<Time>,
 }
 
@@ -70,6 +73,8 @@ fn get_key_range<L: Copy>(link: L) -> RangeInclusive<OfferKey<L>> {
 /// The device for which an offer holds its content. The default stands for every node.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Reader {
+    /// Content is charged to its first reader.
+    pub caller: u64,
     /// The call's deadline, after which only a request renews the offer.
     pub deadline: Time,
 }
@@ -84,6 +89,7 @@ struct Offer {
 struct SharedContent {
     bytes: Bytes,
     offer_count: usize,
+    charge: Charge,
 }
 
 impl<L: Copy + Ord> Offers<L> {
@@ -94,6 +100,7 @@ impl<L: Copy + Ord> Offers<L> {
             contents: BTreeMap::new(),
             held_bytes: 0,
             capacity_bytes,
+            shares: MemoryShares::default(),
             next_sweep: None,
         }
     }
@@ -111,7 +118,8 @@ impl<L: Copy + Ord> Offers<L> {
         self.insert_for_reader(now, (link, token, digest), content, Reader::default())
     }
 
-    /// Like [`Offers::insert`], for a device.
+    /// Like [`Offers::insert`], for a device. If the table is full, it may
+    /// [evict](MemoryShares::select_evictions) the content of other devices.
     #[must_use = "a refused offer needs a busy reply"]
     pub fn insert_for_reader(
         &mut self,
@@ -120,16 +128,18 @@ impl<L: Copy + Ord> Offers<L> {
         content: &Bytes,
         reader: Reader,
     ) -> bool {
+        let length = content.len() as u64;
+        if !self.contents.contains_key(&digest) && !self.try_free_memory(reader.caller, length) {
+            return false;
+        }
         let shared = match self.contents.entry(digest) {
             Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(_) if self.held_bytes + content.len() as u64 > self.capacity_bytes => {
-                return false;
-            }
             Entry::Vacant(entry) => {
-                self.held_bytes += content.len() as u64;
+                self.held_bytes += length;
                 entry.insert(SharedContent {
                     bytes: content.clone(),
                     offer_count: 0,
+                    charge: self.shares.insert(reader.caller, digest, length),
                 })
             }
         };
@@ -212,6 +222,21 @@ impl<L: Copy + Ord> Offers<L> {
         self.held_bytes
     }
 
+    fn try_free_memory(&mut self, caller: u64, length: u64) -> bool {
+        let free_bytes = self.capacity_bytes - self.held_bytes;
+        let Some(evictions) = self.shares.select_evictions(caller, length, free_bytes) else {
+            return false;
+        };
+        if !evictions.is_empty() {
+            let digests = BTreeSet::from_iter(evictions.into_iter().map(|(_, digest)| digest));
+            let keys = self.offers.keys().filter(|key| digests.contains(&key.2));
+            for key in Vec::from_iter(keys.copied()) {
+                self.remove(key);
+            }
+        }
+        true
+    }
+
     fn remove(&mut self, key: OfferKey<L>) {
         self.offers.remove(&key);
         let Entry::Occupied(mut shared) = self.contents.entry(key.2) else {
@@ -219,6 +244,7 @@ impl<L: Copy + Ord> Offers<L> {
         };
         shared.get_mut().offer_count -= 1;
         if shared.get().offer_count == 0 {
+            self.shares.remove(shared.get().charge);
             self.held_bytes -= shared.remove().bytes.len() as u64;
         }
     }

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use crate::limits::{MAX_BLOB_BYTES, PROGRESS_INTERVAL};
 use crate::link::{CloseReason, TransferMessage};
 use crate::transfer::fetch::{Fetch, FetchError};
-use crate::transfer::{IDLE_TIMEOUT, STALL_TIMEOUT, WorkSpawner};
+use crate::transfer::{IDLE_TIMEOUT, MemoryShares, STALL_TIMEOUT, WorkSpawner};
 use crate::{Sha256Digest, Time};
 
 /// How often fetches are checked for a stall.
@@ -54,6 +54,7 @@ pub struct Fetcher<L, K> {
     next_transfer_id: u64,
     reserved_bytes: u64,
     capacity_bytes: u64,
+    shares: MemoryShares<(K, Sha256Digest)>,
     next_sweep: Option<Time>,
     spawner: Option<WorkSpawner>,
     restarts_stalled_transfers: bool,
@@ -72,6 +73,7 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
             next_transfer_id: 0,
             reserved_bytes: 0,
             capacity_bytes,
+            shares: MemoryShares::default(),
             next_sweep: None,
             spawner,
             restarts_stalled_transfers: true,
@@ -129,6 +131,14 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
         self.fetches.insert(id.clone(), fetch);
         self.schedule_sweep(now + STALL_TIMEOUT);
         self.open_transfer(now, &id, send);
+    }
+
+    /// Charges the fetches of `key` that have had no segment to `caller`. If the budget is full, they may
+    /// [evict](MemoryShares::select_evictions) those of other callers.
+    pub fn set_caller(&mut self, key: &K, caller: u64) {
+        for id in self.list_fetches(key) {
+            self.get_fetch(&id).caller = caller;
+        }
     }
 
     /// Adds `extra_bytes` to the window of every fetch of `key`. No router may relay its transfers.
@@ -329,11 +339,8 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
         send: &mut impl FnMut(L, TransferMessage<'_>),
     ) {
         self.close_transfer(id, CloseReason::Finished, send);
-        self.reserved_bytes -= self
-            .fetches
-            .remove(id)
-            .and_then(|fetch| fetch.total_length)
-            .unwrap_or(0);
+        self.release_memory(id);
+        self.fetches.remove(id);
     }
 
     fn get_fetch(&mut self, id: &(K, Sha256Digest)) -> &mut Fetch<L> {

@@ -34,19 +34,48 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
         if !fetch.is_continued_by(segment) {
             return self.discard_content(now, id, FetchError::Corrupt, send);
         }
-        if fetch.total_length.is_none() {
-            if self.reserved_bytes + length > self.capacity_bytes {
-                return self.finish_fetch(id, Err(FetchError::OutOfMemory { length }), send);
-            }
-            self.reserved_bytes += length;
-            fetch.total_length = Some(length);
+        if fetch.total_length.is_none() && !self.try_reserve_memory(&id, length, send) {
+            return self.finish_fetch(id, Err(FetchError::OutOfMemory { length }), send);
         }
+        let fetch = self.fetches.get_mut(&id).expect("the fetch is running");
         fetch.append_segment(now, segment, self.spawner.as_ref());
         if !fetch.is_fully_received() {
             let key = id.0.clone();
             self.events.push_back(FetchEvent::Advanced { key });
         }
         self.continue_fetch(now, id, send);
+    }
+
+    fn try_reserve_memory(
+        &mut self,
+        id: &(K, Sha256Digest),
+        length: u64,
+        send: &mut impl FnMut(L, TransferMessage<'_>),
+    ) -> bool {
+        let (caller, free_bytes) = (
+            self.get_fetch(id).caller,
+            self.capacity_bytes - self.reserved_bytes,
+        );
+        let Some(evictions) = self.shares.select_evictions(caller, length, free_bytes) else {
+            return false;
+        };
+        for (_, evicted_id) in evictions {
+            let length = self.get_fetch(&evicted_id).total_length.unwrap_or(0);
+            self.finish_fetch(evicted_id, Err(FetchError::OutOfMemory { length }), send);
+        }
+        self.reserved_bytes += length;
+        let charge = self.shares.insert(caller, id.clone(), length);
+        let fetch = self.get_fetch(id);
+        (fetch.total_length, fetch.charge) = (Some(length), Some(charge));
+        true
+    }
+
+    pub(super) fn release_memory(&mut self, id: &(K, Sha256Digest)) {
+        let fetch = self.get_fetch(id);
+        if let Some((length, charge)) = fetch.total_length.take().zip(fetch.charge.take()) {
+            self.reserved_bytes -= length;
+            self.shares.remove(charge);
+        }
     }
 
     /// Verifies complete content, or requests more unless the assembly is behind.
@@ -75,8 +104,8 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
         error: FetchError,
         send: &mut impl FnMut(L, TransferMessage<'_>),
     ) {
+        self.release_memory(&id);
         let fetch = self.fetches.get_mut(&id).expect("the fetch is running");
-        self.reserved_bytes -= fetch.total_length.take().unwrap_or(0);
         fetch.discard_content();
         fetch.final_error = error;
         fetch.discard_count += 1;
