@@ -120,6 +120,8 @@ pub(crate) struct Waiters {
     entries: SmallVec<[Waiter; 1]>,
     /// The flow of a call that asked for `detach`. It outlives that call's face.
     detached_flow: Option<Flow>,
+    /// Another device has also asked for `detach`, or has shared a call that did.
+    is_detached_shared: bool,
     /// The depth and the trace of that call.
     detached_depth: u8,
     detached_traceparent: Option<Box<Traceparent>>,
@@ -268,13 +270,14 @@ impl Waiters {
 
     /// Returns whether no device but `caller` has requested the work.
     pub fn is_requested_only_by(&self, caller: u64) -> bool {
-        self.detached_flow.is_none_or(|flow| flow.caller == caller)
+        !self.has_other_detached_caller(Some(caller))
             && self.iter_calls().all(|waiter| waiter.is_only_for(caller))
     }
 
     /// Returns whether the job is detached for a device other than `caller`. `None` is every device.
     pub fn has_other_detached_caller(&self, caller: Option<u64>) -> bool {
-        (self.detached_flow.zip(caller)).is_some_and(|(flow, caller)| flow.caller != caller)
+        (self.detached_flow.zip(caller))
+            .is_some_and(|(flow, caller)| flow.caller != caller || self.is_detached_shared)
     }
 
     /// Detaches a job that has no waiter, on behalf of the device that submitted it.
@@ -294,6 +297,7 @@ impl Waiters {
     /// Forgets the detached calls that are no longer waiters.
     pub fn reset_detached_flow(&mut self) {
         (self.detached_flow, self.detached_traceparent) = (None, None);
+        self.is_detached_shared = false;
         self.record_detached_flow();
     }
 
@@ -305,6 +309,11 @@ impl Waiters {
             let traceparent = call.traceparent.clone();
             (self.detached_flow, self.detached_depth) = (Some(call.get_flow()), call.depth);
             self.detached_traceparent = traceparent;
+        }
+        if let Some(Flow { caller, .. }) = self.detached_flow {
+            let is_shared =
+                (self.iter_calls().filter(is_detached)).any(|call| !call.is_only_for(caller));
+            self.is_detached_shared |= is_shared;
         }
     }
 }

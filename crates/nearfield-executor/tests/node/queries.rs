@@ -1,7 +1,7 @@
 //! Lookups and cancellations, sent to a node other than the one that has the work.
 
 use nearfield_wire::link::RequestState;
-use nearfield_wire::{ErrorCode, Identity, InterestFlags, Method};
+use nearfield_wire::{Endpoint, ErrorCode, Identity, InterestFlags, Method};
 
 use crate::cluster::*;
 
@@ -576,6 +576,23 @@ fn submitted_job_is_queued_between_its_transient_errors() {
         look_up(&mut cluster, &identity),
         Some(Reply::Status(RequestState::Queued, None))
     );
+}
+
+#[test]
+fn second_detached_caller_forbids_a_cancellation_after_its_face_has_closed() {
+    let (mut cluster, _) = create_busy_cluster();
+    for caller in [1, 2] {
+        let call = Call {
+            caller,
+            ..Call::new().with_flags(InterestFlags::DETACH)
+        };
+        cluster.send_call(0, &create_plain_identity(4), call);
+    }
+    let host = &mut cluster.hosts[0];
+    let face = cluster.network.ensure_face(0, ROUTER);
+    host.node.handle_close(cluster.now, face, &mut host.out);
+    let cancel = send_cancel(&mut cluster, 4, 1, InterestFlags::empty());
+    assert_eq!(cluster.get_reply(cancel), Some(FORBIDDEN));
 }
 
 #[test]
