@@ -17,6 +17,11 @@ impl<O: Observer> Forwarder<O> {
     /// already asked for. It empties the whole content store.
     pub fn clear_cached_results(&mut self, function: &FunctionName) {
         self.content_store.clear();
+        self.invalidate_entries(function);
+    }
+
+    /// Ensures that no later request for `function` gets a reply that this router has already asked for.
+    pub fn invalidate_entries(&mut self, function: &FunctionName) {
         for id in self.list_all_entries() {
             let entry = self.pit.get_mut(id);
             if entry.target.function == *function {

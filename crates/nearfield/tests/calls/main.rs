@@ -8,6 +8,7 @@ mod known_issues;
 mod lifetime;
 mod lineage;
 mod references;
+mod resets;
 mod scheduling;
 mod submissions;
 mod support;

@@ -205,44 +205,43 @@ impl ControllerClient {
     }
 
     /// Asks each tier after the one that could refill its caches.
-    ///
-    /// Zone routers are asked twice. One that has been cleared can still merge a request into an
-    /// older entry of one that has not, and then cache the deleted result. After the first round
-    /// no such entry accepts a request.
     async fn list_unconfirmed_nodes(&self, function: &str, map: &ClusterMap) -> Vec<String> {
         let unlisted_nodes = map
             .get_nodes()
             .iter()
             .filter(|node| self.config.find_node(&node.name).is_none() && !node.records.is_empty());
         let mut names = Vec::from_iter(unlisted_nodes.map(|node| node.name.clone()));
-        let body = serde_json::json!({"function": function});
-        for role in [
-            Role::Compute,
-            Role::ZoneRouter,
-            Role::ZoneRouter,
-            Role::Edge,
-        ] {
+        let checks = self.config.list_nodes(Role::Compute).map(async |node| {
+            let has_confirmed = is_removed(map, node)
+                || (self.admin.get_json(node, MAP_VERSION_PATH).await)
+                    .is_ok_and(|version: u64| version >= map.get_version());
+            (!has_confirmed && !is_stopped(node).await).then(|| node.name.clone())
+        });
+        names.extend(join_all(checks).await.into_iter().flatten());
+        names.extend(self.clear_routers(function, false).await);
+        names.sort();
+        names.dedup();
+        names
+    }
+
+    /// Ends the merging into the routers' pending entries of `function`, and unless `keeps_results`
+    /// clears their caches. Returns the running routers that have not confirmed.
+    ///
+    /// Zone routers are asked twice. One that has been cleared can still merge a request into an
+    /// older entry of one that has not, and then cache the deleted result. After the first round
+    /// no such entry accepts a request.
+    pub(super) async fn clear_routers(&self, function: &str, keeps_results: bool) -> Vec<String> {
+        let mut names = Vec::new();
+        let body = serde_json::json!({"function": function, "keeps_results": keeps_results});
+        for role in [Role::ZoneRouter, Role::ZoneRouter, Role::Edge] {
             let checks = self.config.list_nodes(role).map(async |node| {
-                let has_confirmed = if role == Role::Compute {
-                    is_removed(map, node)
-                        || self
-                            .admin
-                            .get_json(node, MAP_VERSION_PATH)
-                            .await
-                            .is_ok_and(|version: u64| version >= map.get_version())
-                } else {
-                    // An unsynchronized router has had no link to a serving node, so its cache is empty.
-                    self.admin
-                        .post_json(node, CLEAR_CACHE_PATH, &body)
-                        .await
-                        .unwrap_or_else(|error| error.is_unsynchronized())
-                };
+                // An unsynchronized router has had no link to a serving node, so its cache is empty.
+                let has_confirmed = (self.admin.post_json(node, CLEAR_CACHE_PATH, &body).await)
+                    .unwrap_or_else(|error| error.is_unsynchronized());
                 (!has_confirmed && !is_stopped(node).await).then(|| node.name.clone())
             });
             names.extend(join_all(checks).await.into_iter().flatten());
         }
-        names.sort();
-        names.dedup();
         names
     }
 

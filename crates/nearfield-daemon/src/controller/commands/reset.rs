@@ -8,9 +8,12 @@ use futures_util::{StreamExt, stream};
 use jiff::Timestamp;
 use nearfield_transport::AdminError;
 use nearfield_wire::config::NodeConfig;
+use nearfield_wire::limits::{PROGRESS_INTERVAL, PROGRESS_TIMEOUT};
 use nearfield_wire::{ErrorCode, Failure, Role, Selector};
+use tokio::time::{Instant, sleep};
 
 use super::ControllerClient;
+use super::client::POLL_INTERVAL;
 use super::delete::{check_selector_names, is_removed};
 use super::functions::pending_jobs::check_job_holders;
 use crate::monitor::inspection::{HAS_RESULT_MESSAGE, InspectRequest, RESET_PATH};
@@ -67,6 +70,7 @@ impl Arguments {
             if count == 0 {
                 check_names().await?;
             }
+            client.invalidate_pending_replies(&selector).await;
             return Ok(format!(
                 "cleared {count} {}",
                 if count == 1 { "request" } else { "requests" }
@@ -78,6 +82,7 @@ impl Arguments {
         if !was_cleared {
             check_names().await?;
         }
+        client.invalidate_pending_replies(&selector).await;
         Ok(if was_cleared {
             "cleared; the next request runs the function"
         } else {
@@ -88,6 +93,16 @@ impl Arguments {
 }
 
 impl ControllerClient {
+    /// Keeps later calls from merging into an entry whose reply is a cleared failure in transit. The
+    /// entries of a router that is cut off end within [`PROGRESS_TIMEOUT`].
+    async fn invalidate_pending_replies(&self, selector: &Selector) {
+        let deadline = Instant::now() + PROGRESS_TIMEOUT + PROGRESS_INTERVAL;
+        let function = selector.function.to_string();
+        while !self.clear_routers(&function, true).await.is_empty() && Instant::now() < deadline {
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
     /// Clears the saved failure or the exhausted attempts of `request` under `version`, or else the
     /// version that a call gets. Returns whether there was anything to clear.
     pub async fn reset_request(

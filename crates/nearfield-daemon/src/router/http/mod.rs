@@ -102,11 +102,17 @@ async fn clear_cache(router: &Router, request: Request) -> Result<Response, Fail
     #[derive(serde::Deserialize)]
     struct ClearCache {
         function: FunctionName,
+        #[serde(default)]
+        keeps_results: bool,
     }
-    let ClearCache { function } = read_json(request).await?;
-    router
-        .reactor
-        .with(|endpoint, _, _| endpoint.forwarder.clear_cached_results(&function));
+    let ClearCache {
+        function,
+        keeps_results,
+    } = read_json(request).await?;
+    router.reactor.with(|endpoint, _, _| match keeps_results {
+        true => endpoint.forwarder.invalidate_entries(&function),
+        false => endpoint.forwarder.clear_cached_results(&function),
+    });
     Ok(create_json_response(StatusCode::OK, &true))
 }
 
