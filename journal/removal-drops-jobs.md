@@ -17,8 +17,7 @@ Both commands ignore jobs that are younger than the command, since a busy cluste
 
 SIGTERM keeps the 30 s limit: that node keeps its shards, and a whole cluster must be able to stop.
 
-One gap remains. Shards move before jobs do. If every holder of a job is removed at once and all of them crash in between, no running
-node knows of the job, and `node remove` succeeds. Starting one of those nodes with its disk hands the job over.
+Shards still moved before their jobs did, which was [fixed later](shards-moved-before-jobs.md).
 
 ## Cost
 

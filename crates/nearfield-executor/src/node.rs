@@ -307,8 +307,8 @@ impl<S: Storage> ComputeNode<S> {
             let executor =
                 self.executor
                     .insert(Executor::new(&self.config, catalog, scheduler, engine));
-            executor.set_map(now, incarnation, map, out);
             executor.load_submissions(now);
+            executor.set_map(now, incarnation, map, out);
             self.peers
                 .iter_faces()
                 .for_each(|(face, peer)| executor.handle_open(now, face, peer, out));

@@ -13,7 +13,9 @@ use crate::job::{Job, Phase, UploadStep, Work};
 use crate::queries::{Purpose, QueryKind, QueryResult};
 use crate::reply::{Refusal, Reply};
 use crate::submission_message::Description;
-use crate::submissions::{Submission, list_replica_faces};
+use crate::submissions::{
+    Submission, connect_to_recipients, find_handover, list_replica_faces, select_handover_quorum,
+};
 use crate::waiters::Waiter;
 
 /// How long a job waits for an outcome that a replica has reported, before it asks again.
@@ -140,12 +142,22 @@ impl<S: Storage> Executor<S> {
         let submission = (self.submissions.find_submission(id)).expect("the copy exists");
         // Earlier acknowledgements may predate a cancellation that this node has missed.
         if submission.announced_at < latest_arrival {
+            let faces = connect_to_recipients(&mut self.engine, key, out);
             submission.send_announcements(now, &faces, (true, epoch), &self.engine, out);
         }
         let required_count = QUORUM - usize::from(self.engine.is_replica(key));
-        let availability = submission.check_replicas(now, &faces, required_count, latest_arrival);
+        // The receivers of a handover may have reported that they have every job.
+        let next_quorum = find_handover(&self.engine, key)
+            .map(|next| select_handover_quorum(&self.engine, next))
+            .filter(|(_, required_count)| *required_count > 0);
+        let (mut availability, mut confirmed_at) = (Ok(()), Some(Time::MAX));
+        for (faces, count) in [(faces, required_count)].into_iter().chain(next_quorum) {
+            availability =
+                availability.and(submission.check_replicas(now, &faces, count, latest_arrival));
+            confirmed_at = confirmed_at.min(submission.find_quorum_time(&faces, count));
+        }
 
-        if let Some(confirmed_at) = submission.find_quorum_time(&faces, required_count) {
+        if let Some(confirmed_at) = confirmed_at {
             let reply = match job.phase {
                 Phase::Running(_) | Phase::Attached(_) => {
                     Reply::Status(RequestState::Running, job.fraction)

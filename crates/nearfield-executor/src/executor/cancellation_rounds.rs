@@ -10,6 +10,7 @@ use super::Executor;
 use crate::job::Phase;
 use crate::queries::{
     Answer, CancellationRequest, Purpose, QueryKind, QueryResult, Round, is_legacy_face,
+    may_miss_submission,
 };
 use crate::reply::Reply;
 use crate::waiters::Waiter;
@@ -73,7 +74,9 @@ impl<S: Storage> Executor<S> {
                 .plan_rounds(&self.engine, &result, self.has_legacy_peer())
                 .err(),
             (Round::Commit, answer) => {
-                let has_escaped = answer >= Answer::Started || result.has_outcome;
+                let has_escaped = answer >= Answer::Started
+                    || result.has_outcome
+                    || may_miss_submission(&self.engine, request.identity.compute_key(), &result);
                 let reply = match request.is_conclusive(&self.engine, &result) && !has_escaped {
                     true => Reply::Status(RequestState::Cancelled, None),
                     false => describe_refusal(Answer::Silent, false),

@@ -60,7 +60,7 @@ impl<S: Storage> Executor<S> {
             self.resume_lookups(now, key, out);
         }
         match event {
-            Event::Step(step) => self.steps.push(step),
+            Event::Step(step) => self.report_step(now, step),
             Event::Upload(key, event) => self.handle_upload_event(now, key, event, out),
             Event::Read(id, event) => self.handle_read_event(now, id, event, out),
             Event::Granted { key, attempt } => self.handle_grant(now, key, attempt, out),

@@ -13,6 +13,7 @@ mod cutoffs;
 mod execution;
 mod fencing;
 mod handoff;
+mod handovers;
 mod load;
 mod orphans;
 mod phases;
@@ -28,7 +29,7 @@ mod submitted_jobs;
 mod sweep;
 mod uploads;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use nearfield_membership::Step;
 use nearfield_membership::function::{FunctionClass, FunctionConfig};
@@ -61,6 +62,8 @@ pub struct Executor<S> {
     pub(crate) actions: VecDeque<Action>,
     /// Reconfiguration steps that the membership agent has not yet taken.
     pub(crate) steps: Vec<Step>,
+    /// The steps of handovers that wait for copies, each with the start of its wait.
+    withheld_steps: BTreeMap<Step, Time>,
     pub(crate) catalog: Catalog,
     pub(crate) scheduler: Scheduler,
     jobs: JobTable,
@@ -98,6 +101,7 @@ impl<S: Storage> Executor<S> {
             engine,
             actions: VecDeque::new(),
             steps: Vec::new(),
+            withheld_steps: BTreeMap::new(),
             catalog,
             scheduler,
             jobs: JobTable::new(

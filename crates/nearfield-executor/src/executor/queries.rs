@@ -1,5 +1,7 @@
 //! Answers lookups and cancellations. Neither ever starts work.
 
+use std::time::Duration;
+
 use nearfield_replication::Storage;
 use nearfield_wire::link::RequestState;
 use nearfield_wire::{
@@ -8,9 +10,14 @@ use nearfield_wire::{
 
 use super::Executor;
 use crate::job::{Job, Phase};
-use crate::queries::{Answer, Purpose, Query, QueryKind, QueryResult, has_replica_quorum};
+use crate::queries::{
+    Answer, Purpose, Query, QueryKind, QueryResult, has_replica_quorum, may_miss_submission,
+};
 use crate::reply::{Refusal, Reply};
 use crate::waiters::Waiter;
+
+/// A lookup that is younger than this repeats a query that fewer than two replicas have answered.
+const QUERY_RETRY_PERIOD: Duration = Duration::from_secs(2);
 
 impl<S: Storage> Executor<S> {
     /// A lookup asks the replicas for an outcome, then for a job, and then for an outcome again, in
@@ -171,6 +178,10 @@ impl<S: Storage> Executor<S> {
                 out,
             );
         }
+        let is_inconclusive =
+            !result.has_outcome && may_miss_submission(&self.engine, key, &result);
+        let should_repeat = !has_replica_quorum(&self.engine, key, &result)
+            && now - waiter.received_at < QUERY_RETRY_PERIOD;
         let mut answer = result.answer;
         if let Some((state, version)) = result.other_version.filter(|_| answer <= Answer::Silent) {
             (answer, identity) = (state, identity.with_version(&version));
@@ -178,8 +189,13 @@ impl<S: Storage> Executor<S> {
         let reply = match answer {
             Answer::Queued => Reply::Status(RequestState::Queued, None),
             Answer::Running { fraction } => Reply::Status(RequestState::Running, fraction),
+            _ if is_inconclusive && !should_repeat => {
+                let message =
+                    "two nodes that may have the request as a submitted job have not answered";
+                Reply::new_failure(ErrorCode::Unavailable, message)
+            }
             _ => {
-                waiter.has_queried_peers = true;
+                waiter.has_queried_peers = !is_inconclusive;
                 return self.handle_lookup(now, identity.as_ref(), waiter, out);
             }
         };

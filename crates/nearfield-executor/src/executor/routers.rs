@@ -35,7 +35,9 @@ impl<S: Storage> Executor<S> {
         out: &mut impl Outbox,
     ) {
         let previous_version = self.engine.get_map_version();
+        self.withhold_returned_disk(now, map);
         self.engine.set_map(now, map.clone());
+        self.release_handover_steps(now);
         if (map.get_deletions().last()).is_some_and(|deletion| deletion.number > previous_version) {
             self.discard_pending_results(now, out);
         }

@@ -10,7 +10,8 @@ use crate::peer_message::{PeerMessage, VersionName};
 use crate::reply::Reply;
 use crate::submission_message::{Announcement, SubmissionMessage};
 use crate::submissions::{
-    ANNOUNCEMENT_INTERVAL, can_hold_copies, connect_to_live_nodes, list_replica_faces,
+    ANNOUNCEMENT_INTERVAL, can_hold_copies, connect_to_live_nodes, connect_to_recipients,
+    find_handover,
 };
 
 impl<S: Storage> Executor<S> {
@@ -76,9 +77,12 @@ impl<S: Storage> Executor<S> {
             announcement.description = None;
         }
         let storage = self.engine.get_storage();
+        // A drain waits for the handovers to this node, and those wait for its copies.
+        let is_receiver = find_handover(&self.engine, key)
+            .is_some_and(|next| next.receivers.contains(&self.engine.get_incarnation()));
         let accepts_copies =
             (announcement.description.as_ref()).is_some_and(|description| match is_repair {
-                _ if self.announcer.is_draining() => false,
+                _ if self.announcer.is_draining() && !is_receiver => false,
                 true => self.submissions.may_repair_copy(storage, description),
                 false => {
                     !self.is_retiring(now, &description.identity)
@@ -132,7 +136,8 @@ impl<S: Storage> Executor<S> {
     }
 
     pub(super) fn sweep_submissions(&mut self, now: Time, out: &mut impl Outbox) {
-        (self.submissions.cancelled).send_records(now, &self.engine, out);
+        self.release_handover_steps(now);
+        (self.submissions.cancelled).send_records(now, &mut self.engine, out);
         let has_loaded_copy = (self.submissions.iter_submissions()).any(|copy| copy.may_have_ended);
         let live_faces = match has_loaded_copy {
             true => connect_to_live_nodes(&self.engine, out),
@@ -160,7 +165,7 @@ impl<S: Storage> Executor<S> {
                 self.start_submitted_job(now, id, out);
             }
             // A holder that has seen the submission end answers before it votes on the new job.
-            let mut faces = list_replica_faces(&self.engine, key);
+            let mut faces = connect_to_recipients(&mut self.engine, key, out);
             let has_job = self.jobs.find_job(key).is_some_and(|job| {
                 job.waiters.has_call()
                     && job.get_request_state().is_some()

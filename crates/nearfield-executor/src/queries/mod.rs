@@ -13,7 +13,9 @@ use nearfield_replication::{Engine, Storage, SyncId};
 use nearfield_wire::{Capabilities, FaceId, Identity, Key, Outbox, Time};
 
 pub(crate) use self::message::{Answer, JobQuery, QueryKind, QueryResult};
-pub(crate) use self::rounds::{CancellationRequest, Round, has_replica_quorum};
+pub(crate) use self::rounds::{
+    CancellationRequest, Round, has_replica_quorum, may_miss_submission,
+};
 use crate::cancellations::Fence;
 use crate::job_directory::JobDirectory;
 use crate::peer_message::PeerMessage;

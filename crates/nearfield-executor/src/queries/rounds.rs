@@ -80,7 +80,12 @@ impl CancellationRequest {
             // The orphan's call may still be on its way.
             Answer::Absent if cancellation.is_for_orphan => false,
             // Replicas that are down may have a submission on their disks.
-            Answer::Absent if !self.is_conclusive(engine, result) => return Err(Answer::Silent),
+            Answer::Absent
+                if !self.is_conclusive(engine, result)
+                    || may_miss_submission(engine, self.identity.compute_key(), result) =>
+            {
+                return Err(Answer::Silent);
+            }
             answer => return Err(answer),
         };
         if !self.is_conclusive(engine, result) {
@@ -128,4 +133,15 @@ pub(crate) fn has_replica_quorum(
         })
         .count();
     replica_count + usize::from(engine.is_replica(key)) >= QUORUM
+}
+
+/// Returns whether both disks with an accepted job of `key` may be on nodes that have not answered.
+pub(crate) fn may_miss_submission(
+    engine: &Engine<impl Storage>,
+    key: Key,
+    result: &QueryResult,
+) -> bool {
+    let disks = (engine.get_map().get_shard_copyset(key.get_shard())).iter_disks();
+    let silent = disks.filter(|id| (result.answered_nodes.iter()).all(|other| other.node != *id));
+    silent.count() >= QUORUM
 }

@@ -4,12 +4,13 @@
 //! disk replacements. A finished job needs no record, because its outcome ends such a copy.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use nearfield_replication::{Engine, Storage, SyncId};
 use nearfield_wire::{Capabilities, FaceId, Key, Outbox, Shard, Time};
 
 use super::replicas::is_replicated;
-use super::{ANNOUNCEMENT_INTERVAL, list_replica_faces};
+use super::{ANNOUNCEMENT_INTERVAL, connect_to_recipients};
 use crate::submission_message::{CancellationRecord, SubmissionMessage};
 
 const MAX_RECORD_COUNT: usize = 65_536;
@@ -125,12 +126,12 @@ impl CancelledSubmissions {
     pub fn send_records(
         &mut self,
         now: Time,
-        engine: &Engine<impl Storage>,
+        engine: &mut Engine<impl Storage>,
         out: &mut impl Outbox,
     ) {
         self.unconfirmed_shards.retain(|shard, key| {
             let shard = self.shards.get_mut(shard).expect("the shard has records");
-            let faces = list_replica_faces(engine, *key);
+            let faces = connect_to_recipients(engine, *key, out);
             (shard.synced_sequences).retain(|face, _| faces.contains(face));
             let is_due = now - shard.sent_at >= ANNOUNCEMENT_INTERVAL;
             let mut is_complete = true;
@@ -195,6 +196,24 @@ impl CancelledSubmissions {
         for (_, face, shard, sequence) in synced {
             SubmissionMessage::CancellationsSynced(shard).send(sequence, face, out);
         }
+    }
+
+    /// Returns whether `required_count` of `faces` have synced each record of `shards` that this
+    /// node had at `time`.
+    pub fn are_records_synced(
+        &self,
+        shards: Range<Shard>,
+        time: Time,
+        faces: &[FaceId],
+        required_count: usize,
+    ) -> bool {
+        self.shards.range(shards).all(|(_, shard)| {
+            let mut entries = (shard.entries.values()).filter(|entry| entry.created_at <= time);
+            entries.all(|entry| {
+                let synced = faces.iter().filter(|face| shard.has_synced(**face, entry));
+                synced.count() >= required_count
+            })
+        })
     }
 
     /// Lists the key and the creation time of each record that some replica has not synced.

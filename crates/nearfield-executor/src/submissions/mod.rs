@@ -20,7 +20,8 @@ use nearfield_wire::{FaceId, Key, Outbox, Time};
 use self::cancelled::CancelledSubmissions;
 use self::disk::PendingWrites;
 pub(crate) use self::replicas::{
-    can_hold_copies, compute_age, connect_to_live_nodes, list_replica_faces,
+    can_hold_copies, compute_age, connect_to_live_nodes, connect_to_recipients, find_handover,
+    list_replica_faces, select_handover_quorum,
 };
 pub(crate) use self::submission::{ANNOUNCEMENT_INTERVAL, Submission};
 use crate::cancellations::CancellationTable;
@@ -178,8 +179,11 @@ impl SubmissionTable {
             let face_count = replicas.filter_map(|node| engine.find_face(node)).count();
             let faces = list_replica_faces(engine, key);
             let submission = (self.find_submission(id)).expect("the copy exists");
+            // A handover waits for this copy, and may be what replaces a dead replica.
+            let reaches_replicas = find_handover(engine, key).is_some()
+                || face_count + usize::from(engine.is_replica(key)) == engine.count_replicas(key);
             let is_answered = !submission.may_have_ended
-                || face_count + usize::from(engine.is_replica(key)) == engine.count_replicas(key)
+                || reaches_replicas
                     && live_faces.iter().all(|face| {
                         face.is_some_and(|face| {
                             submission.answered_faces.contains(&face)

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nearfield_membership::{Node, QUORUM};
+use nearfield_membership::{Node, NodeId, QUORUM, Reconfiguration};
 use nearfield_replication::{Engine, Storage};
 use nearfield_wire::{Capabilities, FaceId, Key, Outbox, Time};
 use smallvec::SmallVec;
@@ -17,6 +17,58 @@ pub(crate) fn list_replica_faces(engine: &Engine<impl Storage>, key: Key) -> Sma
     faces
         .filter(|face| can_hold_copies(engine, *face))
         .collect()
+}
+
+/// Returns the pending [handover](nearfield_membership::Copyset::find_handover) of the shard of `key`.
+pub(crate) fn find_handover(engine: &Engine<impl Storage>, key: Key) -> Option<&Reconfiguration> {
+    (engine.get_map().get_shard_copyset(key.get_shard())).find_handover()
+}
+
+/// Lists the other nodes that need the records of `key`: its replicas, and a handover's receivers.
+fn list_recipients(engine: &Engine<impl Storage>, key: Key) -> SmallVec<[NodeId; 4]> {
+    let mut nodes = SmallVec::from_iter(engine.iter_other_replicas(key));
+    for receiver in find_handover(engine, key)
+        .iter()
+        .flat_map(|next| &next.receivers)
+    {
+        if receiver.node != engine.get_incarnation().node && !nodes.contains(&receiver.node) {
+            nodes.push(receiver.node);
+        }
+    }
+    nodes
+}
+
+/// Returns the faces on which to send the records of `key`, and dials the recipients that have none.
+pub(crate) fn connect_to_recipients(
+    engine: &mut Engine<impl Storage>,
+    key: Key,
+    out: &mut impl Outbox,
+) -> SmallVec<[FaceId; 3]> {
+    let nodes = list_recipients(engine, key);
+    (nodes.iter()).for_each(|node| engine.connect_node(*node, out));
+    let faces = nodes.into_iter().filter_map(|node| engine.find_face(node));
+    faces
+        .filter(|face| can_hold_copies(engine, *face))
+        .collect()
+}
+
+/// Returns the faces of the receivers of `handover`, and how many of them must sync a record of this
+/// node for a quorum to have it. One of an earlier release may never do so, and is not awaited.
+pub(crate) fn select_handover_quorum(
+    engine: &Engine<impl Storage>,
+    handover: &Reconfiguration,
+) -> (SmallVec<[FaceId; 3]>, usize) {
+    let (mut faces, mut required_count) = (SmallVec::new(), QUORUM);
+    for receiver in &handover.receivers {
+        match engine.find_face(receiver.node) {
+            Some(face) if !engine.lacks_capability(face, Capabilities::SUBMISSION_REPAIR) => {
+                faces.push(face)
+            }
+            None if *receiver != engine.get_incarnation() => {}
+            _ => required_count = required_count.saturating_sub(1),
+        }
+    }
+    (faces, required_count)
 }
 
 pub(crate) fn can_hold_copies(engine: &Engine<impl Storage>, face: FaceId) -> bool {
@@ -71,9 +123,7 @@ impl SubmissionTable {
         engine: &Engine<impl Storage>,
     ) -> impl Iterator<Item = &Submission> {
         self.iter_submissions().filter(|submission| {
-            let has_synced = |face| {
-                (submission.holders.iter()).any(|holder| holder.face == face && holder.is_stored)
-            };
+            let has_synced = |face| submission.is_synced_by(face);
             let faces = list_replica_faces(engine, submission.key);
             let peer_count = faces.into_iter().filter(|face| has_synced(*face)).count();
             let has_quorum = peer_count + usize::from(engine.is_replica(submission.key)) >= QUORUM;

@@ -156,6 +156,10 @@ impl Submission {
         }
     }
 
+    pub fn is_synced_by(&self, face: FaceId) -> bool {
+        (self.holders.iter()).any(|holder| holder.face == face && holder.is_stored)
+    }
+
     fn iter_holders(&self, faces: &[FaceId]) -> impl Iterator<Item = &Holder> {
         (self.holders.iter()).filter(|holder| faces.contains(&holder.face))
     }

@@ -424,6 +424,7 @@ impl Cluster {
                     && self.renews_leases
                 {
                     self.hosts[source].has_left = heartbeat.intent == Intent::Leave;
+                    self.hosts[source].reported_steps = heartbeat.steps;
                     self.hosts[source].push_control_message(&ControlMessage::Renewal {
                         request: heartbeat.request,
                         map_version: heartbeat.map_position.version,

@@ -7,7 +7,7 @@ use nearfield_executor::{
     Action, ComputeConfig, ComputeNode, ComputeSettings, Execution, Statistics, Task,
 };
 use nearfield_membership::function::{FunctionConfig, FunctionKind};
-use nearfield_membership::{ClusterMap, ControlMessage, Launch, NodeDescriptor};
+use nearfield_membership::{ClusterMap, ControlMessage, Launch, NodeDescriptor, Step};
 use nearfield_replication::MemoryStorage;
 use nearfield_wire::harness::{Input, Network};
 use nearfield_wire::link::{
@@ -37,6 +37,8 @@ pub struct Host {
     pub is_paused: bool,
     /// The node has asked the controllers to declare it dead.
     pub has_left: bool,
+    /// Those of the latest heartbeat.
+    pub reported_steps: Vec<Step>,
     pub replies: BTreeMap<u64, Reply>,
     pub failures: BTreeMap<u64, Failure>,
     /// The node that each result's trace names.
@@ -114,6 +116,7 @@ impl Host {
             out: MemoryOutbox::default(),
             is_paused: false,
             has_left: false,
+            reported_steps: Vec::new(),
             replies: BTreeMap::new(),
             failures: BTreeMap::new(),
             executors: BTreeMap::new(),

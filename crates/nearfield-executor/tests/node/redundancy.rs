@@ -6,7 +6,7 @@ use nearfield_executor::ComputeSettings;
 use nearfield_membership::*;
 use nearfield_replication::MemoryStorage;
 use nearfield_wire::link::RequestState;
-use nearfield_wire::{Capabilities, Endpoint, InterestFlags, Method, Peer, Role};
+use nearfield_wire::{Capabilities, Endpoint, ErrorCode, InterestFlags, Method, Peer, Role};
 
 use crate::cluster::*;
 
@@ -30,16 +30,53 @@ impl Cluster {
 
     /// Gives every shard these replicas, without a reconfiguration.
     fn move_shards(&mut self, node_indexes: [u16; 2]) {
+        let members = node_indexes.map(|index| Incarnation::new(NodeId(index), 1));
+        self.edit_copysets(|copyset, number| {
+            let members = members.into_iter().collect();
+            copyset.current = Configuration { number, members };
+        });
+    }
+
+    fn edit_copysets(&mut self, edit: impl Fn(&mut Copyset, u64)) {
         self.edit_map(|map, delta| {
-            let members = node_indexes.map(|index| Incarnation::new(NodeId(index), 1));
             delta.copysets = map.get_copysets().to_vec();
             for copyset in &mut delta.copysets {
-                Arc::make_mut(copyset).current = Configuration {
-                    number: delta.version,
-                    members: members.into_iter().collect(),
-                };
+                edit(Arc::make_mut(copyset), delta.version);
             }
         });
+    }
+
+    /// Starts to reconfigure every shard to nodes 1 and 2, and to merge its live missing disks.
+    fn start_handover(&mut self, phase: Phase, recovery: Recovery) {
+        let map = self.copy_map();
+        let find_incarnation = |id: &NodeId| map[*id].get_live_incarnation();
+        let receivers =
+            Members::from_iter([NodeId(1), NodeId(2)].iter().filter_map(find_incarnation));
+        self.edit_copysets(|copyset, number| {
+            copyset.next = Some(Reconfiguration {
+                configuration: Configuration {
+                    number,
+                    members: receivers.clone(),
+                },
+                phase,
+                recovery,
+                sources: copyset.current.members.clone(),
+                returned_disks: copyset
+                    .missing_disks
+                    .iter()
+                    .filter_map(find_incarnation)
+                    .collect(),
+                receivers: receivers.clone(),
+                missing_disks: Vec::new(),
+            });
+        });
+    }
+
+    /// Returns whether node 1 has reported `kind` for the shard of job 0.
+    fn has_reported_step(&self, kind: StepKind) -> bool {
+        let shard = create_plain_identity(0).compute_key().get_shard();
+        let id = self.copy_map().get_shard_copyset(shard).id;
+        (self.hosts[1].reported_steps.iter()).any(|step| (step.copyset, step.kind) == (id, kind))
     }
 
     /// Tells node 0 that it is removed, and that its shards have moved.
@@ -393,6 +430,143 @@ fn cancellation_ends_a_loaded_copy_that_has_not_spread() {
         assert_eq!(cluster.count_job_copies(), [0; 3], "after {delay_ms} ms");
         assert_eq!(cluster.count_executions(), 3, "after {delay_ms} ms");
     }
+}
+
+#[test]
+fn shard_keeps_a_disk_until_two_next_replicas_have_its_job() {
+    let mut cluster = Cluster::with_settings(create_settings());
+    cluster.move_shards([0, 1]);
+    cluster.submit_job(1, 1, 0);
+    assert_step_awaits_copies(&mut cluster, Phase::Copying, StepKind::Copied);
+    assert_eq!(cluster.count_job_copies(), [1; 3]);
+}
+
+#[test]
+fn shard_keeps_a_disk_until_two_next_replicas_have_its_cancellation() {
+    let mut cluster = Cluster::with_settings(create_settings());
+    cluster.move_shards([0, 1]);
+    cluster.submit_queued_job();
+    cluster.cancel_queued_job();
+    assert_step_awaits_copies(&mut cluster, Phase::Copying, StepKind::Copied);
+}
+
+#[test]
+fn returned_disk_stays_missing_until_the_replicas_have_its_job() {
+    let mut cluster = Cluster::with_settings(create_settings());
+    cluster.move_shards([0, 1]);
+    cluster.submit_job(1, 1, 0);
+    cluster.delivers_executor_messages = false;
+    cluster.move_shards([1, 2]);
+    cluster.edit_copysets(|copyset, _| copyset.missing_disks = vec![NodeId(0)]);
+    let disk = cluster.get_disk(0).clone();
+    cluster.restart_node(0, disk);
+    assert_step_awaits_copies(&mut cluster, Phase::Sealing, StepKind::Merged);
+    assert_eq!(cluster.count_job_copies(), [1; 3]);
+}
+
+#[test]
+fn draining_receiver_takes_the_job_that_a_handover_awaits() {
+    let mut cluster = Cluster::with_settings(create_settings());
+    cluster.move_shards([0, 1]);
+    cluster.submit_job(1, 1, 0);
+    cluster.edit_map(|map, delta| {
+        let mut node = map[NodeId(2)].clone();
+        node.records[0].liveness = Liveness::Draining;
+        delta.nodes.push(node.into());
+    });
+    assert_step_awaits_copies(&mut cluster, Phase::Copying, StepKind::Copied);
+}
+
+#[track_caller]
+fn assert_step_awaits_copies(cluster: &mut Cluster, phase: Phase, kind: StepKind) {
+    cluster.delivers_executor_messages = false;
+    cluster.start_handover(phase, Recovery::Quorum);
+    cluster.advance_time(15_000);
+    assert!(!cluster.has_reported_step(kind));
+    cluster.delivers_executor_messages = true;
+    cluster.advance_time(5000);
+    assert!(cluster.has_reported_step(kind));
+}
+
+#[test]
+fn shard_without_a_quorum_waits_for_copies_only_until_a_timeout() {
+    let mut cluster = Cluster::with_settings(create_settings());
+    cluster.move_shards([0, 1]);
+    cluster.submit_job(1, 1, 0);
+    cluster.delivers_executor_messages = false;
+    cluster.start_handover(Phase::Copying, Recovery::Disks);
+    for expected in [false, true] {
+        cluster.advance_time(7000);
+        assert_eq!(cluster.has_reported_step(StepKind::Copied), expected);
+    }
+}
+
+#[test]
+fn submit_during_a_handover_needs_two_next_replicas() {
+    let mut cluster = Cluster::with_settings(create_settings());
+    cluster.move_shards([0, 1]);
+    cluster.start_handover(Phase::Copying, Recovery::Quorum);
+    cluster.submit_job(1, 1, 0);
+    assert_eq!(cluster.count_job_copies(), [1; 3]);
+    cluster.get_disk(2).set_full(true);
+    assert_eq!(Some(cluster.send_method(1, Method::Submit, 1, 1)), BUSY);
+}
+
+/// A cluster of over 256 nodes dials only on demand. Node 0 does so too, as it has the lowest index.
+#[test]
+fn former_replica_dials_the_replicas_that_need_its_job_or_cancellation() {
+    for is_cancelled in [false, true] {
+        let mut cluster = Cluster::with_settings(create_settings());
+        cluster.move_shards([0, 1]);
+        cluster.submit_queued_job();
+        match is_cancelled {
+            true => cluster.cancel_queued_job(),
+            false => cluster.finish_execution(0, Ok(b"")),
+        }
+        cluster.move_shards([1, 2]);
+        cluster.close_faces_to_node(2);
+        cluster.advance_time(2000);
+        let expected = (get_name(2), Some(get_name(2)));
+        assert!(cluster.hosts[0].out.dials.contains(&expected));
+    }
+}
+
+#[test]
+fn lookup_and_cancel_are_unavailable_while_two_disks_are_missing() {
+    let mut cluster = Cluster::with_absent_node();
+    cluster.move_shards([1, 2]);
+    for (missing_disks, expected_code) in [
+        (vec![NodeId(0), NodeId(3)], ErrorCode::Unavailable),
+        (vec![NodeId(3)], ErrorCode::NotFound),
+    ] {
+        cluster.edit_copysets(|copyset, _| copyset.missing_disks = missing_disks.clone());
+        for method in [Method::Lookup, Method::Cancel] {
+            assert_eq!(
+                cluster.send_method(1, method, 1, 0),
+                Reply::Failure(expected_code)
+            );
+        }
+    }
+}
+
+#[test]
+fn lookup_repeats_a_query_that_the_holders_have_not_answered() {
+    let mut cluster = Cluster::with_settings(create_settings());
+    cluster.move_shards([1, 2]);
+    cluster.submit_queued_job();
+    cluster.delivers_executor_messages = false;
+    let call = Call {
+        method: Method::Lookup,
+        ..Call::new()
+    };
+    let token = cluster.send_call(0, &create_plain_identity(0), call);
+    cluster.advance_time(400);
+    cluster.delivers_executor_messages = true;
+    cluster.advance_time(400);
+    assert_eq!(
+        cluster.get_reply(token),
+        Some(Reply::Status(RequestState::Queued, None))
+    );
 }
 
 mod known_issues {

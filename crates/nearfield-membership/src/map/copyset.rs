@@ -154,6 +154,23 @@ impl Copyset {
             .filter(|member| !member.is_placeholder())
     }
 
+    /// Iterates over the distinct nodes whose disks may hold confirmed state of the shards.
+    pub fn iter_disks(&self) -> impl Iterator<Item = NodeId> {
+        (self.iter_voters().map(|voter| voter.node))
+            .filter(|id| !self.missing_disks.contains(id))
+            .chain(self.missing_disks.iter().copied())
+    }
+
+    /// Returns the pending reconfiguration if it is a *handover*: it drops one of [`Self::iter_disks`].
+    pub fn find_handover(&self) -> Option<&Reconfiguration> {
+        self.next.as_ref().filter(|next| {
+            self.iter_disks().any(|id| {
+                !next.missing_disks.contains(&id)
+                    && next.receivers.iter().all(|receiver| receiver.node != id)
+            })
+        })
+    }
+
     /// Returns whether a member of the current configuration has yet to copy the outcomes.
     pub fn has_deferred_copy(&self) -> bool {
         // The other reasons for being incomplete arise only among three voters.

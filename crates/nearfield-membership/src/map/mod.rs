@@ -331,7 +331,7 @@ impl ClusterMap {
     }
 
     /// Returns whether `step` belongs to a reconfiguration or a change of members that is still pending.
-    pub(crate) fn is_pending(&self, step: &Step) -> bool {
+    pub fn is_pending(&self, step: &Step) -> bool {
         if step.kind == StepKind::MembersStored {
             return self.awaits_members_step(*step);
         }

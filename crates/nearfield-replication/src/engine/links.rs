@@ -196,6 +196,13 @@ impl Links {
         Some(node)
     }
 
+    /// Dials `node` unless it has a face.
+    pub fn connect_node(&mut self, map: &ClusterMap, node: NodeId, out: &mut impl Outbox) {
+        if self.find_face(node).is_none() {
+            self.dials.dial_node(map, node, out);
+        }
+    }
+
     pub fn update_dials(&mut self, map: &ClusterMap) {
         self.has_new_map = true;
         self.dials.0.retain(|id, address| {

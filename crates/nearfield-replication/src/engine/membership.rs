@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use nearfield_membership::{ClusterMap, NodeId};
-use nearfield_wire::{Capabilities, FaceId, Peer, Role, Time};
+use nearfield_wire::{Capabilities, FaceId, Outbox, Peer, Role, Time};
 
 use super::Engine;
 use crate::Storage;
@@ -33,6 +33,11 @@ impl<S: Storage> Engine<S> {
             self.shared.links.add_face(face, &peer.name);
             self.process_input(now, Self::resolve_faces);
         }
+    }
+
+    /// Dials the other node `node` unless it has a face. A large cluster is no full mesh.
+    pub fn connect_node(&mut self, node: NodeId, out: &mut impl Outbox) {
+        (self.shared.links).connect_node(&self.shared.topology.map, node, out);
     }
 
     /// Returns whether `face` is open, and its peer has not announced `capability`.

@@ -1,6 +1,7 @@
 //! Stores the executor's copies of submitted requests, as numbered chunks that it encodes itself.
 
 use bytes::Bytes;
+use nearfield_membership::Step;
 use nearfield_wire::Time;
 
 use super::Engine;
@@ -50,6 +51,11 @@ impl<S: Storage> Engine<S> {
         self.process_input(now, |engine| {
             (engine.acceptor.replica.database).delete(Table::Segments, &encode_key(id))
         });
+    }
+
+    /// Keeps the receivers of the `Merged` `steps` from merging this disk, until the next call.
+    pub fn withhold_snapshots(&mut self, steps: impl Iterator<Item = Step>) {
+        self.repair.withheld_snapshots = steps.collect();
     }
 
     /// Makes this batch's end sync all writes so far. A batch follows the completion.
