@@ -208,7 +208,7 @@ fn error_of_a_corrupt_worker_does_not_outlast_its_replacement() {
     });
 }
 
-/// Returns the output or the error of a call that names a blob of another device.
+/// Returns the first output, or the last error, of calls that name a blob of another device.
 fn call_with_foreign_blob() -> Result<Result<String>> {
     let project = Project::start(&["--secure"])?;
     let keys = "nodes = ['compute-0']\nblobs = ['image']";
@@ -223,11 +223,16 @@ fn call_with_foreign_blob() -> Result<Result<String>> {
             r#"call /echo --params {{"image":"{digest}","key":{key}}} {option}"#
         ))
     };
-    run_call(1, format!("--blob={}", blob_path.display()))?;
-    Ok(run_call(
-        2,
-        format!("--token-file={}", token_path.display()),
-    ))
+    // A blob is cached only on its own call's path, and the routers may choose another for the next.
+    let mut reply = Ok(String::new());
+    for key in (0..40).step_by(2) {
+        run_call(key, format!("--blob={}", blob_path.display()))?;
+        reply = run_call(key + 1, format!("--token-file={}", token_path.display()));
+        if reply.is_ok() {
+            break;
+        }
+    }
+    Ok(reply)
 }
 
 #[test]
