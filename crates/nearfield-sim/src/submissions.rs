@@ -147,7 +147,7 @@ impl Simulation {
         let executors = (self.list_hosts(Role::Compute))
             .filter_map(|host| self.hosts[host].get_compute_process()?.node.get_executor());
         let copy_count = executors
-            .filter(|executor| executor.get_engine().has_local_outcome(key))
+            .filter(|executor| executor.get_engine().has_stored_outcome(key))
             .count();
         let reply = cancellations.final_reply;
         let is_ended = |code| {

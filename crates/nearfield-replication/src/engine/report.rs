@@ -63,8 +63,14 @@ pub struct OutcomeReport {
 }
 
 impl<S: Storage> Engine<S> {
-    /// Returns whether this node's disk has an outcome for `key`, which is then likely to be saved.
+    /// Returns whether this node replicates `key` and has an outcome, which is then likely to be saved.
+    /// A former replica keeps its copy for a while, but learns of no reset.
     pub fn has_local_outcome(&self, key: Key) -> bool {
+        self.is_replica(key) && self.has_stored_outcome(key)
+    }
+
+    /// Returns whether this node's disk has an outcome for `key`, even as a former replica.
+    pub fn has_stored_outcome(&self, key: Key) -> bool {
         matches!(self.acceptor.replica.read_live_outcome(key), Ok(Some(record)) if !record.is_tombstone())
     }
 

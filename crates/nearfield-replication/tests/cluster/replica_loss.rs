@@ -227,6 +227,22 @@ fn nodes_that_join_after_a_gap_cannot_deny_it() {
 }
 
 #[test]
+fn former_replica_reports_no_local_outcome() {
+    let mut cluster = Cluster::start(3);
+    cluster.expect_outcomes(Call::Claim, 0, 0..30);
+    (3..6).for_each(|node| cluster.start_node(node));
+    cluster.run_for_millis(5000);
+    cluster.wait_until_replicated();
+    let engine = cluster.get_engine(0);
+    let keys = (0..30).map(compute_key);
+    let moved_keys = Vec::from_iter(
+        keys.filter(|&key| !engine.is_replica(key) && engine.has_stored_outcome(key)),
+    );
+    assert!(!moved_keys.is_empty());
+    assert!(moved_keys.iter().all(|&key| !engine.has_local_outcome(key)));
+}
+
+#[test]
 fn survivor_qualifies_soon_after_it_was_bypassed() {
     let mut scenario = Scenario::start();
     let survivor = scenario.survivor;
