@@ -53,6 +53,9 @@ pub enum Command {
         cluster: ClusterArguments,
         #[command(flatten)]
         names: Names,
+        /// Also revoke names that this credentials directory has not issued, such as those of a copy
+        #[arg(long)]
+        force: bool,
     },
     /// End every certificate issued to these nodes so far, and close their links
     RevokeNode {
@@ -128,7 +131,9 @@ impl Command {
                     high_priority,
                     cancel_running,
                 };
+                let mut issued_names = Vec::new();
                 let lines = names.sign_each(|name| {
+                    issued_names.push(name.to_owned());
                     let grant = issuer.create_grant(name, access.clone(), rights, expires_in)?;
                     Ok(if certificate {
                         directory.issue_certificate(&grant)?
@@ -136,6 +141,7 @@ impl Command {
                         format!("{name},{}\n", issuer.sign_grant(&grant)?)
                     })
                 })?;
+                directory.record_issued_names(issued_names)?;
                 match output {
                     Some(path) => {
                         ensure!(
@@ -148,7 +154,7 @@ impl Command {
                     None => print!("{}", lines.concat()),
                 }
             }
-            Self::Revoke { names, .. } => revoke_tokens(&config, &directory, &names)?,
+            Self::Revoke { names, force, .. } => revoke_tokens(&config, &directory, &names, force)?,
             Self::RevokeNode { nodes, .. } => revoke_nodes(&config, &directory, &nodes)?,
         }
         Ok(ExitCode::SUCCESS)
@@ -216,14 +222,23 @@ fn revoke_tokens(
     config: &ClusterConfig,
     directory: &CredentialsDirectory,
     names: &Names,
+    force: bool,
 ) -> anyhow::Result<()> {
     let lock = directory.lock_revocations()?;
     let (mut issuer, admin_names) = (directory.load_token_issuer()?, directory.list_admin_names());
+    let issued_names = directory.read_issued_names()?;
     let mut node_name = None;
     let revocations = names.sign_each(|name| {
         node_name = node_name.or(config.find_node(name).map(|node| &node.name));
         if let Some((file_name, _)) = admin_names.iter().find(|(_, admin)| admin == name) {
             bail!("{name:?} is the name in {file_name}; first put an --admin credential of another name in that file");
+        }
+        if !force && issued_names.as_ref().is_some_and(|issued| !issued.contains(name)) {
+            let remedy = match config.find_node(name) {
+                Some(_) => "to revoke that node, run `nearfield credentials revoke-node`",
+                None => "check the spelling, or pass --force if a copy of the directory issued it",
+            };
+            bail!("nothing is revoked, because this credentials directory has issued no token to {name:?}; {remedy}");
         }
         Ok(issuer.issue_revocation(name)?)
     })?;

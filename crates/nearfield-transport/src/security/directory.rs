@@ -1,6 +1,6 @@
 //! The files of a credentials directory.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
@@ -32,7 +32,9 @@ const ADMIN_CERTIFICATE: &str = "admin.pem";
 const ADMIN_CERTIFICATE_NAME: &str = "nearfield-admin";
 const MONITOR_CERTIFICATE: &str = "monitor.pem";
 const REVOKED_NAMES: &str = "revoked-names.txt";
-/// Every file but those of the nodes.
+/// Exists only if it is as old as the token key. A backup omits it, because its copy would lack later names.
+const ISSUED_NAMES: &str = "issued-names.txt";
+/// The files that a backup holds, besides those of the nodes.
 const CLUSTER_FILES: [&str; 10] = [
     AUTHORITY_CERTIFICATE,
     AUTHORITY_KEY,
@@ -74,6 +76,9 @@ impl CredentialsDirectory {
             )?;
         }
         if !self.0.join(TOKEN_PUBLIC_KEY).exists() {
+            if !self.0.join(TOKEN_KEY).exists() {
+                self.write(ISSUED_NAMES, "")?;
+            }
             let key = self.load_or_create_key(TOKEN_KEY, generate_token_key)?;
             self.write(TOKEN_PUBLIC_KEY, &key.public_key_pem())?;
         }
@@ -86,6 +91,7 @@ impl CredentialsDirectory {
         ] {
             if !self.0.join(file_name).exists() {
                 let grant = tokens.create_grant(name, access, Rights::ALL, None)?;
+                self.record_issued_names([name.into()])?;
                 self.write(file_name, &tokens.sign_grant(&grant)?)?;
             }
         }
@@ -95,6 +101,7 @@ impl CredentialsDirectory {
         ] {
             if renew || !self.0.join(file_name).exists() {
                 let grant = tokens.create_grant(name, access, Rights::default(), None)?;
+                self.record_issued_names([name.into()])?;
                 self.write(file_name, &self.issue_certificate(&grant)?)?;
             }
         }
@@ -266,6 +273,28 @@ impl CredentialsDirectory {
     /// Records the revocations of `issuer`, so that they do not cover later tokens.
     pub fn save_revoked_names(&self, issuer: &TokenIssuer) -> Result<(), SecurityError> {
         self.write(REVOKED_NAMES, &issuer.format_revoked_names())
+    }
+
+    /// Returns every name that has been issued a credential, or `None` if the directory has no list.
+    pub fn read_issued_names(&self) -> Result<Option<BTreeSet<String>>, SecurityError> {
+        let has_list = self.0.join(ISSUED_NAMES).exists();
+        let text = has_list.then(|| self.read(ISSUED_NAMES)).transpose()?;
+        Ok(text.map(|text| text.lines().map(String::from).collect()))
+    }
+
+    /// Adds `names` to the list of issued names, if there is one. It takes the lock of
+    /// [`lock_revocations`](Self::lock_revocations).
+    pub fn record_issued_names(
+        &self,
+        names: impl IntoIterator<Item = String>,
+    ) -> Result<(), SecurityError> {
+        let _lock = self.lock_revocations()?;
+        let Some(mut issued_names) = self.read_issued_names()? else {
+            return Ok(());
+        };
+        issued_names.extend(names);
+        let lines = issued_names.into_iter().map(|name| name + "\n");
+        self.write(ISSUED_NAMES, &String::from_iter(lines))
     }
 
     pub fn load_token_verifier(&self) -> Result<TokenVerifier, SecurityError> {

@@ -124,7 +124,7 @@ fn credentials_with_their_own_revocations_are_not_replaced() -> Result<()> {
     let backup = directory.path().join("backup");
     (SecureCluster::start(&[])?.local).run_command(&["backup", &backup.to_string_lossy()])?;
     let cluster = SecureCluster::start(&[])?;
-    (cluster.local).run_command(&["credentials", "revoke", "crane-0"])?;
+    (cluster.local).run_command(&["credentials", "revoke", "--force", "crane-0"])?;
     let files = cluster.credentials.read_files()?;
     let result = (cluster.local).run_command(&["restore", &backup.to_string_lossy()]);
     assert!(

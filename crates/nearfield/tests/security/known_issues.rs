@@ -98,26 +98,6 @@ fn tls_record_of_only_zeros_gets_unexpected_message() {
     );
 }
 
-#[test]
-#[should_panic(expected = "revoke accepted a name that was never issued")]
-fn revoke_refuses_a_misspelled_name() {
-    let cluster = SecureCluster::start(&[]).unwrap();
-    cluster.issue_token("crane-17", "--prefix=/test").unwrap();
-    let result = cluster
-        .local
-        .run_command(&["credentials", "revoke", "crane17"]);
-    // A node that confirms late also fails the command, but only after the name is recorded.
-    let path = cluster
-        .local
-        .get_directory()
-        .join("credentials/revoked-names.txt");
-    let is_recorded = fs::read_to_string(path).is_ok_and(|names| names.contains("crane17"));
-    assert!(
-        result.is_err() && !is_recorded,
-        "revoke accepted a name that was never issued"
-    );
-}
-
 /// Returns the HTTP status of a revoked device's call to an edge that is cut off from the controllers.
 fn call_cut_off_edge_after_revocation() -> Result<u16> {
     let cluster = SecureCluster::start(&[])?;

@@ -252,3 +252,23 @@ fn the_admin_token_can_be_revoked_only_after_its_replacement() -> Result<()> {
     cluster.local.run_command(&["status"])?;
     assert_revoked(&cluster, &old_token)
 }
+
+#[test]
+fn revoke_refuses_a_misspelled_name() -> Result<()> {
+    let cluster = SecureCluster::start(&[])?;
+    let directory = cluster.local.get_directory().join("credentials");
+    let run_revoke = |arguments: &[&str]| cluster.local.run_command(&[&REVOKE, arguments].concat());
+    let token = cluster.issue_token("crane-17", "--prefix=/test")?;
+    let error = run_revoke(&["crane18"]).unwrap_err().to_string();
+    assert!(error.contains("no token to \"crane18\""), "{error}");
+    assert!(!directory.join("revoked-names.txt").exists());
+    run_revoke(&["crane18", "--force"])?;
+    assert_revoked(&cluster, &token)?;
+
+    // A directory of release 0.5.0 has no list, and a later token must not start an incomplete one.
+    let token = cluster.issue_token("crane-19", "--prefix=/test")?;
+    std::fs::remove_file(directory.join("issued-names.txt"))?;
+    cluster.issue_token("crane-20", "--prefix=/test")?;
+    run_revoke(&["crane-19"])?;
+    assert_revoked(&cluster, &token)
+}

@@ -157,7 +157,7 @@ fn a_revocation_covers_a_token_from_a_clock_that_was_ahead() -> Result<()> {
     cluster.send_request(EDGE, CALL, &token)?.into_result()?;
     cluster
         .local
-        .run_command(&["credentials", "revoke", "crane"])?;
+        .run_command(&["credentials", "revoke", "--force", "crane"])?;
     assert_eq!(cluster.send_request(EDGE, CALL, &token)?.status, 401);
     Ok(())
 }
@@ -168,7 +168,7 @@ fn a_revocation_fails_while_a_running_edge_has_not_confirmed_it() -> Result<()> 
     cluster.local.apply_fault(Pause, EDGE)?;
     let error = cluster
         .local
-        .run_command(&["credentials", "revoke", "crane"])
+        .run_command(&["credentials", "revoke", "--force", "crane"])
         .unwrap_err();
     assert!(
         error

@@ -157,7 +157,8 @@ fn tokens_issued_after_concurrent_revocations_are_valid() -> Result<()> {
     let cluster = SecureCluster::start(&[])?;
     let names = Vec::from_iter((0..32).map(|index| format!("monitor-{index}")));
     let processes = names.iter().map(|name| {
-        let mut command = (cluster.local).build_command(&["credentials", "revoke", name]);
+        let mut command =
+            (cluster.local).build_command(&["credentials", "revoke", "--force", name]);
         command.stdout(std::process::Stdio::null()).spawn()
     });
     for mut process in processes.collect::<Result<Vec<_>, _>>()? {
