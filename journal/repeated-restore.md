@@ -14,7 +14,7 @@ go back before the position are restored again. A map whose lineage is full coun
 
 **Rejected.** Earlier releases treat a new kind of entry in the restore log as damage, and cannot decode a new field of the map.
 
-**Cost.** One more file on the operator's machine. Without it, or after `bootstrap --recover`, `restore` still applies the
+**Cost.** One more file on the operator's machine. Without it, `restore` still applies the
 backup's traffic.
 
 **Tests.** `a_repeated_restore_undoes_no_later_rollback` and `a_map_keeps_its_ancestors_after_it_has_forgotten_their_terms`.

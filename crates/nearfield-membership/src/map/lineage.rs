@@ -54,9 +54,12 @@ impl Lineage {
         Some(self.0[index.checked_sub(1)?].1)
     }
 
-    /// Returns whether the lineage may have dropped its earliest branches.
-    pub fn is_truncated(&self) -> bool {
-        self.0.len() == MAX_BRANCH_COUNT
+    /// Returns whether `position` is on one of the branches, or may be on one that was dropped.
+    pub fn covers_position(&self, position: MapPosition) -> bool {
+        match self.find_branch(position.version) {
+            Some(branch) => branch == position.branch,
+            None => self.0.len() == MAX_BRANCH_COUNT,
+        }
     }
 
     pub fn append_version(&mut self, version: u64, branch: BranchId) {

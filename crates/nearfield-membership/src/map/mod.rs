@@ -119,6 +119,9 @@ pub struct ClusterMap {
     holder_change_count: u64,
     #[serde(default)]
     former_members: Vec<FormerMembers>,
+    /// The version and the lineage of the map that each recovery has started from.
+    #[serde(default)]
+    recovery_bases: Vec<(u64, Lineage)>,
 }
 
 impl ClusterMap {
@@ -152,6 +155,7 @@ impl ClusterMap {
             former_retentions: Vec::new(),
             holder_change_count: 0,
             former_members: Vec::new(),
+            recovery_bases: Vec::new(),
         };
         map.rebuild_shard_index();
         Ok(map)
@@ -208,11 +212,14 @@ impl ClusterMap {
             && branch.is_none_or(|branch| branch == position.branch)
     }
 
-    /// Like [`descends_from`](Self::descends_from), but false for a position that precedes a recovery
-    /// in the lineage, since that may have lost it.
+    /// Like [`descends_from`](Self::descends_from), but false for a position whose changes a
+    /// recovery has lost.
     pub fn has_ancestor(&self, position: MapPosition) -> bool {
         self.descends_from(position)
-            && (self.find_position(position.version).is_some() || self.lineage.is_truncated())
+            && (self.lineage.covers_position(position)
+                || (self.recovery_bases.iter()).any(|(version, lineage)| {
+                    position.version <= *version && lineage.covers_position(position)
+                }))
     }
 
     /// Returns the position of this map's earlier `version`, or `None` if that precedes the lineage.

@@ -40,6 +40,7 @@ pub(crate) fn rebuild_map(
         .map(|fork| fork.version)
         .fold(base.version, u64::max)
         + VERSION_GAP;
+    (map.recovery_bases).push((base.version, base.lineage.clone()));
     map.lineage = Lineage::starting_at(map.version, branch);
     renumber_deletions(&mut map, base, &forks);
     lengthen_retentions(&mut map, base, &forks);

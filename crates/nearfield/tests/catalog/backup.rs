@@ -6,6 +6,7 @@ use std::process::Command;
 
 use anyhow::Result;
 use nearfield_daemon::controller::{decode_checksummed_line, encode_checksummed_line};
+use nearfield_testkit::local::FaultAction::{Kill, RestartEmpty};
 use nearfield_testkit::local::harness::{LocalCluster, OCR_FUNCTION, build_ocr_params, wait_until};
 use serde_json::{Value, json};
 
@@ -342,5 +343,29 @@ fn damaged_files_are_refused() -> Result<()> {
         cluster.run_command(&["backup", &other_file.to_string_lossy()]),
         "exists and is not a Nearfield backup",
     );
+    Ok(())
+}
+
+#[test]
+fn repeated_restore_after_a_recovery_undoes_no_rollback() -> Result<()> {
+    let (project, mut original) = (Project::new("")?, start_cluster(&[])?);
+    project.deploy_model(&original, "1", "first")?;
+    project.deploy_model(&original, "2", "second")?;
+    original.run_command(&["function", "activate", FUNCTION, "2"])?;
+    let backup = create_backup(&project, &original)?;
+    original.stop()?;
+
+    let cluster = original.start_beside(&["--compute-nodes=3", "--zone-routers=1"])?;
+    cluster.run_command(&["restore", &backup])?;
+    cluster.run_command(&["function", "activate", FUNCTION, "1"])?;
+    for action in [Kill, RestartEmpty] {
+        (0..3).try_for_each(|index| cluster.apply_fault(action, &format!("controller-{index}")))?;
+    }
+    wait_for_status_text(&cluster, "bootstrap --recover")?;
+    cluster.run_command(&["bootstrap", "--recover"])?;
+    cluster.run_command(&["status", "--wait", "60s"])?;
+    assert_eq!(wait_for_answer(&cluster, 0)?, "first");
+    cluster.run_command(&["restore", &backup])?;
+    assert_eq!(wait_for_answer(&cluster, 1)?, "first");
     Ok(())
 }

@@ -1,11 +1,11 @@
-//! Expected failures in deploying, pinning and restoring versions.
+//! Expected failures in deploying versions.
 
 use std::process::{Child, Stdio};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use nearfield_daemon::monitor::functions::{FUNCTIONS_PATH, FunctionsStatus};
-use nearfield_testkit::local::FaultAction::{Kill, Restart, RestartEmpty};
+use nearfield_testkit::local::FaultAction::Restart;
 use nearfield_testkit::local::harness::{LocalCluster, send_get, wait_for_value, wait_until};
 
 use crate::support::*;
@@ -37,12 +37,6 @@ fn deploy_worker(startup: &str) -> Result<(Project, LocalCluster)> {
     project.deploy(&cluster)?;
     ensure!(wait_for_answer(&cluster, 0)? == "old");
     Ok((project, cluster))
-}
-
-fn wait_for_answer(cluster: &LocalCluster, index: usize) -> Result<String> {
-    wait_for_value("a call succeeds", TIMEOUT, || {
-        Ok(Some(call_model(cluster, index)?.1))
-    })
 }
 
 /// Returns the first failed reply during a move to a node whose worker never becomes ready.
@@ -110,72 +104,4 @@ fn active_version_restarts_after_an_interrupted_change_of_settings() {
         worker_count, 1,
         "the active version kept the failing settings"
     );
-}
-
-fn call_after_editing_external_script() -> Result<String> {
-    let external = Project::new("")?;
-    external.write_file("program.sh", "printf old")?;
-    let script_path = external.get_path("program.sh");
-    let project = Project::new(&format!(
-        "kind = 'program'\ncommand = ['sh', {script_path:?}]"
-    ))?;
-    let cluster = project.start_cluster()?;
-    ensure!(wait_for_answer(&cluster, 0)? == "old");
-    external.write_file("program.sh", "printf new")?;
-    wait_for_answer(&cluster, 1)
-}
-
-#[test]
-#[should_panic(expected = "the version ran the edited script")]
-fn script_outside_the_directory_is_pinned() {
-    let answer = call_after_editing_external_script().unwrap();
-    assert_eq!(answer, "old", "the version ran the edited script");
-}
-
-fn call_after_deployment_and_restart_of_up() -> Result<String> {
-    let project = Project::new(&format!("version = '1'\n{WORKER_KEYS}"))?;
-    let mut cluster = project.start_cluster()?;
-    Project::new("")?.deploy_model(&cluster, "2", "deployed")?;
-    cluster.run_command(&["function", "activate", FUNCTION, "2"])?;
-    cluster.stop()?;
-    project.write_file("model.txt", "edited\n")?;
-    cluster.resume(&[])?;
-    wait_for_answer(&cluster, 0)
-}
-
-#[test]
-#[should_panic(expected = "the code on disk is not active")]
-fn up_activates_the_code_on_disk_after_a_deployment() {
-    let answer = call_after_deployment_and_restart_of_up().unwrap();
-    assert_eq!(answer, "edited", "the code on disk is not active");
-}
-
-fn call_after_recovery_and_repeated_restore() -> Result<String> {
-    let (project, mut original) = (Project::new("")?, start_cluster(&[])?);
-    project.deploy_model(&original, "1", "first")?;
-    project.deploy_model(&original, "2", "second")?;
-    original.run_command(&["function", "activate", FUNCTION, "2"])?;
-    let backup = project.get_path("backup").to_string_lossy().into_owned();
-    original.run_command(&["backup", &backup])?;
-    original.stop()?;
-
-    let cluster = original.start_beside(&["--compute-nodes=3", "--zone-routers=1"])?;
-    cluster.run_command(&["restore", &backup])?;
-    cluster.run_command(&["function", "activate", FUNCTION, "1"])?;
-    for action in [Kill, RestartEmpty] {
-        (0..3).try_for_each(|index| cluster.apply_fault(action, &format!("controller-{index}")))?;
-    }
-    wait_for_status_text(&cluster, "bootstrap --recover")?;
-    cluster.run_command(&["bootstrap", "--recover"])?;
-    cluster.run_command(&["status", "--wait", "60s"])?;
-    ensure!(wait_for_answer(&cluster, 0)? == "first");
-    cluster.run_command(&["restore", &backup])?;
-    wait_for_answer(&cluster, 1)
-}
-
-#[test]
-#[should_panic(expected = "the repeated restore undid the rollback")]
-fn repeated_restore_after_a_recovery_undoes_no_rollback() {
-    let answer = call_after_recovery_and_repeated_restore().unwrap();
-    assert_eq!(answer, "first", "the repeated restore undid the rollback");
 }

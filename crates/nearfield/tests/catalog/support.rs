@@ -140,3 +140,9 @@ pub fn wait_for_status_text(cluster: &LocalCluster, expected: &str) -> Result<St
         Ok(Some(cluster.run_command(&["status"])?).filter(|text| text.contains(expected)))
     })
 }
+
+pub fn wait_for_answer(cluster: &LocalCluster, index: usize) -> Result<String> {
+    wait_for_value("a call succeeds", TIMEOUT, || {
+        Ok(Some(call_model(cluster, index)?.1))
+    })
+}
