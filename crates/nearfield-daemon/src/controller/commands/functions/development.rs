@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
-use nearfield_membership::{FunctionChange, VersionState};
+use nearfield_membership::{ClusterMap, FunctionChange, VersionState};
 use nearfield_worker::package::{FileScanner, LocalDeclaration};
 use tokio::time::sleep;
 
@@ -14,8 +14,8 @@ use crate::controller::commands::client::POLL_INTERVAL;
 
 impl ControllerClient {
     /// Pins the cluster file's functions as they are on disk now, and retires the installed versions
-    /// that it no longer declares and no accepted job needs. Deployed packages stay. Returns notes
-    /// for the user.
+    /// that it no longer declares and no accepted job needs. Deployed packages stay, and an active
+    /// one is replaced only after an edit. Returns notes for the user.
     ///
     /// It waits up to `timeout` for controllers that can change the map.
     pub async fn apply_functions_file(&self, timeout: Duration) -> anyhow::Result<Vec<String>> {
@@ -25,12 +25,13 @@ impl ControllerClient {
         let configs = self.config.functions.iter().cloned();
         let declarations = configs.map(|config| scan_declaration(config, &scanner, &map));
         let declarations = declarations.collect::<anyhow::Result<Vec<_>>>()?;
-        retry_until(deadline, || self.apply_declarations(&declarations)).await
+        retry_until(deadline, || self.apply_declarations(&declarations, &map)).await
     }
 
     async fn apply_declarations(
         &self,
         declarations: &[LocalDeclaration],
+        initial_map: &ClusterMap,
     ) -> anyhow::Result<Vec<String>> {
         let mut notes = Vec::new();
         let mut declared = BTreeMap::<String, Vec<String>>::new();
@@ -57,29 +58,31 @@ impl ControllerClient {
         for (name, function) in map.get_functions() {
             let declared = declared.remove(name).unwrap_or_default();
             let active = map.find_active_version(name);
+            let undeclared = Vec::from_iter(function.versions.iter().filter(|old| {
+                !old.is_package()
+                    && old.state == VersionState::Published
+                    && !declared.contains(&old.version)
+            }));
             if let Some(first) = declared.first()
                 && active.is_none_or(|active| {
-                    !active.is_package() && !declared.contains(&active.version)
+                    let is_edited = !undeclared.is_empty()
+                        || initial_map.require_published(name, first).is_err();
+                    (is_edited || !active.is_package()) && !declared.contains(&active.version)
                 })
             {
                 let version = first.clone();
                 (self.commit_traffic(name, FunctionChange::Activate { version }, None)).await?;
             }
-            for old in &function.versions {
-                if !old.is_package()
-                    && old.state == VersionState::Published
-                    && !declared.contains(&old.version)
-                {
-                    let change = FunctionChange::Retire {
-                        version: old.version.clone(),
-                        force: true,
-                    };
-                    if let Err(error) = self.retire_without_jobs(name, &old.version, change).await {
-                        notes.push(format!(
+            for old in undeclared {
+                let change = FunctionChange::Retire {
+                    version: old.version.clone(),
+                    force: true,
+                };
+                if let Err(error) = self.retire_without_jobs(name, &old.version, change).await {
+                    notes.push(format!(
                             "version {} of {name} is not retired, and its jobs wait for a start with its previous files: {error:#}",
                             old.version
                         ));
-                    }
                 }
             }
         }
