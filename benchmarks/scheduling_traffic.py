@@ -51,7 +51,7 @@ class Reply:
 def declare_function(name: str, mode: str = "sleep", **keys: object) -> str:
     """Returns an entry of a functions file."""
     command = [sys.executable, str(DIRECTORY / "scheduling_functions.py"), mode]
-    keys = {"name": name, "version": "1", "kind": "worker", "command": command} | keys
+    keys = {"name": name, "version": "1", "kind": "worker", "command": command, "files": []} | keys
     return format_function(keys | {"environment.PYTHONPATH": str(DIRECTORY.parent / "python")})
 
 

@@ -14,6 +14,7 @@
 mod content;
 mod credential_search;
 mod disk;
+mod external_scripts;
 mod installations;
 mod manifest;
 mod originals;

@@ -5,6 +5,7 @@ use std::path::Path;
 
 use nearfield_membership::function::FunctionConfig;
 
+use crate::package::external_scripts::{check_external_scripts, has_script_extension};
 use crate::package::path_references::{find_paths, is_delimiter, make_relative};
 use crate::package::relocation::{contains_path, is_in_virtual_environment, relocate_paths};
 use crate::package::requirements::is_interpreter;
@@ -13,9 +14,8 @@ use crate::package::{Manifest, PackageError};
 /// Stands for a node's copy. No file can be below it.
 const PLACEHOLDER_DIRECTORY: &str = "/dev/null";
 const DIRECTORY_CHANGE_WORDS: [&str; 5] = ["cd", "pushd", "-C", "--chdir", "--directory"];
-const SCRIPT_EXTENSIONS: [&str; 2] = ["py", "sh"];
 
-/// Fails if an edit in the function's directory could change what the version of `manifest` runs.
+/// Fails if an edit to a file that the declaration names could change what the version of `manifest` runs.
 pub(crate) fn check_original_references(
     config: &FunctionConfig,
     manifest: &Manifest,
@@ -62,7 +62,7 @@ pub(crate) fn check_original_references(
             )));
         }
     }
-    Ok(())
+    check_external_scripts(config)
 }
 
 /// Fails if `config` would stop relocating a path that `deployed`, the same version, relocates.
@@ -122,7 +122,7 @@ fn loads_code_from_directory(prefix: &str, has_code: bool) -> bool {
 }
 
 fn is_code(path: &Path) -> bool {
-    let is_script = (SCRIPT_EXTENSIONS.iter()).any(|name| path.extension() == Some(name.as_ref()));
+    let is_script = has_script_extension(path);
     (path.metadata())
         .is_ok_and(|metadata| metadata.is_file() && (is_script || metadata.mode() & 0o111 != 0))
 }

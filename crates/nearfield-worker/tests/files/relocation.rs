@@ -231,3 +231,40 @@ fn only_a_published_package_with_the_same_files_is_adopted() {
     fs::write(directory.path().join("settings"), "edited").unwrap();
     assert!(!scan_declaration(&config).adopt_package(&deployed));
 }
+
+#[test]
+fn a_script_outside_the_directory_is_refused_but_the_hosts_software_is_not() {
+    let root = create_directory(&[
+        "code/run.sh",
+        "main.py",
+        "plain",
+        "tool",
+        "bin/conda",
+        "bin/job.sh",
+    ]);
+    for name in ["tool", "bin/conda"] {
+        std::fs::write(root.path().join(name), "#!/bin/sh\n").unwrap();
+    }
+    for (command, is_refused) in [
+        ("python3,ROOT/main.py", true),
+        ("python3,ROOT/only-on-nodes.py", true),
+        ("sh,-e,ROOT/plain", true),
+        ("ROOT/tool", true),
+        ("../tool", true),
+        ("ROOT/bin/job.sh", true),
+        ("sh,run.sh,--plugin=ROOT/main.py", true),
+        ("sh,-c,exec python3 'ROOT/main.py' | cat", true),
+        ("/bin/sh,ROOT/code/run.sh", false),
+        ("sh,../code/run.sh", false),
+        ("ROOT/bin/conda,run,sh,run.sh", false),
+        ("sh,run.sh,ROOT/plain", false),
+        ("sh,-c,sh >> ROOT/plain", false),
+        ("sh,-c,/bin/cat > ROOT/output.py", false),
+    ] {
+        let command = command.replace("ROOT", root.path().to_str().unwrap());
+        let arguments = Vec::from_iter(command.split(','));
+        let config = declare_function(&root.path().join("code"), &arguments, None);
+        let refusal = scan_declaration(&config).refusal;
+        assert_eq!(refusal.is_some(), is_refused, "{command}: {refusal:?}");
+    }
+}

@@ -219,3 +219,34 @@ fn up_starts_with_a_broken_worker_and_status_shows_its_output() -> Result<()> {
     );
     Ok(())
 }
+
+#[test]
+fn script_outside_the_directory_is_refused() -> Result<()> {
+    let external = Project::new("")?;
+    external.write_file("program.sh", "printf old")?;
+    let script_path = external.get_path("program.sh");
+    let keys = format!("kind = 'program'\ncommand = ['sh', {script_path:?}]");
+    let (project, cluster) = (Project::new(&keys)?, start_cluster(&[])?);
+    assert_fails_with(project.deploy(&cluster), "outside the function's directory");
+
+    project.write_declaration(&format!("{keys}\ndirectory = {:?}", external.get_path("")))?;
+    project.deploy(&cluster)?;
+    external.write_file("program.sh", "printf new")?;
+    assert_eq!(wait_for_answer(&cluster, 0)?, "old");
+    Ok(())
+}
+
+#[test]
+fn up_replaces_a_deployed_version_only_with_edited_code() -> Result<()> {
+    let project = Project::new(&format!("version = '1'\n{WORKER_KEYS}"))?;
+    let mut cluster = project.start_cluster()?;
+    Project::new("")?.deploy_model(&cluster, "2", "deployed")?;
+    cluster.run_command(&["function", "activate", FUNCTION, "2"])?;
+    for (model, expected) in [("old\n", "deployed"), ("edited\n", "edited")] {
+        cluster.stop()?;
+        project.write_file("model.txt", model)?;
+        cluster.resume(&[])?;
+        assert_eq!(wait_for_answer(&cluster, 0)?, expected);
+    }
+    Ok(())
+}
