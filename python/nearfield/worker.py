@@ -62,6 +62,16 @@ _HOST_FAULT_ERRNOS = {
 }
 # Matches the built-in classes, and those that libraries define without deriving from them.
 _TRANSIENT_CLASS_NAME = re.compile("Connect(ion)?Error|Timeout")
+# BUSY, IOERR, FULL and PROTOCOL. An error has its code only from Python 3.11 on.
+_SQLITE_OUTAGE_MESSAGES = {
+    "database is locked",
+    "disk I/O error",
+    "database or disk is full",
+    "locking protocol",
+}
+# A lost connection, a serialization failure or deadlock, a lack of resources, an unavailable lock,
+# a server's shutdown or startup, an I/O error, and ODBC's timeouts.
+_OUTAGE_SQLSTATE = re.compile("08...|40001|40P01|53[0-3]00|55P03|57P0[1-3]|58030|HYT0[01]")
 _SCALAR_TYPES = (str, bytes, int, bool, float, Decimal, type(None))
 # A compute node sets this variable for its functions.
 _IS_ON_NODE = "NEARFIELD_FUNCTION" in os.environ
@@ -394,6 +404,7 @@ def _is_transient(error: BaseException) -> bool:
         isinstance(cause, (TransientError, socket.gaierror))
         or (isinstance(cause, OSError) and cause.errno in _UNREACHABLE_ERRNOS)
         or _is_host_fault(cause)
+        or _is_database_outage(cause)
         or (replies is not None and isinstance(cause, replies.CallError) and cause.retryable)
         or any(_TRANSIENT_CLASS_NAME.search(base.__name__) for base in type(cause).__mro__)
         for cause in _list_causes(error)
@@ -402,6 +413,19 @@ def _is_transient(error: BaseException) -> bool:
 
 def _is_host_fault(error: BaseException) -> bool:
     return isinstance(error, OSError) and error.errno in _HOST_FAULT_ERRNOS
+
+
+def _is_database_outage(error: BaseException) -> bool:
+    """A driver's `OperationalError` also covers invalid statements, so its class does not tell."""
+    sqlite3 = sys.modules.get("sqlite3")
+    if sqlite3 is not None and isinstance(error, sqlite3.OperationalError):
+        return str(error) in _SQLITE_OUTAGE_MESSAGES
+    try:
+        states = [getattr(error, name, None) for name in ("sqlstate", "pgcode")]
+    except Exception:
+        # A class's own `__getattr__` may raise anything.
+        return False
+    return any(isinstance(state, str) and _OUTAGE_SQLSTATE.fullmatch(state) for state in states)
 
 
 def _list_causes(error: BaseException) -> list[BaseException]:

@@ -231,11 +231,27 @@ def test_a_lack_of_descriptors_is_a_local_fault_and_an_outage_is_not(node: Node)
         assert str(message).startswith(prefix)
 
 
+def test_a_database_outage_is_transient_and_an_invalid_statement_is_not(node: Node) -> None:
+    sqlite_error = "__import__('sqlite3').OperationalError"
+    for code, is_transient in {
+        f"{sqlite_error}('database is locked')": True,
+        f"chain(KeyError(), cause={sqlite_error}('disk I/O error'))": True,
+        f"{sqlite_error}('no such table: cranes')": False,
+        "ValueError('database is locked')": False,
+        "type('DeadlockDetected', (Exception,), {'sqlstate': '40P01'})()": True,
+        "type('AdminShutdown', (Exception,), {'pgcode': '57P01'})()": True,
+        "type('UniqueViolation', (Exception,), {'sqlstate': '23505'})()": False,
+        "type('Fields', (Exception,), {'sqlstate': property(lambda _: {}[0])})()": False,
+    }.items():
+        message = str(node.run_request(action="evaluate", code=code))
+        assert message.startswith("transient ") == is_transient, message
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="unknown exception class")
-def test_a_locked_database_is_transient(node: Node) -> None:
-    code = "__import__('sqlite3').OperationalError('database is locked')"
+def test_an_outage_without_a_cause_or_a_code_is_transient(node: Node) -> None:
+    code = "type('ServiceError', (Exception,), {})('try again')"
     message = str(node.run_request(action="evaluate", code=code))
-    assert "OperationalError: database is locked" in message
+    assert "ServiceError: try again" in message
     if not message.startswith("transient "):
         pytest.fail("the outage would be saved as an error")
 
