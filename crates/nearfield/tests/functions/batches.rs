@@ -54,6 +54,17 @@ fn a_fault_is_a_crash_of_the_unanswered_members_and_quotes_no_output() {
 }
 
 #[test]
+fn an_exit_before_any_reply_is_a_crash_of_every_member() {
+    let mut runner = start_batch_worker("exit 1");
+    for id in runner.start_batch(["{}", "{}"]) {
+        assert_error_contains(
+            runner.wait_for_result(id),
+            "crashed: the worker exited with code 1",
+        );
+    }
+}
+
+#[test]
 fn cancelling_one_member_spares_the_other() {
     let mut runner = start_batch_worker("sleep 0.6; send_result second; id=1; send_result first");
     let [first_id, second_id] = runner.start_batch(["{}", "{}"]);

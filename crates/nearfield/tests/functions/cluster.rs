@@ -275,18 +275,17 @@ fn a_worker_that_is_replaced_after_each_request_fails_none() -> Result<()> {
     Ok(())
 }
 
-/// Queues four calls. If they form one batch, the second crashes its worker from then on. Returns
-/// their error codes and the size of each batch that crashed, one per line.
-fn run_crashing_batch() -> Result<([Option<String>; 4], String)> {
+/// The timing of the grants decides which calls share a batch, and the assertions hold for any
+/// division. The executor's `input_that_crashes_a_batch_exhausts_only_itself` fixes that timing.
+#[test]
+fn a_crashing_input_exhausts_only_its_own_attempts() -> Result<()> {
     // The first request occupies the worker until the others have queued.
     let handler = format!(
         r#"
         case $request in *first*) {BLOCKING_HANDLER}; continue ;; esac
         size=$(echo "$request" | sed -n 's/.*"batch_size":\([0-9]*\).*/\1/p')
         for _ in $(seq 2 ${{size:-1}}); do read -r line; request=$request$line; done
-        if [ "$size" = 4 ] || [ -e crashed_sizes ]; then
-            case $request in *crash*) echo ${{size:-1}} >> crashed_sizes; exit 1 ;; esac
-        fi
+        case $request in *crash*) echo ${{size:-1}} >> crashed_sizes; exit 1 ;; esac
         id=$((id - 1))
         for _ in $(seq ${{size:-1}}); do id=$((id + 1)); send_result done; done"#
     );
@@ -307,24 +306,10 @@ fn run_crashing_batch() -> Result<([Option<String>; 4], String)> {
         fs::write(deployment.get_path("released"), "")?;
         anyhow::Ok(calls.map(|call| call.join().unwrap().unwrap().get_error_code()))
     })?;
-    let crashed_sizes = fs::read_to_string(deployment.get_path("crashed_sizes"));
-    Ok((codes, crashed_sizes.unwrap_or_default()))
-}
-
-#[test]
-fn a_crashing_input_exhausts_only_its_own_attempts() -> Result<()> {
-    const MAX_CLUSTER_COUNT: usize = 20;
-    for _ in 0..MAX_CLUSTER_COUNT {
-        let (codes, crashed_sizes) = run_crashing_batch()?;
-        if !crashed_sizes.is_empty() {
-            assert_eq!(codes, [None, Some("attempts-exhausted".into()), None, None]);
-            assert_eq!(crashed_sizes, "4\n1\n");
-            return Ok(());
-        }
-        // A batch does not wait for a grant whose sync is slow, so no crash was injected.
-        assert_eq!(codes, [None, None, None, None]);
-    }
-    anyhow::bail!("four queued calls formed one batch in none of {MAX_CLUSTER_COUNT} clusters")
+    assert_eq!(codes, [None, Some("attempts-exhausted".into()), None, None]);
+    let crashed_sizes = fs::read_to_string(deployment.get_path("crashed_sizes"))?;
+    assert_eq!(Vec::from_iter(crashed_sizes.lines().skip(1)), ["1"]);
+    Ok(())
 }
 
 #[test]
