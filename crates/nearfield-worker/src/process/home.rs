@@ -32,12 +32,13 @@ pub(super) async fn create_directory(function: &FunctionContext) -> Result<PathB
     creation.await.expect("the creation does not panic")
 }
 
-/// Gives `command` the Python user base of the node's user, and returns it. All functions import
-/// code from there, so it is shared only if its `lib` exists, which the sandbox can then protect.
+/// Gives `command` the Python user base of the node's user. All functions import code from there,
+/// so it is shared only if its `lib` exists and `sandbox`, if there is one, can protect it.
 pub(super) async fn share_python_user_base(
     function: &FunctionContext,
     command: &mut Command,
-) -> Option<PathBuf> {
+    sandbox: Option<&mut Sandbox>,
+) {
     let creation = tokio::task::spawn_blocking(|| {
         let directory = (env::var_os(PYTHON_USER_BASE_VARIABLE).map(PathBuf::from))
             .or_else(|| Some(env::home_dir()?.join(".local")))?;
@@ -47,21 +48,26 @@ pub(super) async fn share_python_user_base(
         Some(directory)
     });
     let directory = creation.await.expect("the creation does not panic");
+    let directory = directory.filter(|directory| {
+        sandbox.is_none_or(|sandbox| {
+            protect_python_user_base(sandbox, directory.clone(), &env::temp_dir())
+        })
+    });
     if !(function.config.environment).contains_key(PYTHON_USER_BASE_VARIABLE) {
         match &directory {
             Some(directory) => command.env(PYTHON_USER_BASE_VARIABLE, directory),
             None => command.env_remove(PYTHON_USER_BASE_VARIABLE),
         };
     }
-    directory
 }
 
-/// Makes the modules and scripts in the Python user base `directory` read-only.
-pub(super) fn protect_python_user_base(
+/// Makes the modules and scripts in the Python user base `directory` read-only. Returns false if
+/// that would deny new files in `temporary_directory`.
+fn protect_python_user_base(
     sandbox: &mut Sandbox,
     directory: PathBuf,
     temporary_directory: &Path,
-) {
+) -> bool {
     let code_paths = ["lib", "bin"].map(|name| directory.join(name));
     if sandbox.mechanism == Some(SandboxMechanism::Landlock) {
         // Landlock denies new files in each ancestor of a protected path.
@@ -71,13 +77,14 @@ pub(super) fn protect_python_user_base(
         if is_temporary(&resolve_path(&directory))
             && !sandbox.list_protected_paths().iter().any(is_temporary)
         {
-            return;
+            return false;
         }
     } else {
         // A mount point cannot be renamed and replaced.
         sandbox.writable_directories.push(directory);
     }
     sandbox.read_only_paths.extend(code_paths);
+    true
 }
 
 #[cfg(test)]

@@ -129,6 +129,9 @@ pub(super) fn describe_spawn_error(
     format!("cannot start {executable:?} in {directory}: {error}")
 }
 
+/// A command that has its sandbox and its final environment.
+pub(super) struct PreparedCommand(Command);
+
 /// A function's process and all of its descendants. Dropping it kills them.
 pub(super) struct ProcessTree {
     pub reaper: Child,
@@ -137,29 +140,41 @@ pub(super) struct ProcessTree {
 
 impl ProcessTree {
     /// Spawns a command from [`build_command`].
-    pub async fn spawn(
+    pub async fn spawn(function: &FunctionContext, command: Command) -> Result<Self, String> {
+        let command = Self::prepare_command(function, command, None).await?;
+        Self::spawn_prepared(function, command).await
+    }
+
+    /// Creates the directories and the sandbox of a command. It may be cancelled.
+    pub async fn prepare_command(
         function: &FunctionContext,
         mut command: Command,
         blob_directory: Option<PathBuf>,
-    ) -> Result<Self, String> {
+    ) -> Result<PreparedCommand, String> {
         let home_directory = home::create_directory(function).await?;
-        let python_user_base = home::share_python_user_base(function, &mut command).await;
+        let mut sandbox = function.runner.options.sandbox.clone();
+        if let Some(sandbox) = &mut sandbox {
+            sandbox.mechanism = Some(choose_mechanism(&function.runner, sandbox).await?);
+        }
+        home::share_python_user_base(function, &mut command, sandbox.as_mut()).await;
         defer_variables(command.as_std_mut());
         // The function's own value, if it has one, is among the deferred variables.
         command
             .env_remove(TOKEN_VARIABLE)
             .env_remove(SANDBOX_VARIABLE)
             .env_remove(NOTIFY_SOCKET_VARIABLE);
-        if let Some(mut sandbox) = function.runner.options.sandbox.clone() {
-            let mechanism = choose_mechanism(&function.runner, &sandbox).await?;
-            sandbox.mechanism = Some(mechanism);
-            if let Some(directory) = python_user_base {
-                home::protect_python_user_base(&mut sandbox, directory, &env::temp_dir());
-            }
+        if let Some(mut sandbox) = sandbox {
             sandbox.writable_directories.push(home_directory);
             sandbox.writable_directories.extend(blob_directory);
             command.env(SANDBOX_VARIABLE, sandbox.to_json()?);
         }
+        Ok(PreparedCommand(command))
+    }
+
+    pub async fn spawn_prepared(
+        function: &FunctionContext,
+        PreparedCommand(mut command): PreparedCommand,
+    ) -> Result<Self, String> {
         let runtime = Handle::current();
         let process = PARENT_THREADS.spawn_blocking(move || {
             let _context = runtime.enter();

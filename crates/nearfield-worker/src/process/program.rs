@@ -4,13 +4,14 @@ use std::cell::Cell;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 use std::{env, fs, io};
 
 use bytes::Bytes;
 use nearfield_membership::function::{FunctionConfig, ProgressMode};
 use nearfield_transport::{YieldingStream, grow_buffer, offload_if_large};
-use nearfield_wire::limits::MAX_BLOB_BYTES;
+use nearfield_wire::limits::{MAX_BLOB_BYTES, PROGRESS_TIMEOUT};
 use nix::sys::signal::Signal;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::{ChildStdout, Command};
@@ -20,11 +21,11 @@ use tokio::task::spawn_blocking;
 use super::calls::open_endpoint;
 use super::diagnostics::Diagnostics;
 use super::gpus::GpuAssignment;
-use super::launch::{ProcessTree, build_command, describe_spawn_error};
+use super::launch::{PreparedCommand, ProcessTree, build_command, describe_spawn_error};
 use super::watchdog::{Assignment, watch_process};
 use super::{convert_params_to_json, reaper};
 use crate::context::FunctionContext;
-use crate::run::Run;
+use crate::run::{REPORT_INTERVAL, Run};
 use crate::{ExecutionResult, StartError};
 
 /// Names the directory that holds each blob of an execution under its hexadecimal digest.
@@ -55,6 +56,15 @@ const CRASH_SIGNALS: [Signal; 11] = [
 pub(crate) struct Program {
     function: Rc<FunctionContext>,
     start_failed: Notify,
+}
+
+/// Dropping it removes the directory. A write that outlasts its run shares the ownership.
+struct BlobDirectory(PathBuf);
+
+impl Drop for BlobDirectory {
+    fn drop(&mut self) {
+        let _ = fs::remove_dir_all(&self.0);
+    }
 }
 
 struct ProgramRun<'a> {
@@ -95,23 +105,29 @@ impl Program {
 
     /// Marks the function as unavailable while it is not installed.
     pub async fn monitor_availability(self: Rc<Self>) {
+        let mut outcome = check_executable(&self.function.config);
         loop {
-            let outcome = check_executable(&self.function.config);
             self.function.set_start_error(outcome.clone().err());
             match outcome {
                 Ok(()) => self.start_failed.notified().await,
                 Err(_) => tokio::time::sleep(AVAILABILITY_CHECK_INTERVAL).await,
             }
+            // The start may have failed on a hung disk, which must not block the event loop.
+            let config = self.function.config.clone();
+            outcome = (spawn_blocking(move || check_executable(&config)).await)
+                .expect("`check_executable` does not panic");
         }
     }
 
     pub async fn run_execution(self: Rc<Self>, run: Run) {
         let scratch_directory = &self.function.runner.options.scratch_directory;
-        let blob_directory = (!run.blobs.is_empty())
-            .then(|| scratch_directory.join(format!("{:016x}", rand::random::<u64>())));
-        let outcome = self.run_process(&run, blob_directory.clone()).await;
+        let blob_directory = (!run.blobs.is_empty()).then(|| {
+            let name = format!("{:016x}", rand::random::<u64>());
+            Arc::new(BlobDirectory(scratch_directory.join(name)))
+        });
+        let outcome = self.run_process(&run, blob_directory.as_ref()).await;
         if let Some(blob_directory) = blob_directory {
-            spawn_blocking(|| fs::remove_dir_all(blob_directory));
+            spawn_blocking(|| drop(blob_directory));
         }
         run.end(outcome.unwrap_or_else(|error| {
             self.start_failed.notify_one();
@@ -122,7 +138,7 @@ impl Program {
     async fn run_process(
         &self,
         run: &Run,
-        blob_directory: Option<PathBuf>,
+        blob_directory: Option<&Arc<BlobDirectory>>,
     ) -> Result<ExecutionResult, StartError> {
         let mut command = build_command(&self.function);
         let gpus = GpuAssignment::acquire(&self.function);
@@ -131,8 +147,15 @@ impl Program {
         if let Some(endpoint) = &endpoint {
             endpoint.set_execution(run.id);
         }
-        let startup = self.start_process(command, run, blob_directory);
-        let (mut process, input) = run.report_during(startup).await?;
+        let startup = self.prepare_process(command, run, blob_directory);
+        let (command, input) = tokio::select! {
+            biased;
+            outcome = run.report_during(startup) => outcome?,
+            error = watch_startup(run, self.function.config.max_runtime) => return Err(error),
+        };
+        // Spawning is never abandoned, because the process could then run beside the next attempt.
+        let spawning = ProcessTree::spawn_prepared(&self.function, command);
+        let mut process = run.report_during(spawning).await?;
         let (config, reaper_pid) = (&self.function.config, process.reaper_pid);
         let assignment = ProgramRun {
             run,
@@ -148,13 +171,13 @@ impl Program {
         outcome
     }
 
-    /// Returns the process and the text for its stdin.
-    async fn start_process(
+    /// Returns the command and the text for its stdin.
+    async fn prepare_process(
         &self,
         mut command: Command,
         run: &Run,
-        blob_directory: Option<PathBuf>,
-    ) -> Result<(ProcessTree, String), StartError> {
+        blob_directory: Option<&Arc<BlobDirectory>>,
+    ) -> Result<(PreparedCommand, String), StartError> {
         let input = convert_params_to_json(run.params.clone()).await? + "\n";
         command
             .stdin(Stdio::piped())
@@ -163,16 +186,17 @@ impl Program {
         if let Some(traceparent) = run.traceparent {
             command.env(TRACEPARENT_VARIABLE, traceparent.to_string());
         }
-        if let Some(directory) = blob_directory.clone() {
+        if let Some(directory) = blob_directory.cloned() {
             let blobs = run.blobs.clone();
-            let directory = spawn_blocking(move || write_blobs(&directory, &blobs))
+            let directory = spawn_blocking(move || write_blobs(&directory.0, &blobs))
                 .await
                 .expect("`write_blobs` does not panic")
                 .map_err(convert_write_error)?;
             command.env(BLOB_DIRECTORY_VARIABLE, directory);
         }
-        let process = ProcessTree::spawn(&self.function, command, blob_directory).await?;
-        Ok((process, input))
+        let blob_directory = blob_directory.map(|directory| directory.0.clone());
+        let command = ProcessTree::prepare_command(&self.function, command, blob_directory).await?;
+        Ok((command, input))
     }
 
     async fn exchange_data(
@@ -221,6 +245,19 @@ impl Program {
             diagnostics.describe_exit("the program", status),
         ))
     }
+}
+
+/// Returns once `run` is cancelled or its start has timed out. It counts ticks, so that a pause of
+/// the node costs only one.
+async fn watch_startup(run: &Run, max_runtime: Duration) -> StartError {
+    // A healthy disk may need longer for large blobs than a fast program's `max_runtime`.
+    let timeout = max_runtime.max(PROGRESS_TIMEOUT);
+    let mut elapsed = Duration::ZERO;
+    while elapsed < timeout && !run.is_cancelled() {
+        tokio::time::sleep(REPORT_INTERVAL).await;
+        elapsed += REPORT_INTERVAL;
+    }
+    format!("the node has not prepared the program's files after {elapsed:?}").into()
 }
 
 fn is_crash_exit_code(code: i32) -> bool {

@@ -109,7 +109,7 @@ impl Worker {
         Ok(Self {
             function: function.clone(),
             endpoint: open_endpoint(function, &mut command)?,
-            process: ProcessTree::spawn(function, command, None).await?,
+            process: ProcessTree::spawn(function, command).await?,
             writer: writer.clone(),
             reader,
             diagnostics: diagnostics.clone(),

@@ -1,7 +1,9 @@
+use std::sync::{Arc, RwLock};
 use std::time::Duration;
 
 use nearfield_membership::function::FunctionKind::Program;
 use nearfield_membership::function::ProgressMode;
+use nix::sys::signal::{Signal, kill};
 
 use crate::fixture::{START_DAEMON, TestRunner, assert_error_contains, is_process_alive};
 
@@ -93,9 +95,11 @@ fn killing_a_writer_of_stdout_is_a_crash() {
 #[test]
 fn a_status_that_the_program_did_not_choose_is_a_crash() {
     // Signal 40 is a real-time signal, for which the reaper's `waitpid` fails.
-    for script in ["kill -TERM $PPID; sleep 120", "kill -40 $$"] {
-        assert_error_contains(run_script(script, "{}"), "crashed: the program died");
-    }
+    assert_error_contains(run_script("kill -40 $$", "{}"), "crashed: the program died");
+    let mut runner = TestRunner::new(Program, "echo $PPID > reaper.pid; sleep 120", |_| {});
+    let id = runner.start_execution("{}", Vec::new());
+    kill(runner.wait_for_pid("reaper.pid"), Signal::SIGTERM).unwrap();
+    assert_error_contains(runner.wait_for_result(id), "crashed: the program died");
 }
 
 #[test]
@@ -203,34 +207,25 @@ fn the_pwd_variable_names_the_working_directory() {
     assert_eq!(runner.run_execution("{}").unwrap(), "");
 }
 
-mod known_issues {
-    use std::sync::{Arc, RwLock};
-
-    use super::*;
-
+#[test]
+fn a_program_whose_start_hangs_on_the_disk_ends_after_max_runtime() {
     /// The size of Tokio's blocking pool.
     const BLOCKING_THREAD_COUNT: usize = 512;
-
-    #[test]
-    #[should_panic(expected = "the run still reports progress")]
-    fn a_program_whose_start_hangs_on_the_disk_ends_after_max_runtime() {
-        let mut runner = TestRunner::new(Program, "cat", |function| {
-            function.max_runtime = Duration::from_secs(1);
-            function.progress = ProgressMode::Reported;
-        });
-        // As on a hung disk, no file operation returns while the guard exists.
-        let disk_lock = Arc::new(RwLock::new(()));
-        let _guard = disk_lock.write().unwrap();
-        runner.runtime.block_on(async {
-            for disk_lock in vec![disk_lock.clone(); BLOCKING_THREAD_COUNT] {
-                tokio::task::spawn_blocking(move || drop(disk_lock.read()));
-            }
-        });
-        let id = runner.start_execution("{}", vec![([0; 32], "content".into())]);
-        runner.run_for(Duration::from_secs(5));
-        runner.fractions.clear();
-        runner
-            .wait_until(|runner| runner.results.contains_key(&id) || !runner.fractions.is_empty());
-        assert_eq!(runner.fractions, [], "the run still reports progress");
-    }
+    let mut runner = TestRunner::new(Program, "cat", |function| {
+        function.max_runtime = Duration::from_secs(1);
+        function.progress = ProgressMode::Reported;
+    });
+    // As on a hung disk, no file operation returns while the guard exists.
+    let disk_lock = Arc::new(RwLock::new(()));
+    let _guard = disk_lock.write().unwrap();
+    runner.runtime.block_on(async {
+        for disk_lock in vec![disk_lock.clone(); BLOCKING_THREAD_COUNT] {
+            tokio::task::spawn_blocking(move || drop(disk_lock.read()));
+        }
+    });
+    let id = runner.start_execution("{}", vec![([0; 32], "content".into())]);
+    assert_error_contains(
+        runner.wait_for_result(id),
+        "not started: the node has not prepared",
+    );
 }

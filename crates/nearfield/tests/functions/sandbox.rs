@@ -44,6 +44,7 @@ fn both_mechanisms_hide_directories_and_expose_their_listed_parts() -> Result<()
         "chmod 600 code/cache",
         "python3 set_acl.py path code/cache",
         "mkdir -p ~/.cache/model && chmod -R 700 ~/.cache",
+        "touch ~/file && ln ~/file ~/.cache/file",
     ];
     let denied_commands = [
         "cat node/key",
@@ -239,23 +240,69 @@ fn create_runner(directory: &Path, script: &str, sandbox: Sandbox) -> TestRunner
 }
 
 #[test]
-fn the_shared_python_user_base_is_read_only() {
-    // The variable is unset if the node cannot create the directory.
+fn the_shared_python_user_base_is_read_only() -> Result<()> {
+    const EXPECTED_OUTPUT_VARIABLE: &str = "EXPECTED_LANDLOCK_OUTPUT";
+    if let Ok(expected) = std::env::var(EXPECTED_OUTPUT_VARIABLE) {
+        assert_eq!(MECHANISMS.map(probe_user_base), ["shared\n", &expected]);
+        return Ok(());
+    }
+    // The node is the test's process, so each environment needs another process.
+    for (home_name, expected) in [("home", "shared\n"), ("tmp/home", ""), ("tmp", "")] {
+        let directory = TempDir::new()?;
+        fs::create_dir(directory.path().join("tmp"))?;
+        let output = std::process::Command::new(std::env::current_exe()?)
+            .args([
+                "--exact",
+                "sandbox::the_shared_python_user_base_is_read_only",
+            ])
+            .env(EXPECTED_OUTPUT_VARIABLE, expected)
+            .env("HOME", directory.path().join(home_name))
+            .env("TMPDIR", directory.path().join("tmp"))
+            .env_remove("PYTHONUSERBASE")
+            .output()?;
+        let report = String::from_utf8_lossy(&output.stdout);
+        assert!(report.contains(" 1 passed"), "HOME={home_name}: {report}");
+    }
+    Ok(())
+}
+
+/// Returns whether a function gets the node's Python user base, and how it can change its code.
+fn probe_user_base(mechanism: SandboxMechanism) -> String {
     let script = r#"
-        [ "$PYTHONUSERBASE" ] && mkdir -p "$PYTHONUSERBASE" || exit 0
+        [ "$PYTHONUSERBASE" ] && echo shared || exit 0
         for name in lib bin; do
             mkdir -p "$PYTHONUSERBASE/$name"
             if path=$(mktemp -p "$PYTHONUSERBASE/$name"); then rm "$path"; echo writable; fi
         done
+        for path in "$PYTHONUSERBASE/lib" "$PYTHONUSERBASE/bin" "$PYTHONUSERBASE"; do
+            if mv "$path" "$path.old"; then mv "$path.old" "$path"; echo replaceable; fi
+        done
     "#;
+    let sandbox = Sandbox {
+        mechanism: Some(mechanism),
+        ..Sandbox::default()
+    };
+    let mut runner = TestRunner::with_sandbox(Program, script, |_| {}, sandbox);
+    runner.run_execution("{}").unwrap()
+}
+
+#[test]
+fn a_function_signals_its_descendants_but_not_its_node_or_reaper() -> Result<()> {
+    // This process is the node. Signal 0 checks the permission and delivers nothing.
+    let node_command = format!("kill -0 {}", std::process::id());
+    let child_command = "setsid sleep 120 & kill -KILL $!";
+    let script = build_script(&[&node_command, "kill -0 $PPID", child_command]);
     for mechanism in MECHANISMS {
-        let sandbox = Sandbox {
-            mechanism: Some(mechanism),
-            ..Sandbox::default()
-        };
-        let mut runner = TestRunner::with_sandbox(Program, script, |_| {}, sandbox);
-        assert_eq!(runner.run_execution("{}").unwrap(), "", "{mechanism:?}");
+        let directory = TempDir::new()?;
+        let sandbox = create_protected_files(directory.path(), mechanism)?;
+        let output = create_runner(directory.path(), &script, sandbox).run_execution("{}");
+        assert_eq!(
+            output.unwrap().trim(),
+            child_command,
+            "{mechanism:?}, which needs Linux 6.12"
+        );
     }
+    Ok(())
 }
 
 mod known_issues {
@@ -264,21 +311,6 @@ mod known_issues {
     use nix::unistd::{Pid, getpgid, getpgrp};
 
     use super::*;
-
-    #[test]
-    #[should_panic(expected = "a function signalled its node")]
-    fn a_function_cannot_signal_its_node() {
-        // This process is the node. Signal 0 checks the permission and delivers nothing.
-        let script = build_script(&[&format!("kill -0 {}", Pid::this())]);
-        let outputs = MECHANISMS.map(|mechanism| {
-            let directory = TempDir::new().unwrap();
-            let sandbox = create_protected_files(directory.path(), mechanism).unwrap();
-            create_runner(directory.path(), &script, sandbox)
-                .run_execution("{}")
-                .unwrap()
-        });
-        assert_eq!(outputs, ["", ""], "a function signalled its node");
-    }
 
     fn read_status_field(pid: Pid, prefix: &str) -> Result<String> {
         let status = fs::read_to_string(format!("/proc/{pid}/status"))?;

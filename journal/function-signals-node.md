@@ -1,0 +1,16 @@
+# A function could signal its node
+
+**Found by** a developer (a model), when the sandbox was designed. `kill` from a function reached its node and its reaper.
+
+**Cause.** A function has its node's user, and neither mechanism restricted signals.
+
+**Fix.** Both mechanisms enter a Landlock domain with the signal scope. Signals from the reaper into the domain still pass.
+
+**Rejected.** A PID namespace is unavailable wherever Landlock is the mechanism. Checking `kill` in the reaper would miss `F_SETOWN`.
+Neither was built.
+
+**Cost.** A function cannot signal any process outside its own tree, such as another worker. Before Linux 6.12, or without Landlock, the
+hole stays and the test fails. Start time was not measured.
+
+**Tests.** `a_function_signals_its_descendants_but_not_its_node_or_reaper`. In `a_status_that_the_program_did_not_choose_is_a_crash`,
+the test now sends the reaper the SIGTERM that the program used to send.
