@@ -120,9 +120,13 @@ impl<O: Observer> Forwarder<O> {
         let is_current_hop = self.pit.get_hop(id) == Some(hop);
         let has_recent_progress =
             entry.has_progress && now - entry.last_progress < PROGRESS_TIMEOUT - MAX_NOTICE_LEAD;
-        let is_stale = entry.is_stale(now);
+        let (is_stale, is_pinned) = (entry.is_stale(now), entry.is_pinned());
+        // A router relays a drain as `unavailable` if it has no other node for the request.
+        if failure.code == ErrorCode::Unavailable && is_current_hop {
+            self.mark_admitted_entry(id);
+        }
         match failure.code {
-            _ if entry.is_pinned() => self.finish_entry(now, id, Reply::Failure(&failure), out),
+            _ if is_pinned => self.finish_entry(now, id, Reply::Failure(&failure), out),
             // The node dropped abandoned work before it heard of a new waiter.
             ErrorCode::DeadlineExceeded if is_current_hop && !is_stale => {
                 self.send_interest(now, id, &digest, hop, out);

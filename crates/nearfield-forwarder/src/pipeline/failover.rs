@@ -14,11 +14,16 @@ impl<O: Observer> Forwarder<O> {
     /// Lets the requests that `hop` has admitted pass a full queue, once its drain has moved them.
     pub(super) fn mark_admitted_entries(&mut self, hop: HopIndex) {
         for id in self.pit.list_entries(Some(hop)) {
-            let entry = self.pit.get_mut(id);
-            if entry.has_progress {
-                for waiter in entry.iter_waiters_mut() {
-                    waiter.flags |= InterestFlags::ADMITTED;
-                }
+            self.mark_admitted_entry(id);
+        }
+    }
+
+    /// Does nothing unless a progress report has shown that a node has admitted the entry.
+    pub(super) fn mark_admitted_entry(&mut self, id: EntryId) {
+        let entry = self.pit.get_mut(id);
+        if entry.has_progress {
+            for waiter in entry.iter_waiters_mut() {
+                waiter.flags |= InterestFlags::ADMITTED;
             }
         }
     }
@@ -66,6 +71,7 @@ impl<O: Observer> Forwarder<O> {
             for id in self.pit.list_entries(Some(hop)).into_iter().rev() {
                 let route = self.fib.get_route(&self.pit.get(id).target);
                 if route.and_then(|route| route.get_cost(hop)).is_none() {
+                    self.mark_admitted_entry(id);
                     self.reroute_entry(now, id, Cause::Withdrawal, out);
                 } else if is_suspected {
                     self.reroute_entry(now, id, Cause::Silence, out);

@@ -207,6 +207,32 @@ fn request_that_a_draining_node_has_admitted_moves_as_admitted() {
 }
 
 #[test]
+fn request_from_another_zone_stays_admitted_after_a_drain() {
+    let (mut network, zone) = create_zone(1, 0);
+    let other_zones = ["yard", "gate"].map(|name| network.add_zone(name, 1, 1));
+    for other_zone in &other_zones {
+        network.connect_nodes(zone.routers[0], other_zone.routers[0]);
+    }
+    network.connect_nodes(other_zones[0].routers[0], other_zones[1].routers[0]);
+    network.advance_ms(1000);
+    let compute_nodes = other_zones.map(|other_zone| other_zone.computes[0]);
+    network.send_call(zone.devices[0], &Call::new_long(1));
+    let job = expect_one(network.take_jobs(&compute_nodes));
+    network.run_with_progress(&job, 1000);
+
+    let mut announcement = create_announcement("1", 1);
+    announcement.draining = true;
+    network.send_announcement(job.node, announcement);
+    network.send_failure(&job, ErrorCode::Busy);
+    let moved_job = expect_one(network.take_jobs(&compute_nodes));
+    assert_ne!(moved_job.node, job.node);
+    assert!(
+        moved_job.flags.contains(InterestFlags::ADMITTED),
+        "the moved request lacks ADMITTED"
+    );
+}
+
+#[test]
 fn draining_edge_tells_native_devices_and_answers_everyone_at_shutdown() {
     let (mut network, zone) = create_zone(1, 1);
     let devices = [zone.devices[0], network.add_devices(&zone, 1)[0]];

@@ -1,7 +1,7 @@
 //! Expected failures. Each test asserts the behaviour that an open bug breaks.
 
 use nearfield_wire::tlv::{self, types};
-use nearfield_wire::{Content, ErrorCode, InterestFlags};
+use nearfield_wire::{Content, ErrorCode};
 
 use crate::network::{Network, NodeId};
 use crate::peers::*;
@@ -78,33 +78,5 @@ fn function_removal_completes_while_a_zone_router_is_paused() {
         expect_one(network.take_replies(zone.devices[0])),
         Err(ErrorCode::UnknownFunction),
         "the removed function is still listed"
-    );
-}
-
-/// Only the draining node's zone router sets `ADMITTED`, but the caller's zone router moves the request.
-#[test]
-#[should_panic(expected = "the moved request lacks ADMITTED")]
-fn request_from_another_zone_stays_admitted_after_a_drain() {
-    let (mut network, zone) = create_zone(1, 0);
-    let other_zones = ["yard", "gate"].map(|name| network.add_zone(name, 1, 1));
-    for other_zone in &other_zones {
-        network.connect_nodes(zone.routers[0], other_zone.routers[0]);
-    }
-    network.connect_nodes(other_zones[0].routers[0], other_zones[1].routers[0]);
-    network.advance_ms(1000);
-    let compute_nodes = other_zones.map(|other_zone| other_zone.computes[0]);
-    network.send_call(zone.devices[0], &Call::new_long(1));
-    let job = expect_one(network.take_jobs(&compute_nodes));
-    network.run_with_progress(&job, 1000);
-
-    let mut announcement = create_announcement("1", 1);
-    announcement.draining = true;
-    network.send_announcement(job.node, announcement);
-    network.send_failure(&job, ErrorCode::Busy);
-    let moved_job = expect_one(network.take_jobs(&compute_nodes));
-    assert_ne!(moved_job.node, job.node);
-    assert!(
-        moved_job.flags.contains(InterestFlags::ADMITTED),
-        "the moved request lacks ADMITTED"
     );
 }
