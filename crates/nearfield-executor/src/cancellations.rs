@@ -79,29 +79,59 @@ struct Lock {
     includes_directory: bool,
 }
 
+#[derive(Debug)]
+struct FenceEntry {
+    fence: Fence,
+    cutoff: Cutoff,
+    /// When this node learned of `fence`. Every node's cutoff is earlier.
+    recorded_at: Time,
+    /// Moves `cutoff` back, to before the call that has restarted the work.
+    cutoff_margin: Duration,
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct CancellationTable {
-    fences: RecentMap<Key, (Fence, Cutoff)>,
+    fences: RecentMap<Key, FenceEntry>,
     /// The lock of each identity and cancellation.
     locks: BTreeMap<(Key, u64), Lock>,
 }
 
 impl CancellationTable {
     pub fn find_fence(&self, key: Key) -> Option<Fence> {
-        self.fences.get(key).map(|(fence, _)| *fence)
+        self.fences.get(key).map(|entry| entry.fence)
     }
 
     pub fn find_cutoff(&self, key: Key) -> Option<(Fence, Cutoff)> {
-        self.fences.get(key).copied()
+        let entry = self.fences.get(key)?;
+        let cutoff = match entry.cutoff {
+            Cutoff::Known(time) => Cutoff::Known(time - entry.cutoff_margin),
+            cutoff => cutoff,
+        };
+        Some((entry.fence, cutoff))
+    }
+
+    /// Returns the margin that moves every node's cutoff of `key` to `time` or earlier.
+    pub fn compute_cutoff_margin(&self, key: Key, time: Time) -> Duration {
+        (self.fences.get(key)).map_or(Duration::ZERO, |entry| entry.recorded_at - time)
+    }
+
+    /// Does nothing unless `fence` is the latest of `key`. A margin only grows.
+    pub fn record_cutoff_margin(&mut self, key: Key, fence: Fence, margin: Duration) {
+        if let Some(entry) = self.find_entry(key, fence) {
+            entry.cutoff_margin = entry.cutoff_margin.max(margin);
+        }
+    }
+
+    fn find_entry(&mut self, key: Key, fence: Fence) -> Option<&mut FenceEntry> {
+        (self.fences.get_mut(key)).filter(|entry| entry.fence == fence)
     }
 
     /// Does nothing unless `fence` is the latest of `key`. A known cutoff only advances.
     pub fn record_cutoff(&mut self, key: Key, fence: Fence, cutoff: Cutoff) {
-        if let Some((latest_fence, previous)) = self.find_cutoff(key)
-            && latest_fence == fence
-            && (previous < cutoff || previous == Cutoff::Requested)
+        if let Some(entry) = self.find_entry(key, fence)
+            && (entry.cutoff < cutoff || entry.cutoff == Cutoff::Requested)
         {
-            self.fences.insert(key, (fence, cutoff));
+            entry.cutoff = cutoff;
         }
     }
 
@@ -111,10 +141,16 @@ impl CancellationTable {
     }
 
     /// Returns whether `fence` is later than any that this node knew.
-    pub fn record_fence(&mut self, key: Key, fence: Fence) -> bool {
+    pub fn record_fence(&mut self, now: Time, key: Key, fence: Fence) -> bool {
         let is_new = fence.epoch > self.get_epoch(key);
         if is_new {
-            self.fences.insert(key, (fence, Cutoff::Unknown));
+            let entry = FenceEntry {
+                fence,
+                cutoff: Cutoff::Unknown,
+                recorded_at: now,
+                cutoff_margin: Duration::ZERO,
+            };
+            self.fences.insert(key, entry);
         }
         is_new
     }

@@ -115,6 +115,9 @@ pub(crate) enum PeerMessage<'a> {
         #[serde(borrow)]
         name: VersionName<'a>,
     },
+    /// A call has restarted the work, and may precede the fence's cutoff by this much. It requires
+    /// `CALL_CUTOFFS`.
+    CutoffMargin(Key, Fence, Duration),
 }
 
 impl<'a> PeerMessage<'a> {

@@ -27,6 +27,10 @@ impl<K: Copy + Eq + Hash, V> RecentMap<K, V> {
         self.entries.get(&key)
     }
 
+    pub fn get_mut(&mut self, key: K) -> Option<&mut V> {
+        self.entries.get_mut(&key)
+    }
+
     /// Returns the key that `key` has evicted.
     pub fn insert(&mut self, key: K, value: V) -> Option<K> {
         if self.entries.insert(key, value).is_none() {

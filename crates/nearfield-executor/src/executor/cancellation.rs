@@ -135,7 +135,7 @@ impl<S: Storage> Executor<S> {
         for id in &cancellation.submission_ids {
             self.cancel_submission(now, key, *id, out);
         }
-        let is_new_fence = self.cancellations.record_fence(key, fence);
+        let is_new_fence = self.cancellations.record_fence(now, key, fence);
         let cutoff = match cancellation.is_for_orphan {
             true => Some(Cutoff::Absent),
             false => cancellation

@@ -111,6 +111,29 @@ impl<S: Storage> Executor<S> {
         }
     }
 
+    /// Keeps every node from cancelling the call from `started_at`, which restarts the work. After a
+    /// failover it may meet a later cutoff, or a faster confirmation.
+    fn move_cutoff_back(
+        &mut self,
+        key: Key,
+        fence: Fence,
+        started_at: Time,
+        out: &mut impl Outbox,
+    ) {
+        // Another edge router may date a native client's call more precisely.
+        let margin =
+            (self.cancellations).compute_cutoff_margin(key, started_at - MAX_CONFIRMATION_DELAY);
+        if margin.is_zero() {
+            return;
+        }
+        self.cancellations.record_cutoff_margin(key, fence, margin);
+        for face in self.work_stealer.iter_peers() {
+            if !(self.engine).lacks_capability(face, Capabilities::CALL_CUTOFFS) {
+                PeerMessage::CutoffMargin(key, fence, margin).send(face, out);
+            }
+        }
+    }
+
     /// `call` is one of those behind the Interest with `token` from `face`.
     pub(super) fn handle_call_confirmation(
         &mut self,
@@ -153,6 +176,9 @@ impl<S: Storage> Executor<S> {
             && checked_at < cutoff + RECHECK_PERIOD
             && call.compute_latest_start(checked_at) < cutoff;
         if call.started_at_ns >= time_ns && !needs_recheck {
+            if !is_confirmed {
+                self.move_cutoff_back(key, fence, call.compute_latest_start(checked_at), out);
+            }
             return self.handle_confirmation(now, face, token, out);
         }
         // The calls that this does not select arrive again, and are checked again.

@@ -46,7 +46,7 @@ impl<S: Storage> Executor<S> {
         fence: Fence,
         out: &mut impl Outbox,
     ) {
-        if self.cancellations.record_fence(key, fence) {
+        if self.cancellations.record_fence(now, key, fence) {
             self.apply_fence(now, key, fence, out);
         }
     }

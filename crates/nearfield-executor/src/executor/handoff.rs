@@ -155,6 +155,9 @@ impl<S: Storage> Executor<S> {
                 self.finish_lookup_batch(now, id, &are_absent, out)
             }
             PeerMessage::Fence(key, fence) => self.handle_fence(now, key, fence, out),
+            PeerMessage::CutoffMargin(key, fence, margin) => {
+                (self.cancellations).record_cutoff_margin(key, fence, margin)
+            }
             PeerMessage::PackageQuery => self.packages.send_report(face, out),
             PeerMessage::PackageReport { digests, is_stored } => {
                 self.packages.handle_report(face, &digests, is_stored)

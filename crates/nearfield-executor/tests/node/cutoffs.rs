@@ -172,28 +172,23 @@ fn call_that_has_started_a_run_is_not_cancelled_by_a_more_precise_confirmation()
     );
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "the call that has started the run was cancelled")]
-    fn call_that_has_started_a_run_is_not_cancelled_after_a_failover() {
-        let (mut cluster, called_at, _) = cancel_request();
-        // The call precedes the lock by 5 ms, and its first confirmation is delayed by 15 ms.
-        let started_at = called_at + Duration::from_millis(45);
-        let token = send_detached_call(&mut cluster, 0);
-        cluster.hosts[0].is_paused = true;
-        confirm_call(&mut cluster, 0, token, 1, started_at);
-        cluster.advance_time(5);
-        cluster.hosts[0].is_paused = false;
-        cluster.advance_time(10);
-        assert_eq!(cluster.count_executions(), 4);
-        let token = send_detached_call(&mut cluster, 2);
-        confirm_call(&mut cluster, 2, token, 1, started_at);
-        assert_eq!(
-            cluster.get_reply(token),
-            None,
-            "the call that has started the run was cancelled"
-        );
-    }
+#[test]
+fn call_that_has_started_a_run_is_not_cancelled_after_a_failover() {
+    let (mut cluster, called_at, _) = cancel_request();
+    // The call precedes the lock by 5 ms, and its first confirmation is delayed by 15 ms.
+    let started_at = called_at + Duration::from_millis(45);
+    let token = send_detached_call(&mut cluster, 0);
+    cluster.hosts[0].is_paused = true;
+    confirm_call(&mut cluster, 0, token, 1, started_at);
+    cluster.advance_time(5);
+    cluster.hosts[0].is_paused = false;
+    cluster.advance_time(10);
+    assert_eq!(cluster.count_executions(), 4);
+    let token = send_detached_call(&mut cluster, 2);
+    confirm_call(&mut cluster, 2, token, 1, started_at);
+    assert_eq!(
+        cluster.get_reply(token),
+        None,
+        "the call that has started the run was cancelled"
+    );
 }
