@@ -22,10 +22,30 @@ impl crate::FunctionVersion {
         self.declaration.contains(EMBEDDED_PATHS_MARKER)
     }
 
-    /// Keeps only the relocation rule, which affects results but is not in the digest.
+    /// Returns [`FunctionConfig::directory`]. A retired version has it only if its declaration named it.
+    pub fn find_directory(&self) -> Option<std::path::PathBuf> {
+        let config = FunctionConfig::from_declaration(&self.declaration);
+        (config.map(|config| config.directory))
+            .or_else(|_| serde_json::from_str(&self.declaration))
+            .ok()
+    }
+
+    /// Keeps only the relocation rule and the relocated directory, which affect results but are not in
+    /// the digest.
     pub(crate) fn discard_declaration(&mut self) {
+        let directory = match FunctionConfig::from_declaration(&self.declaration) {
+            Ok(config) => {
+                let directory = config.directory.to_string_lossy().into_owned();
+                let mut texts = config.command.iter().chain(config.environment.values());
+                (self.is_package() && texts.any(|text| text.contains(&directory)))
+                    .then_some(directory)
+            }
+            Err(_) => serde_json::from_str(&self.declaration).ok(),
+        };
         self.declaration
             .retain(|character| character == EMBEDDED_PATHS_MARKER);
+        self.declaration
+            .extend(directory.map(|directory| json!(directory).to_string()));
     }
 }
 

@@ -65,19 +65,19 @@ pub(crate) fn check_original_references(
     check_external_scripts(config)
 }
 
-/// Fails if `config` would stop relocating a path that `deployed`, the same version, relocates.
+/// Fails if `config` would stop relocating a path that the same version relocated from `deployed_directory`.
 pub fn check_redeployment(
     config: &FunctionConfig,
-    deployed: &FunctionConfig,
+    deployed_directory: &Path,
     manifest: &Manifest,
 ) -> Result<(), PackageError> {
     let mut relocated = relocate_to_placeholder(config, manifest)?;
-    relocated.directory.clone_from(&deployed.directory);
+    relocated.directory = deployed_directory.into();
     match relocate_to_placeholder(&relocated, manifest)? == relocated {
         true => Ok(()),
         false => Err(PackageError::Invalid(format!(
             "`command` or `environment` names pinned files in {}, but the function's directory is now {}",
-            deployed.directory.display(),
+            deployed_directory.display(),
             config.directory.display()
         ))),
     }

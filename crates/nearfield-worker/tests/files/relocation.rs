@@ -164,9 +164,9 @@ fn a_version_cannot_move_away_from_the_directory_that_its_command_names() {
     for (script, is_movable) in [("run.sh", true), (script_path.to_str().unwrap(), false)] {
         let [deployed, moved] = [&first, &second]
             .map(|directory| declare_function(directory.path(), &["sh", script], None));
-        check_redeployment(&deployed, &deployed, &manifest).unwrap();
+        check_redeployment(&deployed, &deployed.directory, &manifest).unwrap();
         assert_eq!(
-            check_redeployment(&moved, &deployed, &manifest).is_ok(),
+            check_redeployment(&moved, &deployed.directory, &manifest).is_ok(),
             is_movable
         );
     }

@@ -96,8 +96,9 @@ pub(super) fn scan_package(
             local.config.relocates_embedded_paths = false;
             local.config.directory = directory;
         }
-        if let Ok(deployed) = FunctionConfig::from_declaration(&deployed.declaration) {
-            check_redeployment(&local.config, &deployed, manifest).context(name)?;
+        local.config.relocates_embedded_paths |= deployed.relocates_embedded_paths();
+        if let Some(directory) = deployed.find_directory() {
+            check_redeployment(&local.config, &directory, manifest).context(name)?;
         }
     }
     Ok(local)
@@ -162,6 +163,25 @@ mod tests {
             let rules = [deployed, installed].map(|config| config.relocates_embedded_paths);
             assert_eq!(rules, [!is_old; 2]);
         }
+    }
+
+    #[test]
+    fn a_retired_version_with_absolute_paths_is_refused_from_another_directory() {
+        let ((_directory, config), scanner) = (declare_program("/src"), FileScanner::default());
+        let version = LocalDeclaration::scan(config.clone(), &scanner).to_package_version();
+        let map = retire_version(version.unwrap(), false);
+        let (checkout, _) = declare_program("/src");
+        let config = FunctionConfig {
+            directory: checkout.path().into(),
+            ..config
+        };
+        let error = scan_package(config, &scanner, &map)
+            .err()
+            .expect("the scan is refused");
+        assert!(
+            format!("{error:#}").contains("directory is now"),
+            "{error:#}"
+        );
     }
 
     #[test]
