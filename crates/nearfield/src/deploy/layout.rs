@@ -20,12 +20,16 @@ pub(crate) fn assign_nodes(
     was_issued: impl Fn(&str) -> bool,
 ) -> anyhow::Result<Vec<NodeConfig>> {
     check_previous_hosts(&hosts, previous_nodes)?;
-    // A line with only `zone-router*0` changes none of the host's other roles.
+    // A line with only `zone-router*0` changes none of the host's other roles, which in a new cluster
+    // are the default ones.
     for host in (hosts.iter_mut()).filter(|host| host.node_counts.values().all(|count| *count == 0))
     {
         for role in [Role::Edge, Role::Compute] {
-            host.node_counts
-                .insert(role, count_host_nodes(previous_nodes, host, role));
+            host.node_counts.insert(
+                role,
+                count_host_nodes(previous_nodes, host, role)
+                    .max(usize::from(previous_nodes.is_empty())),
+            );
         }
     }
     let has_listed_controllers =
@@ -268,6 +272,13 @@ mod tests {
             assert_eq!(nodes, expected);
             assert_eq!(assign_from_text(edited_hosts, &nodes).unwrap(), expected);
         }
+    }
+
+    #[test]
+    fn a_new_cluster_gives_the_default_roles_to_a_host_without_zone_routers() {
+        let nodes =
+            assign_from_text("a quay zone-router*0\nb quay zone-router\nc quay", &[]).unwrap();
+        assert_eq!(list_hosts(&nodes, Role::Compute), "ac");
     }
 
     #[test]

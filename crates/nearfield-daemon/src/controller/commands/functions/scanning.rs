@@ -175,9 +175,7 @@ mod tests {
             directory: checkout.path().into(),
             ..config
         };
-        let error = scan_package(config, &scanner, &map)
-            .err()
-            .expect("the scan is refused");
+        let error = scan_package(config, &scanner, &map).unwrap_err();
         assert!(
             format!("{error:#}").contains("directory is now"),
             "{error:#}"
