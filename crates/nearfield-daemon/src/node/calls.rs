@@ -11,18 +11,15 @@ use nearfield_transport::{DeviceCredentials, LoopbackTls, Reactor};
 use nearfield_wire::Role;
 use nearfield_wire::config::{Listener, NodeConfig};
 use nearfield_worker::ExecutionResult;
-use nearfield_worker::gateway::{ChildRequest, Edges, Gateway};
+use nearfield_worker::gateway::{ChildRequest, Edges, Gateway, MAX_EDGE_COUNT};
 
 use crate::node::driver::{Driver, update_executor};
 use crate::process::NodeContext;
 
-/// A node uses at most this many edge routers.
-const MAX_EDGE_COUNT: usize = 8;
-
 /// Nodes start at different edge routers, and prefer those of their zone. An open listener would
 /// ignore the node's token.
-pub(crate) fn select_edges(context: &NodeContext) -> Vec<NodeConfig> {
-    let mut edges = Vec::from_iter(context.config.list_nodes(Role::Edge));
+pub(crate) fn select_edges(context: &NodeContext, nodes: &[NodeConfig]) -> Vec<NodeConfig> {
+    let mut edges = Vec::from_iter(nodes.iter().filter(|node| node.role == Role::Edge));
     rand::seq::SliceRandom::shuffle(&mut edges[..], &mut rand::rng());
     edges.sort_by_key(|edge| {
         let is_open = edge.open_listeners.contains(&Listener::Ndn);
@@ -38,7 +35,7 @@ pub(crate) fn find_gateway_authority_file(context: &NodeContext) -> Option<PathB
 
 pub(crate) fn create_gateway(context: &NodeContext) -> anyhow::Result<Rc<Gateway>> {
     let mut edges = Edges {
-        nodes: select_edges(context),
+        nodes: select_edges(context, &context.config.nodes),
         credentials: None,
     };
     let paths = (context.config.credentials.as_ref()).zip(find_gateway_authority_file(context));

@@ -79,7 +79,7 @@ fn find_authority_file(context: &NodeContext) -> Option<std::path::PathBuf> {
 fn list_variables(context: &NodeContext) -> anyhow::Result<Vec<(&'static str, OsString)>> {
     let (node, config) = (&context.node, &context.config);
     // Only versions that predate `calls` keep these addresses and credentials.
-    let edges = select_edges(context);
+    let edges = select_edges(context, &context.config.nodes);
     let ndn_addresses = Vec::from_iter(edges.iter().map(|edge| &*edge.ndn_address));
     let http_addresses = Vec::from_iter(edges.iter().map(|edge| &*edge.http_address));
     let mut variables = vec![

@@ -97,7 +97,9 @@ pub(crate) async fn run_process(
     spawn_task(sample_store_size(reactor.clone()));
     spawn_task(forward_wall_clock(reactor.clone()));
     let dialer = reactor.clone();
+    let gateway = reactor.inspect(|driver| driver.gateway.clone());
     watch_nodes(context.clone(), move |context, nodes| {
+        gateway.replace_edges(calls::select_edges(context, nodes));
         dialer.with(|_, _, links| connect_upstreams(context, nodes, links));
     });
     tracing::info!(

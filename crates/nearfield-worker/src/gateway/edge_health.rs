@@ -11,7 +11,7 @@ use nearfield_wire::Failure;
 use nearfield_wire::limits::PROGRESS_TIMEOUT;
 use tokio::time::{sleep, timeout};
 
-use crate::gateway::Edges;
+use crate::gateway::edges::{MAX_EDGE_COUNT, SharedEdges};
 use crate::gateway::http_pool::{HttpPool, refuse_unreachable};
 
 /// Silence is counted in these intervals, so that a pause of this node costs only one.
@@ -21,6 +21,7 @@ const SUSPICION_TIMEOUT: Duration = Duration::from_millis(200);
 const REDIAL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) struct EdgeHealth {
+    edges: Rc<SharedEdges>,
     /// Apart from that of calls: an edge router soon closes a connection that has made none.
     pool: Rc<HttpPool>,
     /// By edge index: for how long its probe has had no reply, while it has a probe.
@@ -28,10 +29,11 @@ pub(crate) struct EdgeHealth {
 }
 
 impl EdgeHealth {
-    pub fn new(edges: Rc<Edges>) -> Rc<Self> {
+    pub fn new(edges: Rc<SharedEdges>) -> Rc<Self> {
         Rc::new(Self {
-            silences: vec![Cell::default(); edges.nodes.len()],
-            pool: HttpPool::new(edges),
+            silences: vec![Cell::default(); MAX_EDGE_COUNT],
+            pool: HttpPool::new(edges.clone()),
+            edges,
         })
     }
 
@@ -41,7 +43,7 @@ impl EdgeHealth {
 
     /// Lists every edge index, starting at `first_index`, with those of suspected routers last.
     pub fn rank_edges(&self, first_index: usize) -> Vec<usize> {
-        let edge_count = self.silences.len();
+        let edge_count = self.edges.count_nodes();
         let mut indexes =
             Vec::from_iter((0..edge_count).map(|index| (first_index + index) % edge_count));
         indexes.sort_by_key(|&index| self.is_suspected(index));

@@ -23,7 +23,7 @@ pub(crate) async fn send_with_failover(
 ) -> Result<EdgeResponse, Failure> {
     let (health, mut attempts) = (&gateway.edge_health, FuturesUnordered::new());
     let mut outcome = Err(refuse_unreachable("the cluster file has none"));
-    let mut indexes = Vec::from_iter(0..gateway.edges.nodes.len());
+    let mut indexes = Vec::from_iter(0..gateway.edges.count_nodes());
     indexes.sort_by_key(|&index| {
         (
             health.is_suspected(index),

@@ -15,7 +15,7 @@ use nearfield_transport::{
 };
 use nearfield_wire::{ErrorCode, Failure};
 
-use crate::gateway::Edges;
+use crate::gateway::edges::{MAX_EDGE_COUNT, SharedEdges};
 use crate::gateway::http_body::{BufferedBody, BufferedRequest, create_body};
 
 /// For each edge router. Idle connections count against the limit of the node's token.
@@ -28,7 +28,7 @@ const MAX_IDLE_DURATION: Duration = Duration::from_secs(5);
 pub(crate) type EdgeResponse = hyper::Response<EdgeBody>;
 
 pub(crate) struct HttpPool {
-    edges: Rc<Edges>,
+    edges: Rc<SharedEdges>,
     /// By edge index. Each has the time at which it became idle, the latest last.
     idle_connections: Vec<RefCell<Vec<(Upstream, Instant)>>>,
     /// By edge index. Each pending request holds a reference.
@@ -50,10 +50,10 @@ pub(crate) struct EdgeBody {
 }
 
 impl HttpPool {
-    pub fn new(edges: Rc<Edges>) -> Rc<Self> {
-        let idle_connections = edges.nodes.iter().map(|_| RefCell::default()).collect();
+    pub fn new(edges: Rc<SharedEdges>) -> Rc<Self> {
+        let idle_connections = (0..MAX_EDGE_COUNT).map(|_| RefCell::default()).collect();
         Rc::new(Self {
-            request_counters: edges.nodes.iter().map(|_| Rc::default()).collect(),
+            request_counters: (0..MAX_EDGE_COUNT).map(|_| Rc::default()).collect(),
             edges,
             idle_connections,
         })
@@ -68,12 +68,16 @@ impl HttpPool {
         edge_index: usize,
         mut request: BufferedRequest,
     ) -> Result<EdgeResponse, Failure> {
+        let edges = self.edges.get_current();
         let (headers, address) = (
             request.headers_mut(),
-            &self.edges.nodes[edge_index].http_address,
+            &edges
+                .get_node(edge_index)
+                .map_err(refuse_unreachable)?
+                .http_address,
         );
         headers.insert(header::HOST, address.parse().map_err(refuse_unreachable)?);
-        if let Some(credentials) = &self.edges.credentials {
+        if let Some(credentials) = &edges.credentials {
             let authorization = format!("Bearer {}", credentials.get_token()).parse();
             headers.insert(
                 header::AUTHORIZATION,
@@ -99,7 +103,7 @@ impl HttpPool {
                 return Ok(upstream);
             }
         }
-        let stream = self.edges.connect_http(edge_index).await;
+        let stream = self.edges.get_current().connect_http(edge_index).await;
         let stream = TokioIo::new(YieldingStream::new(stream.map_err(refuse_unreachable)?));
         let (sender, connection) = handshake(stream).await.map_err(refuse_unreachable)?;
         let _task = spawn_scoped_task(connection);

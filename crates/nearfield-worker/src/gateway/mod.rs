@@ -33,19 +33,21 @@ use std::time::Duration;
 
 use nearfield_transport::LoopbackTls;
 use nearfield_wire::Identity;
+use nearfield_wire::config::NodeConfig;
 
 use crate::gateway::body_budget::BodyBudget;
 pub use crate::gateway::call_log::UnsettledCall;
 pub use crate::gateway::child_request::ChildRequest;
 use crate::gateway::edge_health::EdgeHealth;
-pub use crate::gateway::edges::Edges;
+use crate::gateway::edges::SharedEdges;
+pub use crate::gateway::edges::{Edges, MAX_EDGE_COUNT};
 pub use crate::gateway::endpoint::Endpoint;
 use crate::gateway::http_pool::HttpPool;
 pub use crate::gateway::parent::ParentRun;
 use crate::gateway::suspected_timeouts::SuspectedTimeouts;
 
 pub struct Gateway {
-    edges: Rc<Edges>,
+    edges: Rc<SharedEdges>,
     http_pool: Rc<HttpPool>,
     edge_health: Rc<EdgeHealth>,
     body_budget: BodyBudget,
@@ -61,7 +63,7 @@ pub struct Gateway {
 impl Gateway {
     pub fn new(edges: Edges, tls: Option<(LoopbackTls, PathBuf)>) -> Rc<Self> {
         let runs = RefCell::default();
-        let edges = Rc::new(edges);
+        let edges = SharedEdges::new(edges);
         let http_pool = HttpPool::new(edges.clone());
         Rc::new(Self {
             edge_health: EdgeHealth::new(edges.clone()),
@@ -73,6 +75,11 @@ impl Gateway {
             identities: RefCell::default(),
             suspected_timeouts: RefCell::default(),
         })
+    }
+
+    /// Opens later connections to `nodes`. Those that are open stay.
+    pub fn replace_edges(&self, nodes: Vec<NodeConfig>) {
+        self.edges.replace_nodes(nodes);
     }
 
     pub fn begin_run(&self, executions: impl IntoIterator<Item = (u64, Identity)>, run: ParentRun) {

@@ -85,7 +85,13 @@ pub(crate) async fn relay_connection(
     let exchange_with_edge = async |edge_queue: &mut _| {
         let stream = loop {
             let indexes = session.gateway.edge_health.rank_edges(edge_index);
-            match session.gateway.edges.connect_ndn(indexes).await {
+            match session
+                .gateway
+                .edges
+                .get_current()
+                .connect_ndn(indexes)
+                .await
+            {
                 Some(stream) => break stream,
                 None => tokio::time::sleep(REDIAL_INTERVAL).await,
             }
