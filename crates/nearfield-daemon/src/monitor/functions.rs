@@ -17,6 +17,9 @@ pub const START_WORKERS_PATH: &str = "/v1/admin/start-workers";
 /// `POST` of a [`RetirementLease`](nearfield_executor::RetirementLease) returns the hexadecimal keys of
 /// the node's submitted jobs that need the version.
 pub const RETIREMENT_LEASE_PATH: &str = "/v1/admin/retirement-lease";
+/// `POST` of the compute nodes' highest route epoch makes a router drop higher ones, and returns whether
+/// it had any.
+pub const RESET_EPOCHS_PATH: &str = "/v1/admin/reset-epochs";
 /// A version counts as failing after this many consecutive failed runs.
 pub const FAILED_RUN_COUNT: usize = 3;
 
@@ -48,6 +51,8 @@ pub struct VersionStatus {
     pub expected_workers: u32,
     /// Nothing uses the version, so its workers start only on demand.
     pub is_stopped: bool,
+    /// It has the version's last confirmed settings, which a deployment is replacing.
+    pub is_fallback: bool,
     /// Workers whose last start failed.
     pub dead_workers: u32,
     pub worker_restarts: u64,

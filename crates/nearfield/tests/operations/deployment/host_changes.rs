@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::PathBuf;
+use std::process::Command;
+use std::time::Duration;
 
 use anyhow::Result;
 use nearfield_testkit::local::harness::{OCR_FUNCTION, build_ocr_params, wait_until};
@@ -198,113 +200,107 @@ fn init_writes_nothing_if_the_installed_functions_need_a_dropped_node() -> Resul
     assert_init_is_refused(&deployment, THREE_ZONES, "compute-3")
 }
 
-mod known_issues {
-    use std::process::Command;
-    use std::time::Duration;
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(5);
 
-    use super::*;
+fn deploy_script(deployment: &Deployment, keys: &str, script: &str) {
+    fs::create_dir_all(deployment.get_path("code")).unwrap();
+    fs::write(deployment.get_path("code/run.sh"), script).unwrap();
+    let declaration = format!("[[function]]\nkind = 'program'\ncommand = ['sh', 'run.sh']\n{keys}");
+    fs::write(deployment.get_path("code/functions.toml"), declaration).unwrap();
+    deployment
+        .wait_for_success(&["function", "deploy", CONFIG, "code/functions.toml"])
+        .unwrap();
+}
 
-    const RECOVERY_TIMEOUT: Duration = Duration::from_secs(5);
+fn succeeds_after_recovery(deployment: &Deployment, arguments: &[&str]) -> bool {
+    wait_until(arguments[0], RECOVERY_TIMEOUT, || {
+        deployment.run_command(arguments).map(|_| true)
+    })
+    .is_ok()
+}
 
-    fn deploy_script(deployment: &Deployment, keys: &str, script: &str) {
-        fs::create_dir_all(deployment.get_path("code")).unwrap();
-        fs::write(deployment.get_path("code/run.sh"), script).unwrap();
-        let declaration =
-            format!("[[function]]\nkind = 'program'\ncommand = ['sh', 'run.sh']\n{keys}");
-        fs::write(deployment.get_path("code/functions.toml"), declaration).unwrap();
+#[test]
+fn a_running_zone_router_follows_a_restore() {
+    let hosts = "@1 quay edge compute*3 controller*3\n@2 quay zone-router";
+    let mut deployment = Deployment::start(hosts).unwrap();
+    let restart_host = |deployment: &mut Deployment, script: &str| {
         deployment
-            .wait_for_success(&["function", "deploy", CONFIG, "code/functions.toml"])
-            .unwrap();
-    }
-
-    fn succeeds_after_recovery(deployment: &Deployment, arguments: &[&str]) -> bool {
-        wait_until(arguments[0], RECOVERY_TIMEOUT, || {
-            deployment.run_command(arguments).map(|_| true)
+            .services
+            .retain(|name, _| name == "zone-router-0");
+        wait_until(script, TIMEOUT, || {
+            Ok(Command::new("sh")
+                .args(["-c", script])
+                .current_dir(&deployment.directory)
+                .status()?
+                .success())
         })
-        .is_ok()
+        .unwrap();
+        deployment.install_host(1).unwrap();
+    };
+    deploy_script(&deployment, "name = '/echo'\nversion = '1'", "cat");
+    deployment
+        .wait_for_success(&["backup", CONFIG, "backup"])
+        .unwrap();
+    restart_host(&mut deployment, "cp -aT 1/etc/data snapshot");
+    deployment.wait_until_ready().unwrap();
+    deploy_script(&deployment, "name = '/echo'\nversion = '2'", "cat");
+    // The restored map must stay behind the epoch that the zone router has seen.
+    for version in ["1", "2"].repeat(40) {
+        deployment
+            .wait_for_success(&["function", "activate", CONFIG, "/echo", version])
+            .unwrap();
     }
+    restart_host(
+        &mut deployment,
+        "mv 1/etc/data lost && mv snapshot 1/etc/data",
+    );
+    deployment
+        .wait_for_success(&["restore", CONFIG, "backup"])
+        .unwrap();
+    let call = ["call", CONFIG, "/echo", "--params={}", "--deadline=5s"];
+    deployment.wait_until_ready().unwrap();
+    assert!(
+        succeeds_after_recovery(&deployment, &call),
+        "the restored version is unreachable"
+    );
+}
 
-    #[test]
-    #[should_panic(expected = "the parent cannot reach its callee")]
-    fn functions_call_through_a_replaced_edge_router() {
-        let hosts = "@1 quay compute*3 controller*3 zone-router\n@2 quay edge";
-        let mut deployment = Deployment::start(hosts).unwrap();
-        deploy_script(&deployment, "name = '/child'\nversion = '1'", "cat");
-        let script = r#"curl -sSf --cacert "$NEARFIELD_CA_FILE" -H "Authorization: Bearer $NEARFIELD_TOKEN" \
+#[test]
+fn functions_call_through_a_replaced_edge_router() {
+    let hosts = "@1 quay compute*3 controller*3 zone-router\n@2 quay edge";
+    let mut deployment = Deployment::start(hosts).unwrap();
+    deploy_script(&deployment, "name = '/child'\nversion = '1'", "cat");
+    let script = r#"curl -sSf --cacert "$NEARFIELD_CA_FILE" -H "Authorization: Bearer $NEARFIELD_TOKEN" \
             -d @- "https://$NEARFIELD_HTTP_EDGES/v1/call/child""#;
-        deploy_script(
-            &deployment,
-            "name = '/parent'\nversion = '1'\ncalls = ['/child']",
-            script,
-        );
-        deployment
-            .wait_for_success(&["call", CONFIG, "/parent", "--params={}"])
-            .unwrap();
-        deployment.services.remove("edge-0");
-        deployment.run_init(&hosts.replace("@2", "@3")).unwrap();
-        for host in [1, 3] {
-            deployment.install_host(host).unwrap();
-        }
-        deployment.wait_until_ready().unwrap();
-        let call = [
-            "call",
-            CONFIG,
-            "/parent",
-            r#"--params={"a":1}"#,
-            "--deadline=5s",
-        ];
-        assert!(
-            succeeds_after_recovery(&deployment, &call),
-            "the parent cannot reach its callee"
-        );
+    deploy_script(
+        &deployment,
+        "name = '/parent'\nversion = '1'\ncalls = ['/child']",
+        script,
+    );
+    deployment
+        .wait_for_success(&["call", CONFIG, "/parent", "--params={}"])
+        .unwrap();
+    deployment.services.remove("edge-0");
+    deployment.run_init(&hosts.replace("@2", "@3")).unwrap();
+    for host in [1, 3] {
+        deployment.install_host(host).unwrap();
     }
+    deployment.wait_until_ready().unwrap();
+    let call = [
+        "call",
+        CONFIG,
+        "/parent",
+        r#"--params={"a":1}"#,
+        "--deadline=5s",
+    ];
+    assert!(
+        succeeds_after_recovery(&deployment, &call),
+        "the parent cannot reach its callee"
+    );
+}
 
-    #[test]
-    #[should_panic(expected = "the restored version is unreachable")]
-    fn a_running_zone_router_follows_a_restore() {
-        let hosts = "@1 quay edge compute*3 controller*3\n@2 quay zone-router";
-        let mut deployment = Deployment::start(hosts).unwrap();
-        let restart_host = |deployment: &mut Deployment, script: &str| {
-            deployment
-                .services
-                .retain(|name, _| name == "zone-router-0");
-            wait_until(script, TIMEOUT, || {
-                Ok(Command::new("sh")
-                    .args(["-c", script])
-                    .current_dir(&deployment.directory)
-                    .status()?
-                    .success())
-            })
-            .unwrap();
-            deployment.install_host(1).unwrap();
-        };
-        deploy_script(&deployment, "name = '/echo'\nversion = '1'", "cat");
-        deployment
-            .wait_for_success(&["backup", CONFIG, "backup"])
-            .unwrap();
-        restart_host(&mut deployment, "cp -aT 1/etc/data snapshot");
-        deployment.wait_until_ready().unwrap();
-        deploy_script(&deployment, "name = '/echo'\nversion = '2'", "cat");
-        // The restored map must stay behind the epoch that the zone router has seen.
-        for version in ["1", "2"].repeat(40) {
-            deployment
-                .wait_for_success(&["function", "activate", CONFIG, "/echo", version])
-                .unwrap();
-        }
-        restart_host(
-            &mut deployment,
-            "mv 1/etc/data lost && mv snapshot 1/etc/data",
-        );
-        deployment
-            .wait_for_success(&["restore", CONFIG, "backup"])
-            .unwrap();
-        let call = ["call", CONFIG, "/echo", "--params={}", "--deadline=5s"];
-        deployment.wait_until_ready().unwrap();
-        assert!(
-            succeeds_after_recovery(&deployment, &call),
-            "the restored version is unreachable"
-        );
-    }
+mod known_issues {
+    use super::*;
 
     #[test]
     #[should_panic(expected = "the host's compute node has another name")]

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use anstream::eprintln;
 use anyhow::ensure;
+use futures_util::future::join_all;
 use nearfield_membership::{
     ActivationStatus, ActivationTracker, ClusterMap, VersionReport, VersionState,
 };
@@ -12,7 +14,7 @@ use nearfield_wire::{FunctionName, Role};
 
 use super::ControllerClient;
 use crate::controller::commands::client::POLL_INTERVAL;
-use crate::monitor::functions::{FUNCTIONS_PATH, FunctionsStatus};
+use crate::monitor::functions::{FUNCTIONS_PATH, FunctionsStatus, RESET_EPOCHS_PATH};
 use crate::monitor::poll_nodes;
 use crate::monitor::status::{NodeStatus, RoleStatus, STATUS_PATH};
 
@@ -90,6 +92,42 @@ impl ControllerClient {
             }
         }
         Ok(())
+    }
+
+    /// Makes the running routers drop the route epochs of map versions that older disks have lost.
+    /// Routers learn epochs from each other, so this repeats until none has one.
+    pub async fn reset_router_epochs(&self) -> anyhow::Result<()> {
+        let started_at = read_clock();
+        loop {
+            let map = self.read_map().await?;
+            // A node that announces its routes later uses at least the map's version.
+            let statuses = self.poll_functions(&map).await.unwrap_or_default();
+            let routes = statuses.iter().flat_map(|(_, status)| &status.routes);
+            let latest_epoch = (routes.map(|route| route.epoch).max()).unwrap_or(map.get_version());
+            let requests = (self.config.list_nodes(Role::ZoneRouter))
+                .chain(self.config.list_nodes(Role::Edge))
+                .filter(|node| !self.offline_nodes.contains(&node.name))
+                .map(|node| self.admin.post_json(node, RESET_EPOCHS_PATH, &latest_epoch));
+            let replies = join_all(requests).await;
+            if !replies.iter().any(|reply| matches!(reply, Ok(true))) {
+                let errors = replies.into_iter().filter_map(Result::err);
+                for error in
+                    errors.filter(|error| !error.is_stopped() && !error.is_unsynchronized())
+                {
+                    eprintln!(
+                        "warning: {error}; restart it if it has run since before the disks were replaced"
+                    );
+                }
+                return Ok(());
+            }
+            ensure!(
+                read_clock() - started_at < PROPAGATION_TIMEOUT,
+                "after {PROPAGATION_TIMEOUT:?}, routers still learn routes from before the disks were replaced; \
+                 restart the zone routers, and repeat the command"
+            );
+            self.report_and_wait("resetting the routers' routes".into())
+                .await;
+        }
     }
 
     pub(super) async fn wait_for_propagation(&self, function: &FunctionName) -> anyhow::Result<()> {
