@@ -215,8 +215,12 @@ impl FunctionTable {
         )
     }
 
-    pub(super) fn is_newest_offer(&self, id: u64) -> bool {
-        self.find_newest_offer(id) == Some(id)
+    /// Returns whether an earlier entry serves the version of entry `id`, or is starting to.
+    pub(super) fn has_predecessor(&self, id: u64) -> bool {
+        self.entries.range(..id).any(|(_, other)| {
+            other.status.phase != VersionPhase::Draining
+                && other.is_version_of(&self.entries[&id].status)
+        })
     }
 }
 

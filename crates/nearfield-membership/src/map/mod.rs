@@ -14,6 +14,7 @@ mod record;
 mod replaced_disks;
 mod retention;
 mod size;
+mod unconfirmed_settings;
 mod waits;
 
 use std::collections::BTreeMap;
@@ -122,6 +123,9 @@ pub struct ClusterMap {
     /// The version and the lineage of the map that each recovery has started from.
     #[serde(default)]
     recovery_bases: Vec<(u64, Lineage)>,
+    /// By function and version: the declaration that an unconfirmed one has replaced.
+    #[serde(default)]
+    confirmed_declarations: BTreeMap<String, BTreeMap<String, String>>,
 }
 
 impl ClusterMap {
@@ -156,6 +160,7 @@ impl ClusterMap {
             holder_change_count: 0,
             former_members: Vec::new(),
             recovery_bases: Vec::new(),
+            confirmed_declarations: BTreeMap::new(),
         };
         map.rebuild_shard_index();
         Ok(map)
@@ -436,6 +441,7 @@ impl ClusterMap {
         }
         self.active_versions.extend(delta.active_versions.clone());
         for (name, function) in &delta.functions {
+            self.record_confirmed_settings(name, function);
             self.replace_function(name, function);
         }
         for deletion in &delta.deletions {

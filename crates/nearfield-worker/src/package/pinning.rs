@@ -54,6 +54,8 @@ pub struct Assignment {
 #[derive(Debug, Default)]
 pub struct FunctionPlan {
     pub assignments: Vec<Assignment>,
+    /// The last confirmed settings of packages. They serve until the node offers the new ones.
+    pub fallbacks: Vec<Assignment>,
     pub proposals: Vec<VersionProposal>,
     /// Each way in which the node differs from the map, and so does not serve a version.
     pub differences: Vec<String>,
@@ -62,6 +64,15 @@ pub struct FunctionPlan {
 }
 
 impl Assignment {
+    fn new(mut config: FunctionConfig, pinned: &FunctionVersion, origin: Origin) -> Self {
+        config.version.clone_from(&pinned.version);
+        Self {
+            config,
+            digest: pinned.digest,
+            origin,
+        }
+    }
+
     /// Returns whether the two differ at most in their settings.
     pub fn is_same_version(&self, other: &Self) -> bool {
         (&self.config.name, &self.config.version, self.digest)
@@ -344,9 +355,19 @@ pub fn plan_functions(
         for version in versions
             .filter(|version| version.is_package() && version.state != VersionState::Retired)
         {
+            if let Some(confirmed) = map.find_confirmed_settings(name, version)
+                && let Ok(config) = decode_declaration(&confirmed)
+                && config.is_placed_on(node)
+            {
+                let origin = Origin::Package(version.files_digest);
+                plan.fallbacks
+                    .push(Assignment::new(config, version, origin));
+            }
             match decode_declaration(version) {
                 Ok(config) if config.is_placed_on(node) => {
-                    plan.add_assignment(config, version, Origin::Package(version.files_digest));
+                    let origin = Origin::Package(version.files_digest);
+                    plan.assignments
+                        .push(Assignment::new(config, version, origin));
                 }
                 Ok(_) => {}
                 Err(problem) => plan.add_difference(name, &version.version, &problem),
@@ -383,7 +404,8 @@ impl FunctionPlan {
             .or_else(|| find_match(LocalDeclaration::match_direct_files));
         if let Some((pinned, settings, manifest)) = matched {
             let config = local.config.with_cluster_settings(&settings);
-            return self.add_assignment(config, pinned, Origin::Installed(manifest));
+            let assignment = Assignment::new(config, pinned, Origin::Installed(manifest));
+            return self.assignments.push(assignment);
         }
         let own = local.to_version();
         let own_name = own
@@ -485,20 +507,6 @@ impl FunctionPlan {
         if let Some(problem) = problem {
             self.add_difference(name, &active.version, &problem);
         }
-    }
-
-    fn add_assignment(
-        &mut self,
-        mut config: FunctionConfig,
-        pinned: &FunctionVersion,
-        origin: Origin,
-    ) {
-        config.version.clone_from(&pinned.version);
-        self.assignments.push(Assignment {
-            config,
-            digest: pinned.digest,
-            origin,
-        });
     }
 
     fn add_proposal(

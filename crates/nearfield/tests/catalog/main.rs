@@ -2,9 +2,9 @@
 
 mod backup;
 mod deployment;
-mod known_issues;
 mod pinning;
 mod removal;
 mod saved_results;
+mod settings;
 mod standby;
 mod support;

@@ -83,7 +83,7 @@ impl FunctionHost {
         // While earlier workers serve the version, the new ones take over only once they are ready.
         while self.reactor.inspect(|driver| {
             let workers = driver.runner.get_status(index);
-            driver.functions.find_newest_offer(id).is_some()
+            driver.functions.has_predecessor(id)
                 && !driver.functions.entries[&id].status.is_stopped
                 && (workers.ready == 0 || workers.starting > 0)
         }) {

@@ -135,46 +135,33 @@ impl FunctionHost {
         installations: &mut BTreeMap<u64, ActiveInstallation>,
     ) -> bool {
         let plan = plan_functions(map, &self.context.node, declarations);
-        for assignment in &plan.assignments {
-            if installations
-                .values()
-                .all(|installation| installation.assignment != *assignment)
-            {
-                let (stop, stopped) = oneshot::channel();
-                let id = self
-                    .reactor
-                    .with(|driver, _, _| driver.functions.add_entry(assignment));
-                spawn_task(
-                    self.clone()
-                        .run_installation(id, assignment.clone(), stopped),
-                );
-                installations.insert(
-                    id,
-                    ActiveInstallation {
-                        assignment: assignment.clone(),
-                        _stop: stop,
-                    },
-                );
+        installations.retain(|id, ActiveInstallation { assignment, .. }| {
+            let newest_offer =
+                (self.reactor).inspect(|driver| driver.functions.find_newest_offer(*id));
+            let is_assigned =
+                (plan.assignments.iter()).any(|other| other.is_same_version(assignment));
+            // After a change of settings, the old workers serve until the new ones do.
+            plan.assignments.contains(assignment)
+                || is_assigned && newest_offer == Some(*id)
+                || plan.fallbacks.contains(assignment) && (!is_assigned || newest_offer.is_none())
+        });
+        for fallback in &plan.fallbacks {
+            if !(installations.values()).any(|other| other.assignment.is_same_version(fallback)) {
+                installations.extend([self.start_installation(fallback)]);
             }
         }
-        // After a change of settings, the old workers serve until the new ones do.
-        installations.retain(|id, installation| {
-            plan.assignments.contains(&installation.assignment)
-                || plan
-                    .assignments
-                    .iter()
-                    .any(|other| other.is_same_version(&installation.assignment))
-                    && self
-                        .reactor
-                        .inspect(|driver| driver.functions.is_newest_offer(*id))
-        });
-        let packages = plan
-            .assignments
-            .iter()
-            .filter_map(|assignment| match assignment.origin {
-                Origin::Package(digest) => digest,
-                Origin::Installed(_) => None,
-            });
+        for assignment in &plan.assignments {
+            if (installations.values()).all(|other| other.assignment != *assignment) {
+                installations.extend([self.start_installation(assignment)]);
+            }
+        }
+        let packages =
+            plan.assignments.iter().chain(&plan.fallbacks).filter_map(
+                |assignment| match assignment.origin {
+                    Origin::Package(digest) => digest,
+                    Origin::Installed(_) => None,
+                },
+            );
         self.hold_packages(map, BTreeSet::from_iter(packages));
         let differs = !plan.differences.is_empty();
         self.reactor.with(|driver, _, _| {
@@ -182,7 +169,22 @@ impl FunctionHost {
                 .functions
                 .record_plan(map.get_version(), plan.differences, plan.awaits_pinning);
             driver.node.set_proposals(plan.proposals);
+            for (id, ActiveInstallation { assignment, .. }) in installations.iter() {
+                driver.functions.edit_entry(*id).status.is_fallback =
+                    plan.fallbacks.contains(assignment) && !plan.assignments.contains(assignment);
+            }
         });
         differs
+    }
+
+    fn start_installation(self: &Rc<Self>, assignment: &Assignment) -> (u64, ActiveInstallation) {
+        let (stop, stopped) = oneshot::channel();
+        let id = (self.reactor).with(|driver, _, _| driver.functions.add_entry(assignment));
+        spawn_task((self.clone()).run_installation(id, assignment.clone(), stopped));
+        let installation = ActiveInstallation {
+            assignment: assignment.clone(),
+            _stop: stop,
+        };
+        (id, installation)
     }
 }

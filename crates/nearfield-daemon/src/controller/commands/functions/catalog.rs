@@ -32,6 +32,9 @@ impl Catalog {
             let mut function = Function::clone(function);
             (function.versions).retain(|version| version.state != VersionState::Staged);
             for version in &mut function.versions {
+                if let Some(confirmed) = map.find_confirmed_settings(name, version) {
+                    *version = confirmed;
+                }
                 if version.state == VersionState::Restaged {
                     version.state = VersionState::Retired;
                 }

@@ -26,10 +26,6 @@ use crate::monitor::functions::{FunctionsStatus, VersionPhase};
 
 /// Nodes retry a published version, so their errors may predate this command's upload.
 const STALE_ERROR_TIMEOUT: Duration = Duration::from_secs(10);
-/// Starts the declaration of a published version while a failing command may still revert it. A
-/// concurrent command that succeeds with the same settings removes it, and so prevents that. Nodes of
-/// earlier releases reject a new field or key, but not whitespace.
-const UNCONFIRMED_PREFIX: char = ' ';
 
 struct Deployment {
     name: String,
@@ -68,7 +64,9 @@ impl Deployment {
             None => (target.clone(), target),
         };
         if changes_settings {
-            version.declaration.insert(0, UNCONFIRMED_PREFIX);
+            version
+                .declaration
+                .insert(0, FunctionVersion::UNCONFIRMED_PREFIX);
         }
         version.state = VersionState::Staged;
         Self {
@@ -142,7 +140,9 @@ impl Deployment {
         let (mut fetching_count, mut ready_workers, mut expected_workers) = (0, 0, 0);
         for (node, status) in statuses {
             let version = status.find_version(&self.name, &self.version.version);
-            let Some(version) = version.filter(|_| status.map_version >= map_version) else {
+            let Some(version) =
+                version.filter(|version| !version.is_fallback && status.map_version >= map_version)
+            else {
                 fetching_count += usize::from(status.map_version < map_version);
                 continue;
             };

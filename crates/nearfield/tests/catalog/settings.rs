@@ -1,4 +1,4 @@
-//! Expected failures in deploying versions.
+//! Changes of the active version's settings that are unfinished or interrupted.
 
 use std::process::{Child, Stdio};
 use std::time::Duration;
@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use nearfield_daemon::monitor::functions::{FUNCTIONS_PATH, FunctionsStatus};
 use nearfield_testkit::local::FaultAction::Restart;
-use nearfield_testkit::local::harness::{LocalCluster, send_get, wait_for_value, wait_until};
+use nearfield_testkit::local::harness::{LocalCluster, send_get, wait_until};
 
 use crate::support::*;
 
@@ -68,13 +68,13 @@ fn find_failure_during_move() -> Result<Option<String>> {
 }
 
 #[test]
-#[should_panic(expected = "the active version stopped serving")]
 fn active_version_serves_until_its_new_placement_is_ready() {
     let failure = find_failure_during_move().unwrap();
     assert_eq!(failure, None, "the active version stopped serving");
 }
 
-fn count_workers_after_interrupted_deployment() -> Result<u32> {
+#[test]
+fn active_version_restarts_after_an_interrupted_change_of_settings() -> Result<()> {
     let (project, cluster) = deploy_worker("sleep 3")?;
     let keys = format_worker_keys(NODES[0]);
     project.write_declaration(&format!("{keys}startup_timeout = '100ms'"))?;
@@ -88,20 +88,20 @@ fn count_workers_after_interrupted_deployment() -> Result<u32> {
     staging?;
 
     cluster.apply_fault(Restart, NODES[0])?;
-    wait_for_value("the worker is ready or dead", TIMEOUT, || {
-        Ok(get_functions(&cluster, NODES[0])?
-            .find_version(FUNCTION, "1")
-            .filter(|status| status.ready_workers + status.dead_workers > 0)
-            .map(|status| status.ready_workers))
-    })
+    assert_eq!(wait_for_answer(&cluster, 1)?, "old");
+    Ok(())
 }
 
 #[test]
-#[should_panic(expected = "the active version kept the failing settings")]
-fn active_version_restarts_after_an_interrupted_change_of_settings() {
-    let worker_count = count_workers_after_interrupted_deployment().unwrap();
-    assert_eq!(
-        worker_count, 1,
-        "the active version kept the failing settings"
-    );
+fn completed_move_stops_the_previous_workers() -> Result<()> {
+    let (project, cluster) = deploy_worker("")?;
+    project.write_declaration(&format_worker_keys(NODES[1]))?;
+    project.deploy(&cluster)?;
+    wait_until("compute-0 has no installation", TIMEOUT, || {
+        Ok(get_functions(&cluster, NODES[0])?
+            .find_version(FUNCTION, "1")
+            .is_none())
+    })?;
+    assert_eq!(wait_for_answer(&cluster, 1)?, "old");
+    Ok(())
 }
