@@ -265,7 +265,7 @@ pub(crate) struct Job {
     pub is_looking_up: bool,
     /// The job has left its first lookup to a sweep, and that lookup has not ended.
     pub has_deferred_lookup: bool,
-    /// When the latest lookup or claim started.
+    /// When the latest lookup, claim, save or crash report started.
     pub operation_started_at: Time,
     /// The latest time at which the identity is known to have had no saved outcome. Another node
     /// may save one at any time, so this says nothing to a waiter that has arrived since.

@@ -71,6 +71,6 @@ pub(crate) struct Announcement {
     /// That of the latest cancellation of the identity that the sender knows.
     pub epoch: u64,
     pub is_shared: bool,
-    /// Omitted once the receiver is known to have it.
+    /// Omitted once the receiver is known to have it, except in a renewal: a further `submit`.
     pub description: Option<Box<Description>>,
 }

@@ -111,7 +111,7 @@ impl<S: Storage> Executor<S> {
         let job = self.jobs.get_job(key);
         let id = self
             .submissions
-            .find_complete(key)
+            .find_renewable(key)
             .map(|submission| submission.id);
         let id = match (id, job.phase.get_work()) {
             (Some(id), _) => id,
@@ -127,21 +127,23 @@ impl<S: Storage> Executor<S> {
             .submissions
             .find_submission(id)
             .expect("the copy exists");
-        let (mut latest_arrival, mut is_shared) = (submission.created_at, false);
+        let (mut earliest_arrival, mut is_shared) = (Time::MAX, false);
         for waiter in job
             .waiters
             .iter_calls()
             .filter(|waiter| waiter.is_submitter())
         {
             is_shared |= waiter.caller != submission.description.caller;
-            latest_arrival = latest_arrival.max(waiter.received_at);
+            earliest_arrival = earliest_arrival.min(waiter.received_at);
         }
-        if is_shared {
+        let becomes_shared = is_shared && !submission.is_shared;
+        if becomes_shared {
             self.submissions.mark_shared(id);
         }
         let submission = (self.submissions.find_submission(id)).expect("the copy exists");
-        // Earlier acknowledgements may predate a cancellation that this node has missed.
-        if submission.announced_at < latest_arrival {
+        // Earlier acknowledgements may predate a cancellation or an outcome that this node has missed.
+        if becomes_shared || submission.renewal_sent_at < earliest_arrival {
+            (submission.renewed_at, submission.renewal_sent_at) = (now, now);
             let faces = connect_to_recipients(&mut self.engine, key, out);
             submission.send_announcements(now, &faces, (true, epoch), &self.engine, out);
         }
@@ -150,14 +152,17 @@ impl<S: Storage> Executor<S> {
         let next_quorum = find_handover(&self.engine, key)
             .map(|next| select_handover_quorum(&self.engine, next))
             .filter(|(_, required_count)| *required_count > 0);
-        let (mut availability, mut confirmed_at) = (Ok(()), Some(Time::MAX));
+        let (mut availability, mut has_quorum) = (Ok(()), true);
+        let renewal_sent_at = submission.renewal_sent_at;
         for (faces, count) in [(faces, required_count)].into_iter().chain(next_quorum) {
             availability =
-                availability.and(submission.check_replicas(now, &faces, count, latest_arrival));
-            confirmed_at = confirmed_at.min(submission.find_quorum_time(&faces, count));
+                availability.and(submission.check_replicas(now, &faces, count, renewal_sent_at));
+            has_quorum &= submission.has_quorum(&faces, count);
         }
 
-        if let Some(confirmed_at) = confirmed_at {
+        if !has_quorum {
+            return availability;
+        } else if submission.check_renewal(now) {
             let reply = match job.phase {
                 Phase::Running(_) | Phase::Attached(_) => {
                     Reply::Status(RequestState::Running, job.fraction)
@@ -165,10 +170,16 @@ impl<S: Storage> Executor<S> {
                 _ => Reply::Status(RequestState::Queued, None),
             };
             submission.is_unaccepted = false;
-            let accepted_until = job.unsaved_at.min(Some(confirmed_at));
+            let accepted_until = job.unsaved_at.min(Some(renewal_sent_at));
             self.answer_submitters_until(now, key, accepted_until, &reply, out);
+        } else if submission.is_renewable {
+            return Ok(());
         }
-        availability
+        // The remaining submitters need another renewal, or another submission.
+        match self.jobs.get_job(key).waiters.has_submitter() {
+            true => self.advance_acceptance(now, key, out),
+            false => Ok(()),
+        }
     }
 
     fn create_submission(&mut self, now: Time, key: Key) -> Result<u64, Reply> {

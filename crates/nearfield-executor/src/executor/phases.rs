@@ -47,7 +47,11 @@ impl<S: Storage> Executor<S> {
     }
 
     pub(super) fn set_phase(&mut self, key: Key, phase: Phase) {
-        let previous = std::mem::replace(&mut self.jobs.get_job_mut(key).phase, phase);
+        let job = self.jobs.get_job_mut(key);
+        if matches!(phase, Phase::Saving | Phase::Crashed { .. }) {
+            job.operation_started_at = job.phase_started_at;
+        }
+        let previous = std::mem::replace(&mut job.phase, phase);
         assert!(
             matches!(previous, Phase::Changing),
             "{previous:?} has not been left"
@@ -112,8 +116,24 @@ impl<S: Storage> Executor<S> {
         self.finish_job(now, key, reply, out);
     }
 
-    /// Removes a job that has no operation in the claims engine, and answers its waiters.
+    /// Returns whether the job's outcome may have been reset, deleted or expired before a `submit`.
+    /// The reply to a hand-off can have any age, since it may have merged into an older job.
+    fn may_outcome_predate_submission(&self, key: Key) -> bool {
+        self.submissions.iter_by_key(key).any(|submission| {
+            let job = self.jobs.get_job(key);
+            job.waiters.has_call()
+                && (matches!(job.phase, Phase::HandedOff { .. })
+                    || job.operation_started_at < submission.renewed_at)
+        })
+    }
+
+    /// Removes a job that has no operation in the claims engine, and answers its waiters. If `reply`
+    /// is an outcome that may predate a submission, the job looks it up again instead.
     pub(super) fn finish_job(&mut self, now: Time, key: Key, reply: Reply, out: &mut impl Outbox) {
+        if reply.is_permanent() && self.may_outcome_predate_submission(key) {
+            let work = (self.interrupt_job(now, key, out)).or_else(|| self.restore_work(key));
+            return self.enter_lookup_phase(now, key, work);
+        }
         self.leave_phase(now, key, out);
         self.engine.leave_upload_election(key, false);
         self.rerun_gate.handle_job_finished(key);

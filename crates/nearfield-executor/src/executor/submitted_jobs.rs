@@ -68,6 +68,11 @@ impl<S: Storage> Executor<S> {
         is_repair: bool,
         out: &mut impl Outbox,
     ) {
+        if announcement.description.is_some()
+            && let Some(submission) = self.submissions.find_submission(id)
+        {
+            submission.renewed_at = now;
+        }
         // A new copy may stem from a `submit` that predates a cancellation.
         let key = announcement.key;
         if announcement.epoch < self.cancellations.get_epoch(key)

@@ -48,6 +48,8 @@ pub(super) struct PendingWrites {
 impl PendingWrites {
     /// `submission` has become complete, or its header has changed.
     pub fn add_copy(&mut self, submission: &Submission) {
+        // The sync in progress covers only the previous header.
+        self.unsynced_ids.retain(|id| *id != submission.id);
         let written_count = match submission.is_stored {
             true => iter_chunks(submission).count(),
             false => 0,

@@ -93,6 +93,12 @@ impl SubmissionTable {
             .find(|submission| submission.is_complete() && !submission.may_have_ended)
     }
 
+    /// Returns the submission of `key` that a further `submit` may join.
+    pub fn find_renewable(&self, key: Key) -> Option<&Submission> {
+        self.iter_by_key(key)
+            .find(|copy| copy.is_complete() && !copy.may_have_ended && copy.is_renewable)
+    }
+
     pub fn find_submission(&mut self, id: u64) -> Option<&mut Submission> {
         self.submissions.get_mut(&id)
     }
@@ -121,6 +127,7 @@ impl SubmissionTable {
             && submission.is_complete()
         {
             self.pending_writes.add_copy(submission);
+            submission.is_stored = false;
         }
     }
 
@@ -335,6 +342,8 @@ impl SubmissionTable {
     pub fn handle_close(&mut self, now: Time, face: FaceId, out: &mut impl Outbox) {
         self.fetcher.handle_close(now, face, &mut send_to(out));
         for submission in self.submissions.values_mut() {
+            submission.is_renewable &=
+                !(submission.holders.iter()).any(|holder| holder.face == face && holder.has_copy());
             submission.holders.retain(|holder| holder.face != face);
         }
     }

@@ -16,6 +16,9 @@ pub(crate) const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
 /// A holder that has acknowledged no announcement of this period counts as unreachable.
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// A `submit` gets a new submission if a holder has not acknowledged a renewal for this long.
+const RENEWAL_TIMEOUT: Duration = Duration::from_millis(500);
+
 /// A holder starts a job once no holder has had one for this long.
 const TAKEOVER_DELAY: Duration = Duration::from_secs(3);
 
@@ -61,7 +64,7 @@ pub(crate) struct Submission {
     pub is_unaccepted: bool,
     /// Another node has or had a copy, so a device may have been told that the job is accepted.
     pub may_be_accepted: bool,
-    /// This node has synced its copy.
+    /// This node has synced its copy, including `is_shared`.
     pub is_stored: bool,
     /// The copy is from the disk, and the submission may have ended while this node was down. It
     /// neither spreads nor starts a job until every replica and every live node has answered.
@@ -75,6 +78,12 @@ pub(crate) struct Submission {
     pub holders: SmallVec<[Holder; 3]>,
     /// Zero for a copy from the disk.
     pub created_at: Time,
+    /// When this node last learned of a `submit`. Only an outcome that exists later ends the submission.
+    pub renewed_at: Time,
+    /// When this node last told the holders of a `submit` that it had received.
+    pub renewal_sent_at: Time,
+    /// False once a holder may have missed a renewal, and so may end the submission with an older outcome.
+    pub is_renewable: bool,
     pub announced_at: Time,
     /// When this node or another holder last had a job.
     last_job_at: Time,
@@ -99,6 +108,9 @@ impl Submission {
             awaits_offer: false,
             holders: SmallVec::new(),
             created_at: now,
+            renewed_at: now,
+            renewal_sent_at: Time::ZERO,
+            is_renewable: true,
             announced_at: Time::ZERO,
             last_job_at: now,
             earliest_start: now,
@@ -164,14 +176,21 @@ impl Submission {
         (self.holders.iter()).filter(|holder| faces.contains(&holder.face))
     }
 
-    /// Returns the latest time for which `required_count` of `faces` have confirmed a synced copy, if
-    /// this node has synced its own.
-    pub fn find_quorum_time(&self, faces: &[FaceId], required_count: usize) -> Option<Time> {
-        let stored = self.iter_holders(faces).filter(|holder| holder.is_stored);
-        let mut confirmations = Vec::from_iter(stored.map(|holder| holder.confirmed_at));
-        confirmations.sort_unstable();
-        let confirmed_at = confirmations.into_iter().nth_back(required_count - 1);
-        confirmed_at.filter(|_| self.is_stored)
+    /// Returns whether this node has a synced copy, and `required_count` of `faces` have confirmed
+    /// theirs since the latest renewal.
+    pub fn has_quorum(&self, faces: &[FaceId], required_count: usize) -> bool {
+        let confirmed = (self.iter_holders(faces))
+            .filter(|holder| holder.is_stored && holder.confirmed_at >= self.renewal_sent_at);
+        self.is_stored && confirmed.count() >= required_count
+    }
+
+    /// Returns whether every holder has acknowledged the latest renewal. If not, clears `is_renewable`
+    /// after [`RENEWAL_TIMEOUT`].
+    pub fn check_renewal(&mut self, now: Time) -> bool {
+        let is_acknowledged = (self.holders.iter())
+            .all(|holder| !holder.has_copy() || holder.confirmed_at >= self.renewal_sent_at);
+        self.is_renewable &= is_acknowledged || now - self.renewal_sent_at < RENEWAL_TIMEOUT;
+        is_acknowledged
     }
 
     /// Fails unless `required_count` of `faces` may yet confirm a `submit` from `received_at`.
@@ -229,13 +248,15 @@ impl Submission {
             self.ensure_holder(*face);
         }
         for holder in &self.holders {
+            let needs_description =
+                !holder.has_copy() || holder.confirmed_at < self.renewal_sent_at;
             let announcement = Announcement {
                 key: self.key,
                 sent_at_ns: now.as_nanos(),
                 has_job,
                 epoch,
                 is_shared: self.is_shared,
-                description: (!holder.has_copy() && !self.may_have_ended)
+                description: (needs_description && !self.may_have_ended)
                     .then(|| self.description.clone().into()),
             };
             let is_repair = self.may_be_accepted

@@ -59,6 +59,7 @@ pub struct Host {
     /// The tasks that were started while `are_tasks_paused`.
     pub tasks: Vec<Task>,
     pub are_tasks_paused: bool,
+    pub are_syncs_paused: bool,
     pub kill_timer: Option<Time>,
     /// What the devices behind the router can upload. They never answer a request for a `None`.
     pub blobs: BTreeMap<Sha256Digest, Option<Vec<u8>>>,
@@ -132,6 +133,7 @@ impl Host {
             status_version: String::new(),
             tasks: Vec::new(),
             are_tasks_paused: false,
+            are_syncs_paused: false,
             kill_timer: None,
             blobs: BTreeMap::new(),
             upload_count: 0,
@@ -198,7 +200,9 @@ impl Host {
                 .handle_frame(now, delivery.face, &frame, &mut self.out);
         }
         self.node.handle_batch_end(now, &mut self.out);
-        while let Some(id) = self.node.get_storage().unwrap().get_pending_sync() {
+        while !self.are_syncs_paused
+            && let Some(id) = self.node.get_storage().unwrap().get_pending_sync()
+        {
             self.node.get_storage_mut().unwrap().complete_sync(id);
             self.node
                 .get_executor_mut()

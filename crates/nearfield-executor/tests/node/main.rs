@@ -9,6 +9,7 @@ mod deletion;
 mod execution_results;
 mod handoffs;
 mod host;
+mod late_outcomes;
 mod lease;
 mod load;
 mod progress;

@@ -29,7 +29,7 @@ impl Cluster {
     }
 
     /// Gives every shard these replicas, without a reconfiguration.
-    fn move_shards(&mut self, node_indexes: [u16; 2]) {
+    pub fn move_shards(&mut self, node_indexes: [u16; 2]) {
         let members = node_indexes.map(|index| Incarnation::new(NodeId(index), 1));
         self.edit_copysets(|copyset, number| {
             let members = members.into_iter().collect();
@@ -593,4 +593,24 @@ mod known_issues {
             "the cancelled job has returned"
         );
     }
+}
+
+#[test]
+fn second_submitter_is_accepted_only_after_the_sharing_is_synced() {
+    let mut cluster = Cluster::with_settings(create_settings());
+    cluster.submit_queued_job();
+    cluster.hosts[0].are_syncs_paused = true;
+    cluster.hosts[2].are_syncs_paused = true;
+    let call = Call {
+        method: Method::Submit,
+        caller: 2,
+        ..Call::new()
+    };
+    let token = cluster.send_call(1, &create_plain_identity(0), call);
+    cluster.advance_time(500);
+    assert_eq!(cluster.get_reply(token), None);
+    cluster.hosts[2].are_syncs_paused = false;
+    cluster.advance_time(10);
+    let expected = Reply::Status(RequestState::Queued, None);
+    assert_eq!(cluster.get_reply(token), Some(expected));
 }
