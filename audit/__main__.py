@@ -13,6 +13,7 @@ from audit.history import load_history
 from audit.links import NdnPorts, record_links
 from audit.load import LoadOptions, run_load, send_bulk_plans, send_crash_requests
 from audit.local import FAULTS, LocalAudit, Schedule
+from audit.operations import OPERATIONS
 from audit.probes import run_probes
 from audit.records import Phase, Recorder
 from audit.replay import run_replay
@@ -43,9 +44,8 @@ def build_parser() -> ArgumentParser:
     local = add_command("local", "Audit a temporary cluster on this machine", binary)
     local.add_argument("--rounds", type=int, default=0, help="additional rounds of random faults")
     local.add_argument("--seed", type=int, default=0, help="selects those faults")
-    local.add_argument(
-        "--faults", nargs="+", choices=[*FAULTS, "none"], default=(), help="run only these"
-    )
+    faults = [*FAULTS, *OPERATIONS, "none"]
+    local.add_argument("--faults", nargs="+", choices=faults, default=(), help="run only these")
     local.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=(), help="likewise")
     upgrade = add_command("upgrade", "Audit an upgrade from release 0.3.0 on this machine", binary)
     rolling = add_command("rolling-upgrade", "Audit an upgrade from 0.4.0, node by node", binary)

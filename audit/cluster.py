@@ -16,6 +16,7 @@ from typing import Any
 from audit.administration import Administrator
 from audit.clock import Clock
 from audit.functions import NICENESS, Declaration, format_functions_file
+from audit.host import NodeClocks
 from audit.load import STOP_FILE, LoadOptions, run_load
 from audit.records import Phase, Recorder
 from audit.scenarios import run_scenario
@@ -39,17 +40,24 @@ class LocalCluster:
         self._functions_file = output_directory / "functions.toml"
         self._clock = Clock(self.history_directory)
         self.recorder = Recorder(self.history_directory)
+        self.clocks = NodeClocks(output_directory / "clocks")
 
     @property
     def administrator(self) -> Administrator:
         return Administrator(self.binary, self.data_directory / "cluster.toml")
 
     @contextmanager
-    def run_nodes(self, declarations: list[Declaration]) -> Iterator[None]:
+    def run_nodes(
+        self, declarations: list[Declaration], *settings: str, has_node_clocks: bool = False
+    ) -> Iterator[None]:
         self._functions_file.write_text(format_functions_file(declarations))
         command = [self.binary, "up", "--secure", "--data-dir", str(self.data_directory)]
         command += ["--functions", str(self._functions_file)]
-        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        command += [f"--set={setting}" for setting in settings]
+        environment = os.environ | (self.clocks.build_library() if has_node_clocks else {})
+        with subprocess.Popen(
+            command, stdout=subprocess.PIPE, text=True, env=environment
+        ) as process:
             try:
                 if not any("is ready" in line for line in process.stdout or []):
                     raise RuntimeError(f"`nearfield up` exited with status {process.wait()}")
@@ -105,6 +113,12 @@ class LocalCluster:
         with ThreadPoolExecutor(len(nodes)) as pool:
             list(pool.map(subprocess.check_output, ([*command, node] for node in nodes)))
 
+    @contextmanager
+    def hold_fault(self, action: str, *nodes: str) -> Iterator[None]:
+        self.inject_fault(action, *nodes)
+        yield
+        self.inject_fault({"pause": "resume", "isolate": "heal", "kill": "restart"}[action], *nodes)
+
     def restart_gracefully(self, name: str) -> None:
         [pid] = [node["pid"] for node in self.list_nodes(*ROLES) if node["name"] == name]
         supervisor = Process(pid)
@@ -128,8 +142,11 @@ class LocalCluster:
             if path.is_file():
                 path.write_bytes(os.urandom(path.stat().st_size))
 
+    def get_node_directory(self, node: str) -> Path:
+        return self.data_directory / "nodes" / node
+
     def _get_store_directory(self, node: str) -> Path:
-        return self.data_directory / "nodes" / node / "store"
+        return self.get_node_directory(node) / "store"
 
     def wait_until_recovered(self) -> None:
         deadline = time.monotonic() + RECOVERY_TIMEOUT

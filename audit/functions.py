@@ -17,6 +17,8 @@ JOB_FUNCTION = "/audit/job"
 VOLATILE_FUNCTION = "/audit/volatile"
 # Is not in the cluster's functions file, but deployed under load.
 DEPLOYED_FUNCTION = "/audit/deployed"
+# Is deployed by the operations, which change its retention.
+RETAINED_FUNCTION = "/audit/retained"
 # Calls IMAGE_FUNCTION twice: with its own blob, and with a reference to that result.
 PARENT_FUNCTION = "/audit/parent"
 PARENT_VERSION = f"1,{IMAGE_FUNCTION}@1"
@@ -26,6 +28,8 @@ EXPIRING_ERROR_FUNCTION = "/audit/expiring-error"
 # In seconds.
 PROGRAM_MAX_RUNTIME = 4
 RETENTION = 3
+# A blocked job has transient errors while the history directory has this file.
+OUTAGE_FILE = "outage"
 REPOSITORY = Path(__file__).resolve().parent.parent
 # The audit's own processes yield the CPU to the nodes, whose timing is under test.
 NICENESS = 10

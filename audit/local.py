@@ -14,6 +14,7 @@ from audit.client import Client
 from audit.cluster import PROCESS_COUNT, WORKER_CONCURRENCY, LocalCluster
 from audit.functions import SHORT_FUNCTION, declare_functions, declare_parent
 from audit.load import LoadOptions, send_crash_requests
+from audit.operations import JOB_MEMORY_SETTING, JOB_OPERATIONS, OPERATIONS, run_operation
 from audit.probes import run_probes
 from audit.replay import run_replay
 
@@ -59,7 +60,10 @@ class LocalAudit:
     def record_history(self, schedule: Schedule) -> None:
         cluster, history_directory = self.cluster, self.cluster.history_directory
         declarations = declare_functions(history_directory, WORKER_CONCURRENCY)
-        with cluster.run_nodes([*declarations, declare_parent(history_directory)]):
+        declarations.append(declare_parent(history_directory))
+        settings = [JOB_MEMORY_SETTING] if set(schedule.faults) & set(JOB_OPERATIONS) else []
+        has_node_clocks = "step-clock" in schedule.faults
+        with cluster.run_nodes(declarations, *settings, has_node_clocks=has_node_clocks):
             self._target = target = cluster.create_target()
             options = LoadOptions(target, history_directory, 86400, rate=30, plan_duration=8)
             with cluster.send_load(options):
@@ -182,12 +186,12 @@ class LocalAudit:
                 self._replace_disks(node)
             case "restart":
                 cluster.restart_gracefully(node)
+            case _ if fault in OPERATIONS:
+                run_operation(fault, cluster, self._target, random)
 
     def _hold_fault(self, action: str, duration: float, *nodes: str) -> None:
-        self.cluster.inject_fault(action, *nodes)
-        time.sleep(duration)
-        inverse = {"pause": "resume", "isolate": "heal", "kill": "restart"}[action]
-        self.cluster.inject_fault(inverse, *nodes)
+        with self.cluster.hold_fault(action, *nodes):
+            time.sleep(duration)
 
     def _replace_disks(self, node: str) -> None:
         cluster = self.cluster

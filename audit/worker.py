@@ -18,7 +18,7 @@ from typing import Any, BinaryIO
 
 from audit.canonical import compute_digest
 from audit.clock import Clock
-from audit.functions import IMAGE_FUNCTION, PARENT_FUNCTION, SHORT_FUNCTION
+from audit.functions import IMAGE_FUNCTION, OUTAGE_FILE, PARENT_FUNCTION, SHORT_FUNCTION
 from audit.program import call_function
 from audit.records import (
     TRANSIENT_LABEL,
@@ -96,6 +96,7 @@ class Worker:
         self._model_file = model_file
         self._clock = Clock(Path(history_directory))
         self._recorder = Recorder(Path(history_directory))
+        self._outage_file = Path(history_directory) / OUTAGE_FILE
         self._name = Process(os.getpid()).name
         # The compute node is the parent of this worker's reaper.
         self._executor = Process(int(read_process_status(os.getppid())[1]))
@@ -168,7 +169,10 @@ class Worker:
         finish = Finish(execution_id, compute_body_digest(body), self._clock.get_time())
         if child and child.code == "attempts-exhausted":
             finish.exhausted_child = child.key
-        if (child and child.code != "result") or finish.time < params.get("transient_until", 0):
+        has_outage = finish.time < params.get("transient_until", 0) or (
+            params.get("fails_in_outage") and self._outage_file.exists()
+        )
+        if (child and child.code != "result") or has_outage:
             finish.error, label = "transient", TRANSIENT_LABEL + execution_id
         elif params.get("error"):
             finish.error = "saved"

@@ -11,6 +11,7 @@ from audit.functions import (
     JOB_FUNCTION,
     LONG_FUNCTION,
     PARENT_FUNCTION,
+    RETAINED_FUNCTION,
     SERIAL_FUNCTION,
     SHORT_FUNCTION,
     SIBLING_FUNCTION,
@@ -93,6 +94,13 @@ def build_request(key: str) -> Request:
         return Request(IMAGE_FUNCTION, {"run_ms": 20, "chunks": [name]}, reference=argument)
     if kind == "job":
         return build_blob_request(JOB_FUNCTION, generate_bytes(name, int(argument)), run_ms=400)
+    if kind == "blocked-job":
+        blob = generate_bytes(name, int(argument))
+        return build_blob_request(JOB_FUNCTION, blob, fails_in_outage=True)
+    if kind == "retained":
+        return Request(
+            RETAINED_FUNCTION, {"name": name, "run_ms": 0, "result_bytes": int(argument)}
+        )
     if kind == "bulk-blob":
         return build_blob_request(IMAGE_FUNCTION, generate_bytes(name, int(argument)))
     if kind in ("bulk-result", "bulk-plan"):

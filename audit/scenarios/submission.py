@@ -1,8 +1,10 @@
 """Submits bursts of jobs that queue, cancels some, and follows each with lookups only."""
 
 import asyncio
+import random
 import secrets
 
+from audit.client import Client
 from audit.scenarios.scenario import Scenario, ScenarioOptions
 
 # Of a job's blob: in one packet, attached to an Interest, and pulled.
@@ -39,9 +41,13 @@ class SubmissionScenario(Scenario):
             )
             if cancellation.code == "cancelled":
                 return
-        deadline = self.client.clock.get_time() + COMPLETION_TIMEOUT
-        while self.client.clock.get_time() < deadline:
-            await asyncio.sleep(self.random.uniform(0, 1))
-            lookup = await send_request(key, 5, method="lookup")
-            if lookup.code in ("result", "attempts-exhausted", "not-found"):
-                return
+        await wait_for_job(self.client, key)
+
+
+async def wait_for_job(client: Client, key: str) -> None:
+    deadline = client.clock.get_time() + COMPLETION_TIMEOUT
+    while client.clock.get_time() < deadline:
+        await asyncio.sleep(random.random())
+        lookup = await client.call_with_retries(key, 5, method="lookup")
+        if lookup.code in ("result", "attempts-exhausted", "not-found"):
+            return
