@@ -18,11 +18,11 @@ from audit.clock import Clock
 from audit.functions import NICENESS, Declaration, format_functions_file
 from audit.host import NodeClocks
 from audit.load import STOP_FILE, LoadOptions, run_load
+from audit.process import Process
 from audit.records import Phase, Recorder
 from audit.scenarios import run_scenario
 from audit.scenarios.scenario import ScenarioOptions
 from audit.transport import Target
-from audit.worker import Process
 
 RECOVERY_TIMEOUT = 60
 PROCESS_COUNT = 2

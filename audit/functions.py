@@ -48,8 +48,9 @@ def declare_worker(
     return declaration | {"command": [*command, *arguments]} | keys
 
 
-def declare_program(name: str, *arguments: str, **keys: object) -> Declaration:
+def declare_program(history: Path, name: str, *arguments: str, **keys: object) -> Declaration:
     declaration = {"name": name, "version": "1", "kind": "program", **SEARCH_PATH}
+    declaration["environment.AUDIT_HISTORY"] = str(history.resolve())
     return declaration | {"command": [*PYTHON_COMMAND, "audit.program", *arguments]} | keys
 
 
@@ -66,9 +67,9 @@ def declare_functions(history: Path, concurrency: int = 4) -> list[Declaration]:
         declare_worker(history, SERIAL_FUNCTION),
         declare_worker(history, JOB_FUNCTION, blobs=["chunks"], **long_keys),
         declare_worker(history, VOLATILE_FUNCTION, max_requests_per_worker=50),
-        declare_program(PROGRAM_FUNCTION, max_runtime=f"{PROGRAM_MAX_RUNTIME}s"),
-        declare_program(EXPIRING_FUNCTION, retention=f"{RETENTION}s"),
-        declare_program(EXPIRING_ERROR_FUNCTION, error_retention=f"{RETENTION}s"),
+        declare_program(history, PROGRAM_FUNCTION, max_runtime=f"{PROGRAM_MAX_RUNTIME}s"),
+        declare_program(history, EXPIRING_FUNCTION, retention=f"{RETENTION}s"),
+        declare_program(history, EXPIRING_ERROR_FUNCTION, error_retention=f"{RETENTION}s"),
     ]
 
 

@@ -18,6 +18,7 @@ from audit.records import (
     LinkSample,
     Phase,
     Probe,
+    ProbeAttempt,
     Removal,
     Stall,
     Start,
@@ -48,6 +49,7 @@ class History:
     worker_faults: list[WorkerFault] = field(default_factory=list)
     removals: list[Removal] = field(default_factory=list)
     deployments: list[Deployment] = field(default_factory=list)
+    probe_attempts: list[ProbeAttempt] = field(default_factory=list)
     # The clients and nodes competed for CPU time, so timing checks are coarse or skipped.
     is_shared_host: bool = False
 
@@ -196,5 +198,6 @@ def load_history(directory: Path, *, is_shared_host: bool = False) -> History:
         worker_faults=list(read_records(directory, WorkerFault)),
         removals=list(read_records(directory, Removal)),
         deployments=list(read_records(directory, Deployment)),
+        probe_attempts=list(read_records(directory, ProbeAttempt)),
         is_shared_host=is_shared_host,
     )

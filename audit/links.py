@@ -10,8 +10,8 @@ from pathlib import Path
 from typing import NamedTuple
 
 from audit.clock import Clock
+from audit.process import Process
 from audit.records import LinkSample, Recorder
-from audit.worker import Process
 
 SAMPLE_INTERVAL = 0.01
 # The constants and structures of sock_diag(7).

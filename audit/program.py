@@ -1,4 +1,4 @@
-"""The audited program: every execution has a different outcome, and none is recorded.
+"""The audited program: every execution has a different outcome, which is not recorded.
 
 `python3 -m audit.program [VERSION]` appends VERSION to its output, and then its callee's outputs.
 """
@@ -8,6 +8,12 @@ import os
 import secrets
 import sys
 import time
+from pathlib import Path
+
+from audit.canonical import compute_digest
+from audit.clock import Clock
+from audit.process import find_executor
+from audit.records import ProbeAttempt, Recorder
 
 
 def call_function(function: str, params: object) -> str:
@@ -27,6 +33,12 @@ def call_function(function: str, params: object) -> str:
 
 def execute_request() -> None:
     params = json.loads(sys.stdin.readline())
+    history_directory = Path(os.environ["AUDIT_HISTORY"])
+    recorder = Recorder(history_directory)
+    request = f"{os.environ['NEARFIELD_FUNCTION']} {compute_digest(params)}"
+    executor = find_executor()
+    attempt = ProbeAttempt(request, executor.name, Clock(history_directory).get_time())
+    recorder.append_record(attempt)
     time.sleep(params.get("run_ms", 0) / 1000)
     label = f"execution={secrets.token_hex(8)};"
     if time.time() < params.get("fail_until", 0):
@@ -35,7 +47,13 @@ def execute_request() -> None:
         sys.exit(label)
     label += "".join(f"version={version};" for version in sys.argv[1:])
     for callee_params in params.get("callee_params", []):
-        label += call_function(params["callee"], callee_params)
+        try:
+            label += call_function(params["callee"], callee_params)
+        except OSError:
+            # The call also fails when the executor dies, which is a crash.
+            attempt.has_transient_error = executor.is_alive()
+            recorder.append_record(attempt)
+            raise
     print(label + "x" * params.get("padding_bytes", 0))
 
 

@@ -181,8 +181,20 @@ class Probe:
     name: str
     expected: str
     actual: str
-    # If a request that had to run got `attempts-exhausted`: the times of its first call and reply.
-    exhaustion_interval: Sequence[float] = ()
+    # If a request that had to run got `attempts-exhausted`: "FUNCTION DIGEST", and when.
+    exhausted_request: str = ""
+    exhausted_at: float = 0
+
+
+@dataclass(slots=True)
+class ProbeAttempt:
+    """The start of a probe's execution. It is recorded again after a transient error."""
+
+    request: str  # "FUNCTION DIGEST"
+    executor: str
+    time: float
+    worker: str = ""  # Empty for a program.
+    has_transient_error: bool = False
 
 
 @dataclass(slots=True)
@@ -203,7 +215,7 @@ class LinkSample:
 
 ExecutionRecord = Start | Stall | Finish | Heartbeat
 OperatorRecord = Phase | WorkerFault | Removal | Deployment
-Record = Call | ExecutionRecord | OperatorRecord | Probe | LinkSample
+Record = Call | ExecutionRecord | OperatorRecord | Probe | ProbeAttempt | LinkSample
 RecordType = TypeVar("RecordType", bound=Record)
 
 

@@ -6,7 +6,6 @@ It implements the protocol of docs/internals/worker-protocol.md, and records its
 import hashlib
 import json
 import os
-import re
 import secrets
 import signal
 import socket
@@ -19,11 +18,13 @@ from typing import Any, BinaryIO
 from audit.canonical import compute_digest
 from audit.clock import Clock
 from audit.functions import IMAGE_FUNCTION, OUTAGE_FILE, PARENT_FUNCTION, SHORT_FUNCTION
+from audit.process import Process, find_executor
 from audit.program import call_function
 from audit.records import (
     TRANSIENT_LABEL,
     Finish,
     Heartbeat,
+    ProbeAttempt,
     Recorder,
     Stall,
     Start,
@@ -35,42 +36,6 @@ REPORT_INTERVAL = 0.1
 # The short function's workers observe their node all the time. To save CPU time, the others wait
 # this many additional seconds between heartbeats while they are idle.
 IDLE_HEARTBEAT_DELAY = 1
-
-
-def read_process_status(pid: int) -> list[str]:
-    """Returns the fields of /proc/PID/stat from the state onwards."""
-    return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-
-
-def has_pending_sigkill(status_text: str) -> bool:
-    """Tests the thread's and the process's pending signals in the text of /proc/PID/status."""
-    masks = re.findall(r"^(?:SigPnd|ShdPnd):\s+([0-9a-f]+)$", status_text, re.MULTILINE)
-    return any(int(mask, 16) & (1 << (signal.SIGKILL - 1)) for mask in masks)
-
-
-class Process:
-    """A compute node's or a worker's process."""
-
-    def __init__(self, pid: int) -> None:
-        self.pid = pid
-        self._start_ticks = read_process_status(self.pid)[19]
-        self.name = f"{socket.gethostname()}:{self.pid}:{self._start_ticks}"
-        self.start_seconds = int(self._start_ticks) / os.sysconf("SC_CLK_TCK")
-
-    def has_exited(self) -> bool:
-        try:
-            status = read_process_status(self.pid)
-        except OSError:
-            return True
-        return status[0] in "ZX" or status[19] != self._start_ticks
-
-    def is_alive(self) -> bool:
-        """A process with SIGKILL pending runs no further instruction, even if it cannot exit."""
-        try:
-            status_text = Path(f"/proc/{self.pid}/status").read_text()
-        except OSError:
-            status_text = ""
-        return not (has_pending_sigkill(status_text) or self.has_exited())
 
 
 def read_request(reader: BinaryIO) -> dict[str, Any] | None:
@@ -98,8 +63,7 @@ class Worker:
         self._recorder = Recorder(Path(history_directory))
         self._outage_file = Path(history_directory) / OUTAGE_FILE
         self._name = Process(os.getpid()).name
-        # The compute node is the parent of this worker's reaper.
-        self._executor = Process(int(read_process_status(os.getppid())[1]))
+        self._executor = find_executor()
         self._socket = socket.socket(fileno=0)
         self._is_executing = threading.Event()
         if function == PARENT_FUNCTION:
@@ -122,13 +86,19 @@ class Worker:
             self._is_executing.clear()
 
     def _answer_probe(self, request_id: int, params: dict[str, Any]) -> None:
-        """Returns the digests of the received blobs. A probe has no record of a call or a run."""
+        """Returns the digests of the received blobs. A probe has no `Call` or `Start` record."""
+        request = f"{self._function} {compute_digest(params)}"
+        attempt = ProbeAttempt(request, self._executor.name, self._clock.get_time(), self._name)
+        self._recorder.append_record(attempt)
         time.sleep(params.get("run_ms", 0) / 1000)
         body = " ".join(map(str, params.get("chunks", []))).encode()
         if self._function == PARENT_FUNCTION:
             try:
                 body = call_function(IMAGE_FUNCTION, params).encode()
             except OSError as error:
+                # The call also fails when the executor dies, which is a crash.
+                attempt.has_transient_error = self._executor.is_alive()
+                self._recorder.append_record(attempt)
                 message = {"type": "error", "id": request_id, "message": str(error)}
                 return self._send_message(message | {"transient": True})
         self._send_message({"type": "result", "id": request_id, "length": len(body)}, body)

@@ -1,14 +1,13 @@
 """Each probe observed its documented value."""
 
 from collections.abc import Iterator
-from itertools import combinations
 
-from audit.checks.execution import can_hold_in_turn
+from audit.checks.generations import MAX_RUN_COUNT
 from audit.checks.recovery import HEARTBEAT_TIMEOUT
 from audit.checks.verdict import Verdict
 from audit.clock import CLOCK_TOLERANCE
 from audit.history import History
-from audit.records import Probe
+from audit.records import Probe, ProbeAttempt
 
 
 def check_refusals(history: History) -> Iterator[Verdict]:
@@ -41,13 +40,31 @@ def compare_probes(history: History, topic: str) -> Iterator[Verdict]:
 
 
 def is_exhausted_by_crashes(history: History, probe: Probe) -> bool:
-    """As in check 4c, two executors must have died in turn while the request was pending."""
-    if not probe.exhaustion_interval or history.is_healthy(*probe.exhaustion_interval):
-        return False
-    start_time, end_time = probe.exhaustion_interval
-    has_run = {
-        executor: False
-        for executor, time in sorted(history.executor_alive_at.items(), key=lambda item: item[1])
-        if start_time - HEARTBEAT_TIMEOUT < time < end_time + CLOCK_TOLERANCE
+    """Two recorded attempts of the request itself must have ended in different crashes."""
+    # The second record of an attempt replaces its first.
+    latest_records = {
+        (attempt.time, attempt.executor): attempt
+        for attempt in history.probe_attempts
+        if attempt.request == probe.exhausted_request and attempt.time < probe.exhausted_at
     }
-    return any(can_hold_in_turn(history, *pair, has_run) for pair in combinations(has_run, 2))
+    end_time, crashed_holders = probe.exhausted_at, set()
+    for _, attempt in sorted(latest_records.items(), reverse=True):
+        if holder := find_crashed_holder(history, attempt, end_time):
+            crashed_holders.add(holder)
+        end_time = attempt.time
+    return len(crashed_holders) >= MAX_RUN_COUNT
+
+
+def find_crashed_holder(history: History, attempt: ProbeAttempt, end_time: float) -> str:
+    """Returns the attempt's worker or executor if a fault killed it before `end_time`, or ""."""
+    if attempt.has_transient_error:
+        return ""
+    for holder, death_times in (
+        (attempt.worker, history.worker_killed_at),
+        (attempt.executor, history.executor_alive_at),
+    ):
+        died_at = death_times.get(holder) or float("inf")
+        is_planned = history.is_healthy(died_at, died_at + HEARTBEAT_TIMEOUT)
+        if died_at < end_time + CLOCK_TOLERANCE and not is_planned:
+            return holder
+    return ""

@@ -6,10 +6,10 @@ import json
 import re
 import secrets
 import tempfile
-from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
 
+from audit.canonical import compute_digest
 from audit.functions import (
     IMAGE_FUNCTION,
     JOB_FUNCTION,
@@ -19,7 +19,7 @@ from audit.functions import (
     format_functions_file,
 )
 from audit.records import Probe
-from audit.scenarios.scenario import Scenario, ScenarioOptions
+from audit.scenarios.scenario import Scenario
 from audit.transport import CONNECTION_ERRORS, open_connection
 
 CALLER_FUNCTION = "/audit/caller"
@@ -33,26 +33,28 @@ RETRY_TIMEOUT = 90
 BINDINGS = {version: f"1,{CALLEE_FUNCTION}@{version}" for version in ("1", "2")}
 
 
+# `Probe.exhausted_request` and `Probe.exhausted_at`, or nothing.
+Exhaustion = tuple[str, float] | tuple[()]
+
+
 class Response(NamedTuple):
     status: int
     headers: dict[str, str]
     body: str
-    exhaustion_interval: Sequence[float]  # As in `Probe`.
+    exhaustion: Exhaustion
 
 
 class ProbeScenario(Scenario):
-    """Its requests have no records of calls or executions, so it compares their final replies."""
+    """Its requests have no `Call` or `Start` records, so it compares their final replies."""
 
     topic: str
 
-    def __init__(self, options: ScenarioOptions) -> None:
-        super().__init__(options)
-        self._first_sent_at: dict[bytes, float] = {}
-
     def record_probe(
-        self, name: str, expected: object, actual: object, exhaustion_interval: Sequence[float] = ()
+        self, name: str, expected: object, actual: object, exhaustion: Exhaustion = ()
     ) -> None:
-        probe = Probe(self.topic, name, str(expected), str(actual), exhaustion_interval)
+        probe = Probe(self.topic, name, str(expected), str(actual))
+        if exhaustion:
+            probe.exhausted_request, probe.exhausted_at = exhaustion
         self.client.recorder.append_record(probe)
 
     async def call_function(self, function: str, params: object) -> Response:
@@ -65,7 +67,8 @@ class ProbeScenario(Scenario):
         headers = {"Authorization": f"Bearer {target.tokens[0]}"}
         headers |= {"Nearfield-Input": reference} if reference else {}
         body, deadline = json.dumps(params).encode(), get_time() + RETRY_TIMEOUT
-        first_sent_at = self._first_sent_at.setdefault(body, get_time())
+        function = path[path.index("/") :].partition("?")[0]
+        request = f"{function} {compute_digest(params)}"
         while get_time() < deadline:
             with contextlib.suppress(asyncio.TimeoutError, *CONNECTION_ERRORS):
                 edge = self.random.choice(target.edges)
@@ -76,8 +79,8 @@ class ProbeScenario(Scenario):
                     content = await connection.read_body(response_headers)
                 if status not in RETRYABLE_STATUSES:
                     is_exhausted = status == 500 and b'"attempts-exhausted"' in content
-                    interval = (first_sent_at, get_time()) if is_exhausted else ()
-                    return Response(status, response_headers, content.decode(), interval)
+                    exhaustion: Exhaustion = (request, get_time()) if is_exhausted else ()
+                    return Response(status, response_headers, content.decode(), exhaustion)
             await asyncio.sleep(0.3)
         raise TimeoutError(f"{path} {params} had no final reply within {RETRY_TIMEOUT} s")
 
@@ -122,7 +125,7 @@ class ReferenceDeletionScenario(ProbeScenario):
 
     async def _compute_source(self, params: object) -> Response:
         source = await self.call_function(f"{PROGRAM_FUNCTION}?content=false", params)
-        self.record_probe(f"source {params}", 200, source.status, source.exhaustion_interval)
+        self.record_probe(f"source {params}", 200, source.status, source.exhaustion)
         return source
 
     async def _use_input(
@@ -138,8 +141,8 @@ class ReferenceDeletionScenario(ProbeScenario):
         expected = (status, digest if status == 200 else "")
         actual = (response.status, response.body if response.status == 200 else "")
         must_run = status == 200 and (path, digest, name) not in self._saved_requests
-        interval = response.exhaustion_interval if must_run else ()
-        self.record_probe(f"{probe}: {params}", expected, actual, interval)
+        exhaustion = response.exhaustion if must_run else ()
+        self.record_probe(f"{probe}: {params}", expected, actual, exhaustion)
         if response.status == 200:
             self._saved_requests.add((path, digest, name))
 
@@ -158,7 +161,8 @@ class RollbackScenario(ProbeScenario):
     async def _deploy_program(self, name: str, *arguments: str, **keys: object) -> None:
         with tempfile.TemporaryDirectory() as directory:
             path = Path(directory) / "functions.toml"
-            path.write_text(format_functions_file([declare_program(name, *arguments, **keys)]))
+            declaration = declare_program(self.options.history_directory, name, *arguments, **keys)
+            path.write_text(format_functions_file([declaration]))
             await self.repeat_command("function", "deploy", str(path))
 
     def _choose_name(self) -> str:
@@ -178,9 +182,9 @@ class RollbackScenario(ProbeScenario):
         params = {"callee": CALLEE_FUNCTION, "callee_params": stages}
         bindings = [expected_binding] if expected_binding else list(BINDINGS.values())
         is_saved = all((name, binding) in self._first_results for binding in bindings)
-        status, headers, body, interval = await self.call_function(CALLER_FUNCTION, params)
+        status, headers, body, exhaustion = await self.call_function(CALLER_FUNCTION, params)
         if status != 200:
-            self.record_probe(f"reply to {name}", "a result", body, () if is_saved else interval)
+            self.record_probe(f"reply to {name}", "a result", body, () if is_saved else exhaustion)
             return
         binding = headers["nearfield-version"]
         if expected_binding:

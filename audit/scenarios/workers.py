@@ -7,9 +7,9 @@ import secrets
 import signal
 
 from audit.functions import BATCH_FUNCTION, IMAGE_FUNCTION, LONG_FUNCTION, SERIAL_FUNCTION
+from audit.process import Process
 from audit.records import Heartbeat, WorkerFault, read_records
 from audit.scenarios.scenario import Scenario
-from audit.worker import Process
 
 # In seconds; the second exceeds the progress timeout.
 STOP_DURATIONS = [0.5, 4.5]

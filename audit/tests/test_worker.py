@@ -7,7 +7,7 @@ import unittest
 from pathlib import Path
 from unittest.mock import patch
 
-from audit.worker import Process
+from audit.process import Process
 
 SIGKILL_MASK = 0x100
 OTHER_SIGNALS_MASK = (2**64 - 1) ^ SIGKILL_MASK
