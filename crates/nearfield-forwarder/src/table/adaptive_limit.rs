@@ -3,11 +3,15 @@
 use std::time::Duration;
 
 use nearfield_wire::Time;
+use nearfield_wire::limits::PROGRESS_TIMEOUT;
 
 /// The limit begins once the samples have shown an overload for this long.
 const MIN_OVERLOAD_DURATION: Duration = Duration::from_millis(250);
 /// It ends after this long without an overloaded sample or a rejection, or with only prompt samples.
 const MEMORY_DURATION: Duration = Duration::from_secs(1);
+/// Rejections prolong it for this long after the last sample that had waited. Long runs can fill it
+/// and yield no sample, whereas an entry in a backlog ends within this time and admits another.
+const MAX_SAMPLE_AGE: Duration = PROGRESS_TIMEOUT;
 /// An overloaded sample adds its weight to the score, and any other subtracts 1.
 const MAX_SCORE: u32 = 8;
 /// An edge router with 20 requests/s has about one entry pending, so more would not drain a backlog.
@@ -54,7 +58,7 @@ impl AdaptiveLimit {
     #[inline]
     pub fn check_count(&mut self, now: Time, count: f32) -> bool {
         let is_within = self.get_value(now).is_none_or(|limit| count < limit);
-        if !is_within {
+        if !is_within && now < self.waited_at + MAX_SAMPLE_AGE {
             self.overloaded_at = now;
         }
         is_within

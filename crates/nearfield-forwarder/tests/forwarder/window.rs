@@ -229,6 +229,37 @@ fn window_closes_while_results_stop_and_opens_afterwards() {
 }
 
 #[test]
+fn window_opens_after_an_overload_although_long_runs_fill_it() {
+    let (mut network, zone) = create_direct_zone(1, |_| {});
+    let long_jobs = Vec::from_iter((1000..1010).map(|id| {
+        let call = Call {
+            lifetime_ms: 60_000,
+            ..Call::new(id)
+        };
+        network.start_job(&zone, &call)
+    }));
+    let mut last_shed_ms = None;
+    for (id, elapsed_ms) in (0..10_000).step_by(50).enumerate() {
+        network.advance_ms(50);
+        let is_overloaded = (100..1000).contains(&elapsed_ms);
+        network.out.read_delay = Duration::from_millis(if is_overloaded { 400 } else { 0 });
+        (long_jobs.iter()).for_each(|job| network.send_progress(job, 0));
+        let call = Call {
+            lifetime_ms: 2000,
+            ..Call::new(id)
+        };
+        let job = network.start_job(&zone, &call);
+        if job.flags.contains(InterestFlags::NO_NEW_WORK) {
+            last_shed_ms = Some(elapsed_ms);
+            network.send_refusal(&job, ErrorCode::Busy, Some(10));
+        } else {
+            network.send_result(&job);
+        }
+    }
+    assert!(matches!(last_shed_ms, Some(..5000)), "{last_shed_ms:?}");
+}
+
+#[test]
 fn refusals_close_the_window_only_for_the_same_device_and_a_similar_deadline() {
     let mut load = Load::new(2, 1000);
     load.max_backlog = 80;
