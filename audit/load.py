@@ -31,6 +31,7 @@ BURST_SIZE = 6
 # In bytes; on and beside the boundaries of segments and TLS records.
 BULK_SIZES = [1 << 20, (2 << 20) + 1, 3_333_333, (6 << 20) - 1]
 STOP_FILE = "stop"
+PAUSE_FILE = "pause"
 
 
 @dataclass(frozen=True)
@@ -131,6 +132,8 @@ class LoadGenerator:
         self._start_call(f"bulk-result/{index}/{BULK_SIZES[index % len(BULK_SIZES)]}", 20, 5)
 
     def _start_call(self, key: str, deadline: float, attempt_count: int) -> None:
+        if (self._options.history_directory / PAUSE_FILE).exists():
+            return
         task = asyncio.create_task(self._client.call_with_retries(key, deadline, attempt_count))
         self._tasks.add(task)
         task.add_done_callback(self._discard_task)

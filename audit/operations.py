@@ -14,6 +14,7 @@ from audit.cluster import LocalCluster
 from audit.functions import OUTAGE_FILE, RETAINED_FUNCTION, declare_worker, format_functions_file
 from audit.host import fill_tmpfs, move_from_tmpfs, move_to_tmpfs
 from audit.lifecycle import EXPIRY_DELAY
+from audit.load import PAUSE_FILE
 from audit.records import Call, Probe, Removal
 from audit.scenarios.submission import wait_for_job
 from audit.transport import Target
@@ -28,9 +29,13 @@ MAX_REFUSAL_COUNT = 6
 RESULT_COUNT = 80
 # The remaining times are in seconds.
 LONG_RETENTION = 86400
-SHORT_RETENTION = 20
-# An isolated node also restarts when its lease ends, which delays its expiry of results.
-ISOLATION_DURATION = SHORT_RETENTION + 15
+# No result may expire in the 10 s for which `deploy` waits for an isolated node's eviction.
+SHORT_RETENTION = 30
+ISOLATION_DURATION = SHORT_RETENTION + 5
+# Longer than a round's scenarios and the load's plans, and lets a node that has rejoined catch up.
+IDLE_DELAY = 10
+# Until a replica has listed its peers' new results, it would copy any that it loses again.
+CATCH_UP_DELAY = 3
 # Longer than the 13.5 s after which shards continue from one replica.
 SURVIVOR_DELAY = 15
 # Longer than the 10 s in which a node reads every other clock.
@@ -73,11 +78,14 @@ class Operation:
 
     async def lengthen_retention(self) -> None:
         """The isolated node expires results that the others now keep."""
+        # A node with running work restarts when its lease ends, and expires nothing without a map.
+        pause_file = self._cluster.history_directory / PAUSE_FILE
+        pause_file.touch()
+        await asyncio.sleep(IDLE_DELAY)
         started_at = self._get_time()
         self._set_retention(SHORT_RETENTION)
         # This expires the results of earlier rounds.
         self._record_expiry(started_at, has_failed=True)
-        await asyncio.sleep(1)
         keys = await self._save_results()
         with self._cluster.hold_fault("isolate", self._node):
             end_time = self._get_time() + ISOLATION_DURATION
@@ -85,6 +93,7 @@ class Operation:
             await asyncio.sleep(end_time - self._get_time())
         self._set_retention(LONG_RETENTION)
         await self._read_from_survivor(keys)
+        pause_file.unlink()
 
     async def shorten_retention(self) -> None:
         """The isolated node misses a short retention, and keeps results that have expired."""
@@ -161,12 +170,14 @@ class Operation:
     async def _save_results(self, size: int = 0) -> list[str]:
         keys = create_keys(size)
         await self._send_requests(self._clients[0], keys)
+        await asyncio.sleep(CATCH_UP_DELAY)
         return keys
 
     async def _read_from_survivor(self, keys: list[str]) -> None:
         """Reads half of `keys` from a healthy cluster, and then all without the node's peers."""
         self._wait_until_replicated()
         await self._send_requests(self._clients[1], keys[::2])
+        await asyncio.sleep(IDLE_DELAY)
         with self._cluster.hold_fault("kill", *self._peers):
             await asyncio.sleep(SURVIVOR_DELAY)
             await self._send_requests(self._clients[2], keys)

@@ -48,7 +48,7 @@ edge router, where it is 20%. They detect a collapse, and do not show that those
 | Six kills lost their single-fault marks (8c) | The marks were wrong: shards lacked two replicas, where `unavailable` is documented. Three marked kills replaced them. This is from the journal alone, since that schedule is not in the repository. | Unchanged. **Open:** nothing checks 8c for a kill during a drain. |
 | 4a accepts a pending SIGKILL | Right for the node, which cannot run again. Its frozen workers can, and 4d limits them to 1 s. | Unchanged |
 | 5c allows network delay | Right: no design delivers a notice faster than the network, and 5b has no such allowance. | Unchanged |
-| Probes 1d and 3f reject `attempts-exhausted` | Wrong: two crashes give that reply. | Accepted only for an unsaved request that had to run, during a fault, if two executors died in turn since its first call. `test_probes.py` |
+| Probes 1d and 3f reject `attempts-exhausted` | Wrong: two crashes give that reply. | Accepted only for an unsaved request that had to run, if [two of its own runs crashed](audit-of-operations.md#exhausted-probes). `test_probes.py` |
 | Larger machines, niceness 10, 0.2 s on one machine, and no timing of reruns there | Weaker, for the timing checks only. A shared host cannot assert speed. | Unchanged. **Open:** no audit checks notices on starved nodes. |
 | The violations of 2a, 2d, 3d and 3e in the last audits | The checks are right. | Unchanged |
 
