@@ -10,7 +10,8 @@
 **Fix.** `delete` fails, and deletes nothing, unless the clocks that answer determine the time. That covers every deletion,
 since each is logged with its time: one that was logged an hour early let 20 of 20 results return after `restore`.
 
-**Cost.** Deletion is unavailable until the clock is corrected or the stopped host returns. Reading the compute nodes'
-cluster time, which keeps a stopped host's vote, would avoid that. `reset --since` and `backup` still take the earlier clock.
+**Cost.** Deletion is unavailable until the clock is corrected or the stopped host returns.
+`commands-and-cluster-time.md` narrows that, and covers `reset --since` and `backup`.
 
-**Test.** `deletion_by_age_fails_if_the_only_two_clocks_disagree` in `crates/nearfield/tests/operations/saved_outcomes.rs`.
+**Test.** `commands_that_need_the_time_fail_if_the_only_two_clocks_have_never_agreed` in
+`crates/nearfield/tests/operations/saved_outcomes.rs`.

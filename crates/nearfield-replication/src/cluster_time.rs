@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use nearfield_wire::config::split_address;
+use serde::{Deserialize, Serialize};
 
 use crate::limits::EXPIRY_MARGIN;
 
 /// Bounds on a time since the Unix epoch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TimeBounds {
     pub earliest: Duration,
     pub latest: Duration,
@@ -83,6 +84,11 @@ impl<'a> ClockReadings<'a> {
             1 => counts.sum::<usize>() > 1,
             _ => counts.filter(|count| *count > 0).count() > 1,
         }
+    }
+
+    /// Returns the bounds if a second clock confirms them, and they are precise.
+    pub fn compute_agreed_bounds(&self) -> Option<TimeBounds> {
+        (self.compute_bounds()).filter(|bounds| self.has_second_clock() && bounds.is_precise())
     }
 
     /// Returns bounds that hold unless more than half of the known hosts' clocks are wrong.

@@ -65,6 +65,8 @@ pub const SCAN_BATCH_SIZE: usize = 512;
 pub const SWEEP_READ_AHEAD_COUNT: usize = 2 * SCAN_BATCH_SIZE;
 /// A result that expires this soon is read from a quorum. It bounds the tolerated clock offset.
 pub const EXPIRY_MARGIN: Duration = Duration::from_secs(10);
+/// A replica stores the cluster time this often, as a lower bound for its next start.
+pub const TIME_STORE_INTERVAL: Duration = Duration::from_secs(10);
 /// A smaller change of the wall clock against the monotonic clock is ignored.
 pub const MIN_CLOCK_STEP: Duration = Duration::from_millis(1);
 /// The pause between two batches of background deletes or copied segments.

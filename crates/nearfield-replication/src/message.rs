@@ -48,8 +48,8 @@ pub(crate) enum Message {
 pub(crate) enum ClockMessage {
     /// Asks for the wall clock, at this time on the sender's monotonic clock.
     Query(Duration),
-    /// The time of the query, and the wall clock's time since the Unix epoch.
-    Reading(Duration, Duration),
+    /// The time of the query, the wall clock's time since the Unix epoch, and the holdover time.
+    Reading(Duration, Duration, Option<crate::TimeBounds>),
 }
 
 /// A [`TransferMessage`](nearfield_wire::link::TransferMessage) that owns its bytes.

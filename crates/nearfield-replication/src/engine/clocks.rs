@@ -19,10 +19,16 @@ pub(super) struct Clocks {
     readings: BTreeMap<NodeId, (Time, TimeBounds)>,
     /// Likewise for the controllers, by name.
     controller_readings: BTreeMap<String, (Time, TimeBounds)>,
+    /// Each node's holdover time: the last time on which the wall clocks that it knew agreed,
+    /// advanced by its monotonic clock. A step of a wall clock does not move it.
+    holdover_times: BTreeMap<NodeId, (Time, TimeBounds)>,
+    /// The process's start, and a time that its disk shows to have passed by then.
+    stored_time: Option<(Time, Duration)>,
     /// The controllers' addresses in the cluster file, by name.
     configured_controllers: BTreeMap<String, String>,
     last_queried: Option<NodeId>,
     has_warned: bool,
+    has_second_clock: bool,
     /// Outcomes expire by this host's clock alone, because the peers run a release up to 0.5.0.
     expires_by_local_clock: bool,
 }
@@ -30,6 +36,11 @@ pub(super) struct Clocks {
 impl Clocks {
     fn read_clock(&self, now: Time, node: NodeId) -> Option<TimeBounds> {
         let (time, bounds) = self.readings.get(&node)?;
+        Some(bounds.advance_by(now - *time))
+    }
+
+    fn read_holdover_time(&self, now: Time, node: NodeId) -> Option<TimeBounds> {
+        let (time, bounds) = self.holdover_times.get(&node)?;
         Some(bounds.advance_by(now - *time))
     }
 }
@@ -62,6 +73,13 @@ impl<S: Storage> Engine<S> {
         self.update_cluster_time(now);
     }
 
+    /// Returns the cluster time at `now`, unless the clocks that this node knows leave it open.
+    pub fn get_cluster_time(&self, now: Time) -> Option<TimeBounds> {
+        let lifetimes = &self.acceptor.replica.lifetimes;
+        let bounds = lifetimes.get_time_bounds()?.advance_by(now - lifetimes.now);
+        (self.clocks.has_second_clock && bounds.is_precise()).then_some(bounds)
+    }
+
     /// Returns the second of the cluster time up to which this node has applied expiries, or 0.
     pub fn get_latest_expiry(&self) -> u64 {
         if self.clocks.expires_by_local_clock {
@@ -71,22 +89,31 @@ impl<S: Storage> Engine<S> {
     }
 
     pub(super) fn handle_clock_message(&mut self, sender: NodeId, message: ClockMessage) {
-        let now = self.shared.now;
+        let (now, local) = (self.shared.now, self.shared.topology.local.node);
         match message {
             ClockMessage::Query(query_time) => {
-                let Some(clock) = self.clocks.read_clock(now, self.shared.topology.local.node)
-                else {
+                let Some(clock) = self.clocks.read_clock(now, local) else {
                     return;
                 };
-                let reply = ClockMessage::Reading(query_time, clock.earliest);
+                let holdover_time = self.clocks.read_holdover_time(now, local);
+                let reply = ClockMessage::Reading(query_time, clock.earliest, holdover_time);
                 self.send_clock_message(sender, reply);
                 // The sender ignored this node's query if its map did not have this node yet.
                 if !self.clocks.readings.contains_key(&sender) {
                     self.query_clock(sender);
                 }
             }
-            ClockMessage::Reading(query_time, unix_time) => {
+            ClockMessage::Reading(query_time, unix_time, holdover_time) => {
                 if let Some(round_trip) = (now - Time::ZERO).checked_sub(query_time) {
+                    if let Some(mut bounds) = holdover_time {
+                        bounds.latest = bounds.latest.saturating_add(round_trip);
+                        self.clocks.holdover_times.insert(sender, (now, bounds));
+                        // A node that has started while the wall clocks disagree has none.
+                        self.clocks
+                            .holdover_times
+                            .entry(local)
+                            .or_insert((now, bounds));
+                    }
                     self.record_clock(now, sender, TimeBounds::from_reading(unix_time, round_trip));
                 }
             }
@@ -117,10 +144,13 @@ impl<S: Storage> Engine<S> {
             return;
         };
         let mut readings = ClockReadings::new(local_clock.earliest);
+        let mut holdover_times = ClockReadings::new(local_clock.earliest);
         let mut has_old_peer = false;
         for node in topology.map.get_nodes() {
             if node.state == NodeState::Member || node.id == topology.local.node {
                 readings.add_node(&node.address, self.clocks.read_clock(now, node.id));
+                holdover_times
+                    .add_node(&node.address, self.clocks.read_holdover_time(now, node.id));
                 has_old_peer |= self.supports_clock_messages(node.id) == Some(false);
             }
         }
@@ -129,14 +159,31 @@ impl<S: Storage> Engine<S> {
             published => published,
         };
         for (name, address) in controllers {
+            holdover_times.add_node(address, None);
             if let Some((time, clock)) = self.clocks.controller_readings.get(name) {
                 readings.add_node(address, Some(clock.advance_by(now - *time)));
             }
         }
-        let bounds = readings.compute_bounds().unwrap_or(local_clock);
+        let agreed_bounds = readings.compute_agreed_bounds();
+        if let Some(bounds) = agreed_bounds {
+            self.clocks
+                .holdover_times
+                .insert(topology.local.node, (now, bounds));
+        }
+        // A drifting clock takes its host's holdover time along, so those must agree too.
+        let mut bounds = agreed_bounds
+            .or_else(|| holdover_times.compute_agreed_bounds())
+            .or_else(|| readings.compute_bounds())
+            .unwrap_or(local_clock);
+        self.clocks.has_second_clock = readings.has_second_clock();
         // The first upgraded node expires outcomes as its peers still do, by its own clock.
         let is_confirmed = readings.has_second_clock() || has_old_peer;
         self.clocks.expires_by_local_clock = has_old_peer && !readings.has_second_clock();
+        let stored_time = self.acceptor.replica.get_stored_time();
+        let (start, stored_time) = *self.clocks.stored_time.get_or_insert((now, stored_time));
+        if !is_confirmed {
+            bounds.latest = bounds.latest.max(stored_time.saturating_add(now - start));
+        }
         (self.acceptor.replica.lifetimes).set_cluster_time(now, bounds, is_confirmed);
 
         let offset = (local_clock.earliest.abs_diff(bounds.earliest))

@@ -4,6 +4,7 @@
 //! still serve those outcomes, so this one is incomplete until it has compared all keys with them.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use nearfield_wire::binding::strip_binding;
 use nearfield_wire::{Identity, IdentityRef, Key};
@@ -11,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Replica;
 use crate::database::{Database, MetadataTag, StorageResult};
-use crate::limits::EXPIRY_MARGIN;
+use crate::limits::{EXPIRY_MARGIN, TIME_STORE_INTERVAL};
 use crate::outcome::{OutcomeRecord, Stamp};
 use crate::{OutcomeKind, Storage, Table};
 
@@ -48,8 +49,8 @@ impl Expiration {
 pub(super) struct Expirations {
     entries: BTreeMap<[u8; 34], Expiration>,
     is_tracked: bool,
-    /// The highest `expired_at` of any entry so far, cleared or not, and at least the time of the
-    /// disk's first expiry pass.
+    /// The highest `expired_at` of any entry so far, cleared or not, and at least the time of a
+    /// recent expiry pass.
     latest_expiry: u64,
     /// The Unix second of this process's latest expiry pass. It is not stored.
     latest_pass: u64,
@@ -118,13 +119,19 @@ impl<S: Storage> Replica<S> {
     }
 
     /// Records that this replica applies the expiries up to `unix_seconds`, whether or not it has
-    /// those outcomes. A disk's first pass stands for all that the node's previous disks applied.
+    /// those outcomes. So it also covers all that the node's previous disks applied.
     pub(super) fn record_expiry_pass(&mut self, unix_seconds: u64) -> StorageResult {
         self.expirations.latest_pass = unix_seconds;
-        match self.expirations.latest_expiry {
-            0 => self.advance_latest_expiry(unix_seconds),
-            _ => Ok(()),
+        let elapsed_seconds = unix_seconds.saturating_sub(self.expirations.latest_expiry);
+        if elapsed_seconds < TIME_STORE_INTERVAL.as_secs() || self.database.is_full() {
+            return Ok(());
         }
+        self.advance_latest_expiry(unix_seconds)
+    }
+
+    /// Returns the latest cluster time that this disk has recorded.
+    pub fn get_stored_time(&self) -> Duration {
+        Duration::from_secs(self.expirations.latest_expiry)
     }
 
     /// Returns the Unix second up to which expiries have been applied, limited by a time that may

@@ -46,13 +46,15 @@ fn result_outlasts_the_return_of_force_removed_nodes_with_stale_controllers() {
     );
 }
 
-/// Neither of two hosts can tell whose clock is wrong, so the later one dates the result.
+/// The clocks of two hosts have never agreed since their nodes started, so the later one dates the result.
 #[test]
 #[should_panic(expected = "the result has outlived its retention")]
 fn wrong_clock_of_one_of_two_hosts_does_not_postdate_a_result() {
     let mut cluster = Cluster::start(2);
     cluster.set_retention(Some(Duration::from_secs(2)));
     cluster.nodes[0].clock_offset_seconds = 86_400;
+    (0..2).for_each(|node| cluster.restart_node(node));
+    cluster.wait_until_replicated();
     cluster.expect_outcome(Call::Claim, 0, 0);
     cluster.nodes[0].clock_offset_seconds = 0;
     cluster.run_for_millis(20_000);

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use nearfield_membership::{FunctionChange, FunctionVersion, Operation};
-use nearfield_replication::{Event, FailureReason, MemoryStorage, Storage, Table};
+use nearfield_replication::{Event, FailureReason, MemoryStorage, Settings, Storage, Table};
 
 use crate::harness::{Call, Cluster};
-use crate::node::compute_key;
+use crate::node::{Node, compute_key};
 use crate::scenario::Scenario;
 
 const SHORT_RETENTION: Option<Duration> = Some(Duration::from_secs(2));
@@ -241,6 +241,71 @@ fn neither_of_two_clocks_shortens_retention() {
         assert!(has_copy(&mut cluster, 0) && has_copy(&mut cluster, 1));
         (0..2).for_each(|node| cluster.expect_outcomes(Call::Lookup, node, 0..3));
     }
+}
+
+#[test]
+fn step_of_one_of_two_clocks_does_not_shift_retention() {
+    for offset_seconds in CLOCK_OFFSETS_SECONDS {
+        for restarts_node in [false, true] {
+            let mut cluster = Cluster::start(2);
+            cluster.set_retention(LONG_RETENTION);
+            cluster.run_for_millis(2000);
+            cluster.nodes[0].clock_offset_seconds = offset_seconds;
+            if restarts_node {
+                cluster.restart_node(0);
+                cluster.wait_until_replicated();
+            }
+            cluster.expect_outcome(Call::Claim, 0, 0);
+            cluster.run_for_millis(38_000);
+            assert!((0..2).all(|node| has_copy(&mut cluster, node)));
+            cluster.wait_until(5, |cluster| (0..2).all(|node| !has_copy(cluster, node)));
+        }
+    }
+}
+
+#[test]
+fn neither_of_two_clocks_that_have_never_agreed_shortens_retention() {
+    for offset_seconds in CLOCK_OFFSETS_SECONDS {
+        let mut cluster = Cluster::start(2);
+        cluster.set_retention(LONG_RETENTION);
+        cluster.expect_outcome(Call::Claim, 0, 0);
+        cluster.nodes[0].clock_offset_seconds = offset_seconds;
+        (0..2).for_each(|node| cluster.restart_node(node));
+        cluster.run_for_millis(15_000);
+        cluster.expect_outcome(Call::Claim, 0, 1);
+        cluster.expect_outcome(Call::Claim, 1, 2);
+        cluster.nodes[0].clock_offset_seconds = 0;
+        cluster.run_for_millis(15_000);
+        (0..2).for_each(|node| cluster.expect_outcomes(Call::Lookup, node, 0..3));
+    }
+}
+
+/// Nodes 0 to 3 share a host, and restart with its clock behind while the only other host is down.
+#[test]
+fn only_reachable_clock_dates_no_result_before_the_stored_time() {
+    let mut cluster = Cluster::bootstrap(5, Settings::default(), 0);
+    cluster.set_retention(Some(Duration::from_secs(3600)));
+    for node in 0..5 {
+        cluster.nodes.push(Node {
+            shared_host_index: (node < 4).then_some(0),
+            ..Node::default()
+        });
+        cluster.start_node(node);
+    }
+    cluster.run_for_millis(20_000);
+    cluster.kill_node(4);
+    cluster.run_for_millis(20_000);
+    cluster.wait_until_replicated();
+    for node in 0..4 {
+        cluster.nodes[node].clock_offset_seconds = -86_400;
+        cluster.restart_node(node);
+        cluster.run_for_millis(5000);
+    }
+    cluster.expect_outcome(Call::Claim, 1, 0);
+    (0..4).for_each(|node| cluster.nodes[node].clock_offset_seconds = 0);
+    cluster.start_node(4);
+    cluster.run_for_millis(20_000);
+    cluster.expect_outcome(Call::Lookup, 0, 0);
 }
 
 /// Returns version 1 of the function with `retention` and `error_retention`.

@@ -23,9 +23,19 @@ pub async fn create_backup(path: &Path, cluster: &ClusterArguments) -> anyhow::R
     let mut writer = ArchiveWriter::create(path)?;
     let client = ControllerClient::new(config.clone())?;
     let map = client.read_map().await?;
-    let unix_seconds = client.read_cluster_clock().await.get_deletion_seconds();
+    let clock = client.read_cluster_clock().await;
+    let unix_seconds = clock.get_deletion_seconds();
     let mut log_entries = RestoreLog::read_entries(&config)?;
-    log_entries.extend(list_unlogged_deletions(&map, &log_entries, unix_seconds));
+    let unlogged_deletions = list_unlogged_deletions(&map, &log_entries, unix_seconds);
+    // `restore` ends these deletions at `unix_seconds`, unless they have an earlier bound.
+    if (unlogged_deletions.iter().filter_map(LogEntry::as_deletion))
+        .any(|dated| (dated.deletion.selector.saved_before).is_none_or(|end| end > unix_seconds))
+    {
+        clock.require_precision(
+            "no backup was written: a deletion that is not in this machine's log",
+        )?;
+    }
+    log_entries.extend(unlogged_deletions);
     let mut credentials = Files::new();
     if let Some(directory) = config.credentials.as_ref().map(CredentialsDirectory::new) {
         credentials = directory.read_files()?;

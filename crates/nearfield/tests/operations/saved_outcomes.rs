@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use nearfield_daemon::controller::RestoreLog;
+use nearfield_daemon::monitor::search::CLUSTER_TIME_PATH;
 use nearfield_testkit::local::FaultAction::{Heal, Isolate, Kill, Restart};
 use nearfield_testkit::local::harness::{
-    LocalCluster, compute_params_sha256, wait_for_value, wait_until,
+    LocalCluster, compute_params_sha256, send_get, wait_for_value, wait_until,
 };
 use serde_json::Value;
 use tempfile::{NamedTempFile, TempPath};
@@ -262,13 +263,26 @@ fn fast_clock_of_one_of_two_compute_hosts_hides_no_result_from_a_deletion() -> R
     result
 }
 
-#[test]
-fn deletion_by_age_fails_if_the_only_two_clocks_disagree() -> Result<()> {
+/// Starts a cluster on two hosts, with an error and with a deletion that the restore log lacks. Runs
+/// `check` after compute-0, which is alone on its host, has restarted with a clock that is an hour
+/// behind. `other_nodes` restart with it.
+fn run_with_slow_host(
+    other_nodes: &[&str],
+    check: impl FnOnce(&LocalCluster) -> Result<()>,
+) -> Result<()> {
     let listener = TcpListener::bind("127.0.0.1:0")?;
     let port = listener.local_addr()?.port();
     let address = format!("--set=node.compute-0.ndn_address='127.0.0.2:{port}'");
     let (_file, cluster) = start_cluster_with_arguments(&["--compute-nodes=3", &address])?;
-    cluster.apply_fault(Kill, "compute-0")?;
+    let config = cluster.load_config()?;
+    cluster.run_command(&["delete", FUNCTION, "--function-version=1", "--yes"])?;
+    std::fs::remove_file(RestoreLog::get_path(&config))?;
+    cluster.call(EDGES[0], FUNCTION, &format_params(0, "error"))?;
+    let error_time = UNIX_EPOCH.elapsed()?;
+    wait_for_cluster_time(&cluster, "compute-1")?;
+    for name in other_nodes.iter().chain(&["compute-0"]) {
+        cluster.apply_fault(Kill, name)?;
+    }
     let library = build_clock_library(-3600)?;
     let mut node = Command::new(BINARY)
         .args(["compute", "--node=compute-0", "--config"])
@@ -276,19 +290,86 @@ fn deletion_by_age_fails_if_the_only_two_clocks_disagree() -> Result<()> {
         .env("LD_PRELOAD", &library)
         .stderr(Stdio::null())
         .spawn()?;
-    let readiness = cluster.wait_until_ready("compute-0");
-    let result = cluster.run_command(&["delete", FUNCTION, "--older-than=1s", "--yes"]);
-    // `restore` repeats any deletion as one by age.
-    let version_result =
-        cluster.run_command(&["delete", FUNCTION, "--function-version=1", "--yes"]);
+    let run_check = || {
+        for name in other_nodes {
+            cluster.apply_fault(Restart, name)?;
+        }
+        cluster.wait_until_ready("compute-0")?;
+        cluster.run_command(&["status", "--wait=1m"])?;
+        wait_until("the error is 5 s old", Duration::from_secs(60), || {
+            Ok(UNIX_EPOCH.elapsed()? > error_time + Duration::from_secs(5))
+        })?;
+        check(&cluster)
+    };
+    let result = run_check();
     node.kill()?;
     node.wait()?;
-    readiness?;
-    for result in [result, version_result] {
-        let message = result.unwrap_err().to_string();
-        assert!(message.contains("needs the cluster time"), "{message}");
+    result
+}
+
+fn wait_for_cluster_time(cluster: &LocalCluster, name: &str) -> Result<()> {
+    wait_until(
+        "the node has the cluster time",
+        Duration::from_secs(60),
+        || Ok(send_get(&cluster.get_node(name)?.http_address, CLUSTER_TIME_PATH)?.status == 200),
+    )
+}
+
+#[test]
+fn commands_that_need_the_time_fail_if_the_only_two_clocks_have_never_agreed() -> Result<()> {
+    run_with_slow_host(&["compute-1", "compute-2"], |cluster| {
+        let path = cluster.get_directory().join("backup");
+        for arguments in [
+            &["delete", FUNCTION, "--older-than=1s", "--yes"][..],
+            // `restore` repeats any deletion as one by age.
+            &["delete", FUNCTION, "--function-version=1", "--yes"],
+            &["backup", path.to_str().unwrap()],
+            &["reset", FUNCTION, "--since=1s"],
+        ] {
+            let result = cluster.run_command(arguments);
+            ensure!(
+                (result.as_ref())
+                    .is_err_and(|error| error.to_string().contains("needs the cluster time")),
+                "{arguments:?} returned {result:?}"
+            );
+        }
+        ensure!(!path.exists(), "the failed backup has left a file");
+        Ok(())
+    })
+}
+
+/// The command runs on the only host that any running node has reached.
+#[test]
+fn clock_of_a_command_does_not_confirm_that_of_its_host() -> Result<()> {
+    let listener = TcpListener::bind("127.0.0.1:0")?;
+    let port = listener.local_addr()?.port();
+    let address = format!("--set=node.compute-0.ndn_address='127.0.0.2:{port}'");
+    let (_file, cluster) = start_cluster_with_arguments(&["--compute-nodes=3", &address])?;
+    wait_for_cluster_time(&cluster, "compute-1")?;
+    cluster.apply_fault(Kill, "compute-0")?;
+    let delete = ["delete", FUNCTION, "--older-than=1s", "--yes"];
+    // compute-1 still has the stopped host's vote.
+    cluster.run_command(&delete)?;
+    for name in ["compute-1", "compute-2"] {
+        cluster.apply_fault(Restart, name)?;
     }
+    let message = cluster.run_command(&delete).unwrap_err().to_string();
+    assert!(message.contains("needs the cluster time"), "{message}");
     Ok(())
+}
+
+#[test]
+fn commands_use_the_nodes_time_after_one_of_two_clocks_has_stepped_back() -> Result<()> {
+    run_with_slow_host(&[], |cluster| {
+        wait_for_cluster_time(cluster, "compute-0")?;
+        let output = cluster.run_command(&["reset", FUNCTION, "--since=1s"])?;
+        ensure!(output.trim() == "cleared 0 requests", "{output}");
+        let result_ids = read_execution_ids(cluster)?;
+        wait_until("the results are deleted", Duration::from_secs(60), || {
+            cluster.run_command(&["delete", FUNCTION, "--older-than=1s", "--yes"])?;
+            Ok(list_changes(&result_ids, &read_execution_ids(cluster)?) == [true; 5])
+        })
+    })
 }
 
 #[test]

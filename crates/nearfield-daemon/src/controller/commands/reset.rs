@@ -43,7 +43,11 @@ fn validate_time(text: &str) -> anyhow::Result<String> {
 }
 
 async fn resolve_unix_seconds(client: &ControllerClient, text: &str) -> anyhow::Result<u64> {
-    let unix_time = client.read_cluster_clock().await.get_bounds().earliest;
+    let clock = client.read_cluster_clock().await;
+    let unix_time = clock
+        .require_precision("nothing was cleared: `reset --since`")?
+        .get_bounds()
+        .earliest;
     let now = Timestamp::UNIX_EPOCH.checked_add(unix_time)?;
     Ok(parse_time(text, now)?.as_second().try_into().unwrap_or(0))
 }
