@@ -46,7 +46,7 @@ pub(crate) enum MetadataTag {
     Salvaged = 17,
     /// Followed by an outcome kind and a version's digest: the latest outcomes that have expired.
     Expirations = 12,
-    /// The Unix second of the latest expiry that the disk has applied.
+    /// A Unix second up to which the disk has applied expiries.
     LatestExpiry = 13,
 }
 

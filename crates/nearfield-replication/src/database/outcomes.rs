@@ -7,6 +7,10 @@ use crate::listing::Listing;
 use crate::outcome::{OutcomeHeader, OutcomeRecord};
 use crate::{Storage, Table};
 
+/// In [`Table::Segments`], it follows the results' keys, which begin with a shard, and precedes those
+/// of submitted requests.
+const REPLACED_RESET_PREFIX: u8 = 0xe0;
+
 /// Returns the lowest key of `shard`. For `SHARD_COUNT` it is above every key.
 pub(crate) fn get_first_key(shard: Shard) -> Key {
     let mut key = [0; 32];
@@ -23,6 +27,12 @@ pub(crate) fn get_next_key(Key(mut bytes): Key) -> Key {
         }
     }
     Key(bytes)
+}
+
+fn encode_replaced_reset_key(key: Key) -> [u8; 33] {
+    let mut encoded = [REPLACED_RESET_PREFIX; 33];
+    encoded[1..].copy_from_slice(&key.0);
+    encoded
 }
 
 impl<S: Storage> Database<S> {
@@ -70,6 +80,15 @@ impl<S: Storage> Database<S> {
         if previous.is_some_and(|previous| previous.header.ballot == record.header.ballot) {
             return self.write(Table::Outcomes, &key.0, record);
         }
+        if let Some(reset) =
+            previous.filter(|previous| previous.is_tombstone() && !previous.header.is_failure())
+        {
+            self.write(
+                Table::Segments,
+                &encode_replaced_reset_key(key),
+                &reset.header,
+            )?;
+        }
         let replaced_body = previous.and_then(OutcomeRecord::get_segmented_body);
         if let Some(body) = replaced_body {
             self.mark_body(key, body)?;
@@ -85,6 +104,23 @@ impl<S: Storage> Database<S> {
             self.remove_failure(key)?;
         }
         replaced_body.map_or(Ok(()), |body| self.collect_body(key, body))
+    }
+
+    /// Reads the header of the latest tombstone without attempts that an outcome of `key` has replaced.
+    pub fn read_replaced_reset(&self, key: Key) -> StorageResult<Option<OutcomeHeader>> {
+        self.read(Table::Segments, &encode_replaced_reset_key(key))
+    }
+
+    /// Like [`Self::delete_outcome`], but leaves `tombstone`, which has a lower ballot than `record`.
+    pub fn revert_outcome(
+        &mut self,
+        key: Key,
+        record: &OutcomeRecord,
+        tombstone: &OutcomeRecord,
+    ) -> StorageResult<bool> {
+        self.recent_writes.mark_deleted(key);
+        self.write_outcome(key, tombstone, Some(record))?;
+        Ok(record.get_segmented_body().is_some())
     }
 
     /// Returns whether the outcome had segments, whose deletion is enough work for one batch.

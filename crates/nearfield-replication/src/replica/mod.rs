@@ -215,6 +215,8 @@ impl<S: Storage> Replica<S> {
             .take_if(|outcome| self.lifetimes.has_ended(outcome))
         {
             self.delete_ended_outcome(key, &ended)?;
+            // A reset's tombstone may have taken its place.
+            entry.outcome = self.database.read_outcome(key)?.map(Arc::new);
         }
         let previous = entry.clone();
         let expiries = Expiries {

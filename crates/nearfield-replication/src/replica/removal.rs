@@ -1,15 +1,17 @@
 //! Deletes outcomes that have expired, or whose shards have moved.
 
 use std::ops::Range;
+use std::sync::Arc;
 
+use bytes::Bytes;
 use nearfield_wire::{Key, Shard};
 
 use super::Replica;
-use crate::Storage;
 use crate::claim_record::ClaimRecord;
 use crate::database::StorageResult;
 use crate::limits::DELETE_BATCH_SIZE;
 use crate::outcome::OutcomeRecord;
+use crate::{OutcomeKind, Storage};
 
 impl<S: Storage> Replica<S> {
     /// Reads the outcome of `key`, unless its lifetime has ended.
@@ -90,9 +92,31 @@ impl<S: Storage> Replica<S> {
     ) -> StorageResult<bool> {
         self.record_expiration(record)?;
         self.expired_counter = self.expired_counter.max(record.header.ballot.counter);
+        let tombstone = self.find_needed_reset(key, record)?.map(Arc::new);
         if let Some(entry) = self.entries.get_mut(&key) {
-            entry.outcome = None;
+            entry.outcome.clone_from(&tombstone);
         }
-        self.database.delete_outcome(key, record)
+        match tombstone {
+            Some(tombstone) => self.database.revert_outcome(key, record, &tombstone),
+            None => self.database.delete_outcome(key, record),
+        }
+    }
+
+    /// Returns the tombstone of a reset before the `ended` outcome, if the failure that it cleared may
+    /// still be live on a disk that has missed both.
+    fn find_needed_reset(
+        &self,
+        key: Key,
+        ended: &OutcomeRecord,
+    ) -> StorageResult<Option<OutcomeRecord>> {
+        let mut record = OutcomeRecord::new(ended.header, ended.identity.clone(), &Bytes::new());
+        record.header.kind = OutcomeKind::Error;
+        if self.lifetimes.has_ended(&record) {
+            return Ok(None);
+        }
+        Ok((self.database.read_replaced_reset(key)?)
+            .filter(|header| header.ballot < ended.header.ballot)
+            .map(|header| OutcomeRecord { header, ..record })
+            .filter(|tombstone| !self.lifetimes.has_ended(tombstone)))
     }
 }

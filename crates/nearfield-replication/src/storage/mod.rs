@@ -14,7 +14,8 @@ pub enum Table {
     /// reads one absent key and writes it once. Most values are a few hundred bytes, and none
     /// exceeds 128 KiB.
     Outcomes,
-    /// Large results and submitted requests, in values of about 64 KiB under consecutive keys.
+    /// Large results and submitted requests, in values of about 64 KiB under consecutive keys,
+    /// and the headers of replaced resets.
     Segments,
     /// The order in which `Outcomes` was written, for catch-up. Keys ascend within each shard. It is
     /// only scanned.

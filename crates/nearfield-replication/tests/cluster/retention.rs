@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use nearfield_membership::{FunctionChange, FunctionVersion, Operation};
-use nearfield_replication::{Event, FailureReason, MemoryStorage, Settings, Storage, Table};
+use nearfield_replication::{
+    Event, FailureReason, MemoryStorage, Outcome, Settings, Storage, Table,
+};
 
 use crate::harness::{Call, Cluster};
 use crate::node::{Node, compute_key};
@@ -400,6 +402,35 @@ fn longer_retention_revives_no_result_after_a_disk_replacement() {
         cluster.run_for_millis(delay_millis);
         remove_retention(&mut cluster);
         expect_no_revival(&mut cluster);
+    }
+}
+
+/// Node 0 is down with the error, while the others clear it and expire the results that follow.
+#[test]
+fn cleared_error_does_not_return_after_a_later_result_has_expired() {
+    for (result_bytes, run_count) in [(10, 1), (100_000, 2)] {
+        let mut cluster = Cluster::start(3);
+        cluster.set_retention(None);
+        let version = create_version(&cluster, [SHORT_RETENTION, Some(Duration::from_secs(3600))]);
+        commit_change(&mut cluster, FunctionChange::Deploy(version));
+        cluster.function.result_bytes = None;
+        cluster.expect_outcome(Call::Claim, 0, 0);
+        cluster.run_for_millis(300);
+        cluster.kill_node(0);
+        cluster.run_call(Call::Reset, 1, 0);
+        cluster.function.result_bytes = Some(result_bytes);
+        for _ in 0..run_count {
+            cluster.history.allow_rerun(0);
+            cluster.expect_outcome(Call::Claim, 1, 0);
+            cluster.run_for_millis(6000);
+        }
+        expect_no_revival(&mut cluster);
+        // Node 0 is now in every quorum.
+        cluster.kill_node(2);
+        cluster.run_for_millis(15_000);
+        cluster.history.allow_rerun(0);
+        let outcome = cluster.expect_outcome(Call::Claim, 0, 0);
+        assert!(matches!(outcome, Outcome::Result(_)), "{outcome:?}");
     }
 }
 
