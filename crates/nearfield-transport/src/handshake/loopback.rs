@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::os::fd::{AsFd, BorrowedFd};
 
 use nearfield_wire::{ErrorCode, Failure, compute_sha256};
 use tokio::io::AsyncWriteExt;
@@ -15,6 +16,12 @@ use crate::tls::accept_tls;
 
 /// Listens on a port that the kernel chooses.
 pub struct LoopbackListener(Acceptor);
+
+impl AsFd for LoopbackListener {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
 
 impl LoopbackListener {
     pub fn bind() -> io::Result<Self> {

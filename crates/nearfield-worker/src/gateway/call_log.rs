@@ -2,10 +2,13 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::os::fd::AsFd;
 use std::rc::{Rc, Weak};
 use std::time::Instant;
 
+use nearfield_transport::LoopbackListener;
 use nearfield_wire::Failure;
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 
 use crate::gateway::ChildRequest;
 use crate::gateway::reply_receipt::ReplyReceipt;
@@ -45,6 +48,8 @@ pub(crate) struct CallLog {
     pub call_count: Cell<u64>,
     /// The HTTP connections that have delivered no request.
     pub unused_connection_count: Cell<usize>,
+    /// The connections in its backlog have delivered no request either.
+    pub http_listener: RefCell<Weak<LoopbackListener>>,
     /// No later reply clears it, since the function may already have acted on it.
     unsettled_call: RefCell<Option<UnsettledCall>>,
     /// Of a connection that has been closed.
@@ -124,9 +129,16 @@ impl CallLog {
         None
     }
 
+    pub fn has_unaccepted_connection(&self) -> bool {
+        (self.http_listener.borrow().upgrade()).is_some_and(|listener| {
+            let mut sources = [PollFd::new(listener.as_fd(), PollFlags::POLLIN)];
+            poll(&mut sources, PollTimeout::ZERO) == Ok(1)
+        })
+    }
+
     /// Returns a sign of an HTTP client's timeout that some clients also leave without one.
     pub fn find_suspected_timeout(&self) -> Option<UnsettledCall> {
-        if self.unused_connection_count.get() > 0 {
+        if self.unused_connection_count.get() > 0 || self.has_unaccepted_connection() {
             let description = "it connected for a call that had no outcome yet";
             return Some(UnsettledCall::new(description.into()));
         }

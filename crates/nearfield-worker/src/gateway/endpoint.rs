@@ -18,6 +18,7 @@ const NDN_LISTENER_COUNT: usize = 2;
 /// Dropping it closes the listeners and their connections.
 pub struct Endpoint {
     session: Rc<Session>,
+    http_listener: Rc<LoopbackListener>,
     variables: Vec<(&'static str, OsString)>,
     _tasks: Vec<Task<()>>,
 }
@@ -33,12 +34,12 @@ impl Endpoint {
         });
         let (mut tasks, mut ndn_addresses) = (Vec::new(), Vec::new());
         for edge_index in 0..NDN_LISTENER_COUNT {
-            let (listener, session) = (LoopbackListener::bind()?, session.clone());
+            let (listener, session) = (Rc::new(LoopbackListener::bind()?), session.clone());
             ndn_addresses.push(listener.get_address()?.to_string());
             let relay = move |stream| ndn::relay_connection(session.clone(), stream, edge_index);
             tasks.push(spawn_scoped_task(accept_connections(listener, relay)));
         }
-        let (listener, http_session) = (LoopbackListener::bind()?, session.clone());
+        let (listener, http_session) = (Rc::new(LoopbackListener::bind()?), session.clone());
         let mut variables = vec![
             ("NEARFIELD_EDGES", ndn_addresses.join(",").into()),
             (
@@ -47,13 +48,17 @@ impl Endpoint {
             ),
         ];
         let relay = move |stream| http::relay_connection(http_session.clone(), stream);
-        tasks.push(spawn_scoped_task(accept_connections(listener, relay)));
+        tasks.push(spawn_scoped_task(accept_connections(
+            listener.clone(),
+            relay,
+        )));
         if let Some((_, authority_path)) = &gateway.tls {
             variables.push(("NEARFIELD_CA_FILE", authority_path.into()));
             variables.push(("NEARFIELD_TOKEN", session.token.clone().into()));
         }
         Ok(Self {
             session,
+            http_listener: listener,
             variables,
             _tasks: tasks,
         })
@@ -67,7 +72,9 @@ impl Endpoint {
     /// Attributes the process's calls to the run of `execution_id`, until that run ends.
     pub fn set_execution(&self, execution_id: u64) {
         let runs = self.session.gateway.runs.borrow();
-        let run = runs.get(&execution_id).inspect(|run| run.record_start());
+        let run = runs
+            .get(&execution_id)
+            .inspect(|run| run.record_start(&self.http_listener));
         if let Some((run, failure)) = run.zip(self.session.forbidden_call.take()) {
             run.record_early_call(&failure);
         }
@@ -75,7 +82,18 @@ impl Endpoint {
     }
 }
 
-async fn accept_connections<F>(listener: LoopbackListener, relay: impl Fn(BoxedStream) -> F)
+impl Drop for Endpoint {
+    /// A program's listener closes before its run ends.
+    fn drop(&mut self) {
+        if let Some(run) = self.session.run.borrow().upgrade()
+            && run.calls.has_unaccepted_connection()
+        {
+            run.expect_call();
+        }
+    }
+}
+
+async fn accept_connections<F>(listener: Rc<LoopbackListener>, relay: impl Fn(BoxedStream) -> F)
 where
     F: Future<Output = io::Result<()>> + 'static,
 {

@@ -45,12 +45,22 @@ struct Connection {
     truncation: Notify,
 }
 
-pub(crate) async fn relay_connection(
+/// Records the connection at once, because its run may end before the future is polled.
+pub(crate) fn relay_connection(
     session: Rc<Session>,
-    mut stream: BoxedStream,
-) -> io::Result<()> {
+    stream: BoxedStream,
+) -> impl Future<Output = io::Result<()>> {
     let run = session.run.borrow().clone();
     let is_unused = Cell::new(run.upgrade().is_some_and(|run| run.expect_call()));
+    serve_connection(session, stream, run, is_unused)
+}
+
+async fn serve_connection(
+    session: Rc<Session>,
+    mut stream: BoxedStream,
+    run: Weak<ParentRun>,
+    is_unused: Cell<bool>,
+) -> io::Result<()> {
     let receipt = ReplyReceipt::new(stream.get_socket().expect("the stream was accepted"))?;
     if let Some((tls, _)) = session.get_credentials() {
         stream = tls.accept_https(stream).await?;

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use nearfield_membership::function::FunctionConfig;
+use nearfield_transport::LoopbackListener;
 use nearfield_transport::http::Blobs;
 use nearfield_wire::binding::{RouteTable, covers_version};
 use nearfield_wire::limits::MAX_CALL_DEPTH;
@@ -125,7 +126,12 @@ impl ParentRun {
     }
 
     /// Records that a process has received the run.
-    pub(crate) fn record_start(&self) {
+    pub(crate) fn record_start(&self, http_listener: &Rc<LoopbackListener>) {
+        if !self.callees.is_empty() {
+            self.calls
+                .http_listener
+                .replace(Rc::downgrade(http_listener));
+        }
         self.restart_clock();
         self.last_live_at.set(Instant::now());
         self.longest_pause.take();

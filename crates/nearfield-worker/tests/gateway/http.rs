@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use nearfield_worker::gateway::Endpoint;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -248,9 +249,27 @@ fn an_error_is_saved_at_the_third_run_with_an_unread_body_or_a_spare_connection(
     }
 }
 
-mod known_issues {
-    use futures_util::FutureExt;
+#[test]
+fn an_error_is_not_saved_after_a_timeout_that_precedes_the_accept() {
+    for has_process_exited in [false, true] {
+        run_test(async |fixture| {
+            let endpoint = Endpoint::open(&fixture.gateway).unwrap();
+            endpoint.set_execution(EXECUTION_ID);
+            let mut variables = endpoint.get_variables().iter();
+            let (_, address) = variables
+                .find(|variable| variable.0 == "NEARFIELD_HTTP_EDGES")
+                .unwrap();
+            // The test does not yield, so the connection opens and closes before the gateway runs.
+            std::net::TcpStream::connect(address.to_str().unwrap()).unwrap();
+            if has_process_exited {
+                drop(endpoint);
+            }
+            fixture.assert_unsettled("no outcome");
+        });
+    }
+}
 
+mod known_issues {
     use super::*;
 
     #[test]
@@ -271,20 +290,5 @@ mod known_issues {
                 }
             });
         }
-    }
-
-    #[test]
-    #[should_panic(expected = "the run's error would be saved")]
-    fn an_error_is_not_saved_after_a_timeout_that_precedes_the_accept() {
-        run_test(async |fixture| {
-            // The test does not yield, so the connection opens and closes before the gateway runs.
-            drop(
-                fixture
-                    .connect_function("NEARFIELD_HTTP_EDGES", 0)
-                    .now_or_never(),
-            );
-            let reason = fixture.end_run().filter(|text| !text.contains("paused"));
-            assert!(reason.is_some(), "the run's error would be saved");
-        });
     }
 }

@@ -312,6 +312,20 @@ mod known_issues {
 
     use super::*;
 
+    #[test]
+    #[should_panic(expected = "a function changed a protected mode")]
+    fn chmod_through_a_link_to_a_descriptor_is_denied_under_landlock() {
+        let (directory, links) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+        // The reaper resolves this link with its own descriptors.
+        let link_path = links.path().join("link");
+        std::os::unix::fs::symlink("/proc/self/fd/200", &link_path).unwrap();
+        let script =
+            format!("bash -c 'chmod 600 {link_path:?} 200< settings' && echo changed; true");
+        let sandbox = create_protected_files(directory.path(), SandboxMechanism::Landlock).unwrap();
+        let output = create_runner(directory.path(), &script, sandbox).run_execution("{}");
+        assert_eq!(output.unwrap(), "", "a function changed a protected mode");
+    }
+
     fn read_status_field(pid: Pid, prefix: &str) -> Result<String> {
         let status = fs::read_to_string(format!("/proc/{pid}/status"))?;
         let value = status.lines().find_map(|line| line.strip_prefix(prefix));
