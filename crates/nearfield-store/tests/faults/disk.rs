@@ -45,6 +45,8 @@ struct State {
     cache: PageCache,
     random: StdRng,
     fault: Option<Fault>,
+    /// Whether an overwrite needs space too.
+    is_copy_on_write: bool,
     /// Negative once a call has failed.
     remaining_call_count: i64,
     /// The calls, counted from the first failure of a `Fault::Full`, that fail even if they only sync.
@@ -60,7 +62,9 @@ impl State {
     fn select_error(&mut self, call: &Call, file_length: usize) -> Option<Errno> {
         let fault = self.fault?;
         let needs_space = match *call {
-            Call::Write { offset, bytes, .. } => offset + bytes.len() > file_length,
+            Call::Write { offset, bytes, .. } => {
+                self.is_copy_on_write || offset + bytes.len() > file_length
+            }
             Call::Allocate(length) => length > file_length,
             _ => false,
         };
@@ -177,6 +181,7 @@ impl Disk {
             cache: PageCache::default(),
             random: StdRng::seed_from_u64(seed),
             fault: None,
+            is_copy_on_write: false,
             remaining_call_count: 0,
             later_failures: 0..0,
             bad_sector: None,
@@ -204,6 +209,10 @@ impl Disk {
     /// Makes the calls with `indexes` after the first failure of a `Fault::Full` fail too.
     pub fn schedule_later_failures(&self, indexes: Range<i64>) {
         self.lock_state().later_failures = indexes;
+    }
+
+    pub fn enable_copy_on_write(&self) {
+        self.lock_state().is_copy_on_write = true;
     }
 
     pub fn has_failed_call(&self) -> bool {

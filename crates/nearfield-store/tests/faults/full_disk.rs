@@ -236,3 +236,31 @@ fn a_full_disk_during_creation_leaves_no_corrupt_store() {
         TestStore::open(disk.get_path()).unwrap();
     });
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "a full copy-on-write disk prevents the start")]
+    fn store_opens_on_a_full_copy_on_write_disk() {
+        let disk = Disk::new(0);
+        let mut store = open_idle_store(&disk);
+        put_outcomes(&mut store, 0..10);
+        store.sync_writes();
+        drop(store);
+        disk.schedule_fault(0, Fault::Full(Errno::ENOSPC));
+        // The first call fails even if it needs no space.
+        fs::File::open(disk.get_path())
+            .unwrap()
+            .sync_all()
+            .unwrap_err();
+        assert_outcomes(&TestStore::open(disk.get_path()).unwrap(), 0..10);
+
+        disk.enable_copy_on_write();
+        let store = TestStore::open(disk.get_path()).ok();
+        assert_outcomes(
+            &store.expect("a full copy-on-write disk prevents the start"),
+            0..10,
+        );
+    }
+}
