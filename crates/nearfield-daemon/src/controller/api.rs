@@ -31,7 +31,9 @@ pub const OPERATIONS_PATH: &str = "/v1/admin/operations";
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(2);
 
 const CATCHING_UP: &str = "waiting to catch up with a majority of the other controllers; \
-    if one is lost permanently, restart the rest with --trust-disk";
+    if one is lost permanently, restart the rest with --trust-disk; \
+    if most are lost permanently, or were renamed after this disk was copied, \
+    start every controller with an empty disk and then recover the map";
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct BootstrapResponse {

@@ -26,12 +26,15 @@ pub enum MapProblem {
         own: MapPosition,
     },
     #[error(
-        "the controllers' map is unconfirmed until {required_count} of the {member_count} compute nodes have connected, and {connected_count} have; start more, or give up lost ones with `nearfield node remove --force`"
+        "the controllers' map is unconfirmed until {required_count} of the {member_count} compute nodes have connected, and {connected_count} have; start more, or give up lost ones with `nearfield node remove --force`; missing: {}",
+        missing_nodes.join(", ")
     )]
     Unconfirmed {
         connected_count: usize,
         required_count: usize,
         member_count: usize,
+        /// The members that have not connected. The cluster file may no longer list them.
+        missing_nodes: Vec<String>,
     },
 }
 
@@ -121,12 +124,12 @@ impl Verification {
                 .any(|node| node.generation > 0 && self.restarted_nodes.contains(&node.name));
         let majority = member_count / 2 + 1;
         let required_count = majority + usize::from(may_have_stale_disk && majority < member_count);
-        let connected_count = members
-            .filter_map(|node| self.positions.get(&node.name))
-            .filter(|position| {
-                position.is_none_or(|position| position.cluster_id == own.cluster_id)
+        let missing_nodes = members.filter(|node| {
+            self.positions.get(&node.name).is_none_or(|position| {
+                position.is_some_and(|position| position.cluster_id != own.cluster_id)
             })
-            .count();
+        });
+        let connected_count = member_count - missing_nodes.clone().count();
         if connected_count >= required_count {
             None
         } else if 2 * foreign.clone().count() > member_count {
@@ -137,6 +140,7 @@ impl Verification {
                 connected_count,
                 required_count,
                 member_count,
+                missing_nodes: missing_nodes.map(|node| node.name.clone()).collect(),
             })
         }
     }

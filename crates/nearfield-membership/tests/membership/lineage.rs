@@ -243,7 +243,8 @@ fn a_minority_with_old_maps_does_not_confirm_a_stale_controller() {
         Some(MapProblem::Unconfirmed {
             connected_count: 2,
             required_count: 5,
-            member_count: 6
+            member_count: 6,
+            missing_nodes: (2..6).map(|index| index.to_string()).collect(),
         })
     );
 }

@@ -10,11 +10,13 @@ use nearfield_daemon::controller::ControllerClient;
 use nearfield_daemon::monitor::status::RoleStatus;
 use nearfield_membership::{ClusterMap, FENCING_DELAY};
 use nearfield_testkit::local::FaultAction::{Kill, Restart};
-use nearfield_testkit::local::harness::{LocalCluster, wait_for_value, wait_until};
+use nearfield_testkit::local::harness::{
+    LocalCluster, build_ocr_params, wait_for_value, wait_until,
+};
 use nearfield_transport::create_runtime;
 use tempfile::TempDir;
 
-use crate::load::run_under_load;
+use crate::load::{call_ocr, run_under_load};
 use crate::support::*;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_nearfield");
@@ -56,9 +58,13 @@ impl Operator {
             *address = address.replace("127.0.0.1", "127.0.0.2");
         }
         std::fs::write(self.get_config_path(), self.config.to_toml()?)?;
+        self.start_controller(new_name)
+    }
+
+    fn start_controller(&mut self, name: &str) -> Result<()> {
         let mut command = Command::new(BINARY);
         command
-            .args(["controller", "--node", new_name, "--config"])
+            .args(["controller", "--node", name, "--config"])
             .arg(self.get_config_path());
         self.children.push(command.stderr(Stdio::null()).spawn()?);
         Ok(())
@@ -82,14 +88,18 @@ impl Operator {
     fn read_map(&self) -> Result<ClusterMap> {
         create_runtime()?.block_on(ControllerClient::new(self.config.clone())?.read_map())
     }
+
+    fn kill_controllers(&mut self) {
+        for mut child in self.children.drain(..) {
+            _ = child.kill();
+            _ = child.wait();
+        }
+    }
 }
 
 impl Drop for Operator {
     fn drop(&mut self) {
-        for child in &mut self.children {
-            _ = child.kill();
-            _ = child.wait();
-        }
+        self.kill_controllers();
     }
 }
 
@@ -149,4 +159,53 @@ fn no_node_notices_controllers_that_move_to_new_addresses() -> Result<()> {
 #[test]
 fn no_node_notices_controllers_that_are_replaced_under_new_names() -> Result<()> {
     check_replacements(|name| format!("new-{name}"))
+}
+
+#[test]
+fn status_names_the_recovery_of_a_disk_from_before_two_renames() -> Result<()> {
+    let cluster = start_cluster(&["--compute-nodes", "3"])?;
+    let params = build_ocr_params(1, 1).to_string();
+    let expected = call_ocr(&cluster, &params)?;
+    let mut operator = Operator::new(&cluster)?;
+    let old_names = ["controller-0", "controller-1", "controller-2"];
+    let new_names = ["controller-3", "controller-4", "controller-2"];
+    apply_faults(&cluster, Kill, &old_names)?;
+    for (old_name, new_name) in old_names.into_iter().zip(new_names) {
+        let mut nodes = operator.config.nodes.iter_mut();
+        nodes.find(|node| node.name == old_name).unwrap().name = new_name.into();
+        let path = cluster.get_directory().join("cluster.toml");
+        std::fs::write(
+            &path,
+            std::fs::read_to_string(&path)?.replace(old_name, new_name),
+        )?;
+    }
+    apply_faults(
+        &cluster,
+        Restart,
+        &["compute-0", "compute-1", "compute-2", "edge-0"],
+    )?;
+    std::fs::write(operator.get_config_path(), operator.config.to_toml()?)?;
+    // The log on this disk has the old names as its voters.
+    let old_disk = operator.config.get_node_directory("controller-2");
+    std::fs::create_dir_all(&old_disk)?;
+    let source = cluster.load_config()?.get_node_directory("controller-2");
+    std::fs::copy(source.join("raft-state"), old_disk.join("raft-state"))?;
+    (new_names.iter()).try_for_each(|name| operator.start_controller(name))?;
+    wait_until("status advises empty disks", TIMEOUT, || {
+        let reason = cluster
+            .get_status("controller-2")
+            .ok()
+            .and_then(|status| status.not_ready_reason);
+        Ok(reason
+            .is_some_and(|reason| reason.contains("start every controller with an empty disk")))
+    })?;
+
+    operator.kill_controllers();
+    std::fs::remove_dir_all(old_disk)?;
+    (new_names.iter()).try_for_each(|name| operator.start_controller(name))?;
+    operator.run_command(&["bootstrap", "--recover"])?;
+    operator.run_command(&["status", "--wait", "60s"])?;
+    assert_eq!(call_ocr(&cluster, &params)?, expected);
+    assert_eq!(cluster.read_executions()?.len(), 1);
+    Ok(())
 }
