@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use nearfield_wire::link::FunctionClass;
 use nearfield_wire::{Failure, IdentityRef, Peer, Time, Trace, Traceparent};
 
 /// Table sizes, and counters since the forwarder was created.
@@ -60,8 +59,8 @@ pub struct ReplyRecord<'a> {
     pub peer: &'a Peer,
     /// The requested name, percent-encoded and bounded in length.
     pub function: &'a str,
-    /// `None` if the name is not a known function.
-    pub class: Option<FunctionClass>,
+    /// The version that the reply counts for. It is always one that a next hop has announced.
+    pub counted_version: Option<&'a str>,
     pub latency: Duration,
     /// Set if the reply is the state of pending or cancelled work.
     pub state: Option<nearfield_wire::link::RequestState>,

@@ -41,7 +41,10 @@ impl Command {
                 http::serve(&router)?;
                 let node = &router.context.node;
                 tracing::info!(node = node.name, role = %node.role, ndn_address = node.ndn_address, http_address = node.http_address, "router started");
-                termination.await;
+                tokio::select! {
+                    () = termination => {}
+                    () = router.monitor_zone_routers() => {}
+                }
                 router.drain().await?;
                 Ok(ExitCode::SUCCESS)
             },

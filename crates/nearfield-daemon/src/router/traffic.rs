@@ -53,17 +53,12 @@ fn is_failed_call(code: ErrorCode) -> bool {
 impl TrafficRecorder {
     pub fn record_reply(&mut self, record: &ReplyRecord<'_>, logged: &RecordRef<'_>) {
         // Only deployed versions get a record, so that devices cannot create any.
-        let is_unknown = record.class.is_none()
-            || record
-                .failure
-                .is_some_and(|failure| failure.code == ErrorCode::UnknownFunction);
-        let Some(identity) = record
-            .identity
-            .filter(|_| record.trace.is_some() || !is_unknown)
-        else {
+        let is_unknown =
+            (record.failure).is_some_and(|failure| failure.code == ErrorCode::UnknownFunction);
+        let Some(version) = record.counted_version.filter(|_| !is_unknown) else {
             return;
         };
-        let version = self.find_or_add_version(record.function, strip_binding(identity.version));
+        let version = self.find_or_add_version(record.function, strip_binding(version.as_bytes()));
         if let Some(failure) = record.failure {
             let counts = &mut version.traffic.failures_by_code;
             match counts.get_mut(failure.code.as_str()) {

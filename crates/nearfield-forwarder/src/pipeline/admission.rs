@@ -57,6 +57,7 @@ impl<O: Observer> Forwarder<O> {
                 now,
                 face,
                 interest.prefix,
+                &String::from_utf8_lossy(interest.options.version),
                 interest.options.traceparent,
                 refusal,
             );

@@ -72,9 +72,10 @@ impl<O: Observer> Forwarder<O> {
                     && named_version.len() <= MAX_BOUND_VERSION_BYTES
                     && !self.fib.has_functions() =>
             {
+                let last_version = self.find_last_announced_version(function, named_version);
                 self.route_changes
                     .expects_routes(now)
-                    .then(|| Target::without_route(name, named_version))
+                    .then(|| Target::without_route(name, named_version, last_version))
                     .ok_or_else(refuse_without_routes)
             }
             _ => Err(refuse_unknown_function(function)),

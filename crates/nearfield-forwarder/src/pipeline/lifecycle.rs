@@ -9,7 +9,7 @@ use crate::replier::Reply;
 use crate::routing::can_zone_serve;
 use crate::table::entry_id::EntryId;
 use crate::table::face::Face;
-use crate::table::next_hop::{Health, Locality};
+use crate::table::next_hop::{Health, Locality, NextHop};
 use crate::timing::{DRAIN_GRACE_PERIOD, DRAIN_PERIOD};
 
 impl<O: Observer> Forwarder<O> {
@@ -52,6 +52,15 @@ impl<O: Observer> Forwarder<O> {
             && !self.fib.iter_hops().any(|(_, hop)| {
                 hop.locality == Locality::Parent && hop.get_health() != Health::Suspected
             })
+    }
+
+    /// Probes the zone routers of an edge router whose versions have expired. The driver calls this
+    /// periodically, since otherwise only a request would reveal that they are silent.
+    pub fn probe_idle_zone_routers(&mut self, now: Time, out: &mut impl Outbox) {
+        if self.config.role == Role::Edge && !self.fib.has_fresh_versions(now) {
+            let is_parent = |hop: &NextHop| hop.locality == Locality::Parent;
+            self.liveness.probe_hops(now, &mut self.fib, is_parent, out);
+        }
     }
 
     pub(super) fn answer_probe(&self, now: Time, face: &Face, value: u64, out: &mut impl Outbox) {

@@ -52,6 +52,7 @@ impl<O: Observer> Forwarder<O> {
         let event_count = self.replier.local_events.len();
         let function = self.fib.parse_function_name(request.function);
         let traceparent = request.options.traceparent;
+        let named_version = request.options.version.unwrap_or_default();
         let admission = match &function {
             Ok(function) => self.admit_local_request(now, &face, function, request, out),
             Err(error) => Err((ErrorCode::UnknownFunction, error.to_string())),
@@ -62,6 +63,7 @@ impl<O: Observer> Forwarder<O> {
                 now,
                 &face,
                 function,
+                named_version,
                 traceparent,
                 refusal,
             )));

@@ -1,5 +1,8 @@
 //! Refuses a request that has no canonical identity, and so no waiter.
 
+use std::rc::Rc;
+
+use nearfield_wire::binding::get_own_version;
 use nearfield_wire::{
     ErrorCode, Failure, Nack, Outbox, Packet, PacketError, Signature, Time, Traceparent,
     format_name,
@@ -27,6 +30,7 @@ impl<O: Observer> Forwarder<O> {
                 now,
                 face,
                 name,
+                "",
                 None,
                 (
                     ErrorCode::InvalidParams,
@@ -43,14 +47,43 @@ impl<O: Observer> Forwarder<O> {
         now: Time,
         face: &Face,
         function: &[u8],
+        named_version: &str,
         traceparent: Option<Traceparent>,
         (code, message): Refusal,
     ) -> Failure {
         let failure = self.replier.create_failure(code, message);
-        let target = self.fib.find_function(function).map(|entry| &*entry.active);
-        self.replier
-            .record_refusal(now, face, function, target, traceparent, &failure);
+        let version = (code == ErrorCode::Unavailable && !self.fib.has_functions())
+            .then(|| self.find_last_announced_version(function, named_version))
+            .flatten();
+        self.replier.record_refusal(
+            now,
+            face,
+            function,
+            version.as_deref(),
+            traceparent,
+            &failure,
+        );
         failure
+    }
+
+    /// Returns the active version in the last description of `function`, or `named_version` if that
+    /// is not empty and the description has it.
+    pub(super) fn find_last_announced_version(
+        &self,
+        function: &[u8],
+        named_version: &str,
+    ) -> Option<Rc<str>> {
+        let description = self
+            .fib
+            .find_description(&format_name(function).parse().ok()?)?;
+        let other_versions = description
+            .other_versions
+            .iter()
+            .map(|other| &other.version);
+        std::iter::once(&description.version)
+            .chain(other_versions)
+            .find(|version| named_version.is_empty() || *version == get_own_version(named_version))
+            .map(|version| version.as_str().into())
     }
 
     pub(super) fn send_refusal(

@@ -137,7 +137,7 @@ impl LivenessMonitor {
         self.probe_hops(now, fib, |hop| !hop.silence.has_just_answered(now), out);
     }
 
-    pub(super) fn probe_hops(
+    pub fn probe_hops(
         &mut self,
         now: Time,
         fib: &mut Fib,

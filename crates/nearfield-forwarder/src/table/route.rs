@@ -80,7 +80,7 @@ impl FunctionEntry {
     pub(super) fn new(description: &FunctionRoute, routes: &mut Vec<Route>) -> Self {
         let mut entry = Self {
             description: description.clone(),
-            active: Target::without_route(description.function.clone(), ""),
+            active: Target::without_route(description.function.clone(), "", None),
             canary: None,
             route_indexes: Vec::new(),
             is_listed: false,

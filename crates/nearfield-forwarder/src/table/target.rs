@@ -18,6 +18,8 @@ pub struct Target {
     pub superseded_at: Cell<Time>,
     /// `None` until the router knows the function.
     pub(super) route_index: Option<usize>,
+    /// Without a route, the version that the request would have had under the last routes.
+    last_announced_version: Option<Rc<str>>,
 }
 
 impl Target {
@@ -34,12 +36,17 @@ impl Target {
             class,
             superseded_at: Cell::new(Time::MAX),
             route_index: Some(route_index),
+            last_announced_version: None,
         })
     }
 
     /// Creates the target of a request that waits until the router learns its functions.
     /// `named_version` is empty unless the device has named one.
-    pub fn without_route(function: FunctionName, named_version: &str) -> Rc<Self> {
+    pub fn without_route(
+        function: FunctionName,
+        named_version: &str,
+        last_announced_version: Option<Rc<str>>,
+    ) -> Rc<Self> {
         Rc::new(Self {
             function_text: function.to_string(),
             function,
@@ -47,6 +54,7 @@ impl Target {
             class: FunctionClass::default(),
             superseded_at: Cell::new(Time::MAX),
             route_index: None,
+            last_announced_version,
         })
     }
 
@@ -54,6 +62,14 @@ impl Target {
     pub(super) fn with_version(&self, version: &str) -> Rc<Self> {
         let route_index = self.route_index.expect("the target has a route");
         Self::new(route_index, &self.function, version, self.class)
+    }
+
+    #[inline]
+    pub fn get_announced_version(&self) -> Option<&str> {
+        match self.has_route() {
+            true => Some(&self.version),
+            false => self.last_announced_version.as_deref(),
+        }
     }
 
     pub fn has_route(&self) -> bool {

@@ -182,6 +182,52 @@ fn loss_of_most_compute_nodes_is_an_outage() {
     });
 }
 
+#[test]
+fn failure_at_an_edge_without_routes_counts_for_its_function() {
+    run_with_program("true", |cluster| {
+        for node in COMPUTE_NODES.into_iter().chain(["zone-router-0"]) {
+            cluster.apply_fault(Kill, node)?;
+        }
+        wait_until("the edge router has no route", TIMEOUT, || {
+            let detail = cluster.get_status(EDGE)?.detail;
+            Ok(matches!(detail, RoleStatus::Router(router) if router.functions.is_empty()))
+        })?;
+        // Calls first wait for a route, and are later refused at once.
+        let (deadline, mut call_count) = (Duration::from_millis(300), 0);
+        wait_until("a call is refused without a wait", TIMEOUT, || {
+            cluster.call_with_deadline(EDGE, "/test/absent", "{}", deadline)?;
+            let reply = cluster.call_with_deadline(EDGE, FUNCTION, "{}", TIMEOUT)?;
+            ensure!(reply.status != 200);
+            call_count += 1;
+            Ok(call_count > 1 && reply.get_text().contains("no route to any compute node"))
+        })?;
+        let RoleStatus::Router(router) = cluster.get_status(EDGE)?.detail else {
+            bail!("{EDGE} is not a router");
+        };
+        let failure_counts = Vec::from_iter(router.traffic.iter().map(|traffic| {
+            let count: u64 = traffic.failures_by_code.values().sum();
+            (&*traffic.function, &*traffic.version, count)
+        }));
+        assert_eq!(failure_counts, [(FUNCTION, "1", call_count)]);
+        Ok(())
+    });
+}
+
+#[test]
+fn idle_edge_is_not_ready_while_its_zone_router_is_paused() {
+    run_with_program("true", |cluster| {
+        // After this, no probe from the start is pending.
+        std::thread::sleep(nearfield_wire::link::VERSION_TTL);
+        cluster.apply_fault(Pause, "zone-router-0")?;
+        wait_until("the edge router is not ready", TIMEOUT, || {
+            let reason = cluster.get_status(EDGE)?.not_ready_reason;
+            Ok(reason.as_deref() == Some("no zone router answers"))
+        })?;
+        cluster.apply_fault(Resume, "zone-router-0")?;
+        cluster.wait_until_ready(EDGE)
+    });
+}
+
 mod known_issues {
     use super::*;
 
@@ -200,31 +246,6 @@ mod known_issues {
                 failures.contains("function-error"),
                 "the failed job is not listed"
             );
-            Ok(())
-        });
-    }
-
-    #[test]
-    #[should_panic(expected = "the function's traffic omits the failure")]
-    fn failure_at_an_edge_without_routes_counts_for_its_function() {
-        run_with_program("true", |cluster| {
-            for node in COMPUTE_NODES.into_iter().chain(["zone-router-0"]) {
-                cluster.apply_fault(Kill, node)?;
-            }
-            wait_until("the edge router has no route", TIMEOUT, || {
-                let detail = cluster.get_status(EDGE)?.detail;
-                Ok(matches!(detail, RoleStatus::Router(router) if router.functions.is_empty()))
-            })?;
-            let reply = cluster.call_with_deadline(EDGE, FUNCTION, "{}", Duration::from_secs(5))?;
-            ensure!(reply.status != 200);
-            let RoleStatus::Router(router) = cluster.get_status(EDGE)?.detail else {
-                bail!("{EDGE} is not a router");
-            };
-            let failure_count: u64 = (router.traffic.iter())
-                .filter(|traffic| traffic.function == FUNCTION && traffic.version == "1")
-                .flat_map(|traffic| traffic.failures_by_code.values())
-                .sum();
-            assert_ne!(failure_count, 0, "the function's traffic omits the failure");
             Ok(())
         });
     }
