@@ -73,8 +73,8 @@ impl DirectLinks {
             .collect();
     }
 
-    /// Probes a zone router of an edge router whose requests bypass them. An idle edge router lets
-    /// its versions expire, and its next request refreshes them by passing through a zone router.
+    /// Probes a zone router of an edge router whose requests bypass them. Once the versions have
+    /// expired, a request through a zone router or `probe_idle_zone_routers` refreshes them.
     #[inline]
     pub fn refresh_versions(
         &mut self,
