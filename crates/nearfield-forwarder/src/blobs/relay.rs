@@ -256,6 +256,11 @@ impl BlobRelay {
         if !relay.is_stalled {
             self.remove_relay(pit, relay_id, reason, out);
         }
+        if reason == CloseReason::Stalled {
+            let inputs = &mut pit.get_mut(relay.entry).ensure_extension().inputs;
+            let stall_count = inputs.stall_counts.entry(relay.source).or_default();
+            *stall_count = stall_count.saturating_add(1);
+        }
         match reason {
             CloseReason::Finished => {}
             CloseReason::Corrupt if is_device => relay.penalize_source(pit, BlobSearch::EXCLUDED),

@@ -389,21 +389,24 @@ impl Entry {
         first.min(merged.unwrap_or(Time::MAX))
     }
 
-    /// Selects the earliest waiter among those that have stalled least on the blob `digest`.
+    /// Selects the earliest waiter among those that have stalled least: on the blob `digest`, and
+    /// then on any blob.
     pub fn select_blob_source(&self, digest: &Sha256Digest) -> Option<(FaceId, u64)> {
-        let search = self
-            .extension
-            .as_ref()
-            .and_then(|extension| extension.inputs.blob_searches.get(digest));
+        let inputs = self.extension.as_ref().map(|extension| &extension.inputs);
+        let search = inputs.and_then(|inputs| inputs.blob_searches.get(digest));
         let get_penalty =
             |link: &(FaceId, u64)| search.and_then(|search| search.penalties.get(link).copied());
+        let get_rank = |link: &(FaceId, u64)| {
+            let stall_count = inputs.and_then(|inputs| inputs.stall_counts.get(link).copied());
+            (get_penalty(link), stall_count)
+        };
         let links = || self.iter_waiters().filter_map(Waiter::get_link);
         links()
-            .find(|link| get_penalty(link).is_none())
+            .find(|link| get_rank(link) == (None, None))
             .or_else(|| {
                 links()
                     .filter(|link| get_penalty(link) != Some(BlobSearch::EXCLUDED))
-                    .min_by_key(get_penalty)
+                    .min_by_key(get_rank)
             })
     }
 }

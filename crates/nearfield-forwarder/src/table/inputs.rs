@@ -21,6 +21,8 @@ pub struct InputState {
     /// Every waiter has [`InterestFlags::PRIVATE_INPUTS`](nearfield_wire::InterestFlags::PRIVATE_INPUTS).
     pub is_private: bool,
     pub blob_searches: BTreeMap<Sha256Digest, BlobSearch>,
+    /// How often each waiter's link has stalled, on any blob.
+    pub stall_counts: BTreeMap<(FaceId, u64), u32>,
     pub relay_ids: Vec<u64>,
 }
 

@@ -253,3 +253,23 @@ fn ending_an_entry_frees_its_relays() {
     network.advance_ms(3100);
     network.assert_tables_empty();
 }
+
+#[test]
+fn device_that_stalled_on_one_blob_is_asked_last_for_the_next() {
+    let blob = create_content(1000);
+    let (mut network, devices, job, mut download) = start_upload(2, &blob);
+    let result = download.wait_for_result(&mut network, |network| {
+        network.serve_content(devices[1], Some(&blob));
+    });
+    assert!(result == Ok(blob));
+    network.take_range_requests(devices[0]);
+
+    let blob = create_content(2000);
+    let mut download = Download::start(&mut network, job.node, (job.face, job.token), &blob);
+    assert!(network.take_range_requests(devices[0]).is_empty());
+    let result = download.wait_for_result(&mut network, |network| {
+        network.serve_content(devices[1], None);
+        network.serve_content(devices[0], Some(&blob));
+    });
+    assert!(result == Ok(blob));
+}
