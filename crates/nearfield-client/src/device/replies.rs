@@ -7,7 +7,7 @@ use nearfield_wire::limits::{MAX_BLOB_BYTES, PROGRESS_INTERVAL, PROGRESS_TIMEOUT
 use nearfield_wire::link::{
     LinkMessage, PendingCall, ProgressReport, RequestState, TransferMessage, decode_token,
 };
-use nearfield_wire::transfer::{FetchEvent, LinkActivity, send_to, serve_range};
+use nearfield_wire::transfer::{FetchError, FetchEvent, LinkActivity, send_to, serve_range};
 use nearfield_wire::{
     BlobReference, Channel, Content, Data, ErrorCode, FaceId, Failure, Method, Outbox, Packet,
     SilenceDetector, Time,
@@ -366,13 +366,20 @@ impl Device {
                 FetchEvent::Finished {
                     key: id, result, ..
                 } => {
-                    let download = self
-                        .calls
-                        .get_mut(&id)
-                        .and_then(|call| call.download.take());
-                    match (download, result) {
+                    let Some(call) = self.calls.get_mut(&id) else {
+                        continue;
+                    };
+                    match (call.download.take(), result) {
                         (Some(download), Ok(content)) => {
                             self.deliver_result(id, download.result, content, out)
+                        }
+                        // The offer has expired while the device was paused. One that answers a
+                        // younger Interest cannot have, which limits the rate of repetitions.
+                        (Some(download), Err(FetchError::Missing))
+                            if now - call.sent_at >= PROGRESS_TIMEOUT =>
+                        {
+                            call.remove_edge(download.edge);
+                            (call.last_progress, self.routes) = (now, None);
                         }
                         (Some(download), Err(error)) => {
                             let message = format!("cannot fetch the result: {error}");

@@ -320,3 +320,35 @@ fn inputs_are_uploaded_again_once_free_and_then_within_the_budget() {
         ([200_000, 200_000, 0, 0], None)
     );
 }
+
+#[test]
+fn repeats_its_interest_if_the_offer_of_a_result_has_expired() {
+    let result = vec![7; 70_000];
+    for has_second_offer in [true, false] {
+        let (mut harness, face) = Harness::start_with_edges(&["a"]);
+        harness.submit(1, build_request());
+        let send_reference = |harness: &mut Harness, is_offered: bool| {
+            harness.answer_probes(face);
+            let interest = harness.take_interest(face);
+            // The process is stopped until then.
+            harness.now = Time::from_millis(6000);
+            let data = Data {
+                content: Content::Reference(BlobReference::from_content(&result)),
+                ..build_data(&interest)
+            };
+            harness.send_data(face, data);
+            if !is_offered {
+                let transfer = parse_transfer(&harness.out.take_frames(face)[0]).get_transfer();
+                let message = TransferMessage::Missing { transfer };
+                harness.send_message(face, LinkMessage::Transfer(message));
+            }
+        };
+        send_reference(&mut harness, false);
+        assert_eq!(harness.take_reply(), None);
+        send_reference(&mut harness, has_second_offer);
+        match has_second_offer {
+            true => serve_result(&mut harness, face, &result),
+            false => assert_eq!(harness.take_reply().unwrap().0, Err(ErrorCode::Unavailable)),
+        }
+    }
+}
