@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::recent_map::RecentMap;
 
-/// A lock ends after this long if its coordinator has failed. It exceeds the timeouts of all rounds
-/// before the commit.
+/// A lock ends after this long if its coordinator has failed. If the rounds take longer and a run
+/// starts, the commit finds it and the cancellation fails.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Marks the work of an identity that was requested before a cancellation as cancelled.

@@ -30,6 +30,9 @@ const RELAY_MARGIN: Duration = Duration::from_millis(100);
 /// The answer to [`QueryKind::Stop`] waits until the worker has been reaped.
 const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// A device confirms its cancellation over its own link. Routers wait 3 s for the whole cancellation.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(2500);
+
 /// Further lookups and cancellations are refused.
 const MAX_QUERY_COUNT: usize = 256;
 
@@ -203,7 +206,7 @@ impl Queries {
             purpose,
             query_result: QueryResult::default(),
             pending_faces: vec![face],
-            deadline: now + face.map_or(STOP_TIMEOUT, |_| QUERY_TIMEOUT),
+            deadline: now + face.map_or(STOP_TIMEOUT, |_| CONFIRMATION_TIMEOUT),
             is_stop: false,
         })
     }

@@ -38,6 +38,29 @@ fn cancel_request() -> (Cluster, Time, Time) {
     (cluster, called_at, cancelled_at)
 }
 
+#[test]
+fn device_with_a_round_trip_of_two_seconds_can_cancel() {
+    let mut cluster = Cluster::with_slots(1);
+    for number in 0..4 {
+        cluster.send_interest(number as usize % 3, &create_plain_identity(number));
+    }
+    cluster.hosts[2].confirms_cancellations = false;
+    let call = Call {
+        method: Method::Cancel,
+        ..Call::new()
+    };
+    let cancel = cluster.send_call(2, &create_plain_identity(3), call);
+    cluster.advance_time(2000);
+    cluster.hosts[2].push_frame(ROUTER, |buffer| {
+        LinkMessage::ConfirmWaiter(cancel).encode(buffer)
+    });
+    cluster.advance_time(10);
+    assert_eq!(
+        cluster.get_reply(cancel),
+        Some(Reply::Status(RequestState::Cancelled, None))
+    );
+}
+
 fn send_detached_call(cluster: &mut Cluster, node_index: usize) -> u64 {
     let call = Call::new().with_flags(InterestFlags::DETACH);
     cluster.send_call(node_index, &create_plain_identity(3), call)

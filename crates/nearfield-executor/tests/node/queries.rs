@@ -439,7 +439,7 @@ fn job_that_registers_between_the_rounds_waits_for_the_cancellation() {
             expected = CANCELLED;
         }
         // The commit or the abort releases the lock before its timeout.
-        cluster.advance_time(1500);
+        cluster.advance_time(if is_confirmed { 1500 } else { 2500 });
         assert_eq!(cluster.get_reply(cancel), Some(expected));
         assert_eq!(cluster.get_reply(later_call), None);
         assert_eq!(cluster.count_executions(), 1);
@@ -449,7 +449,7 @@ fn job_that_registers_between_the_rounds_waits_for_the_cancellation() {
 #[test]
 fn cancellation_that_fails_after_its_first_round_ends_no_job() {
     let (mut cluster, calls, cancel) = free_slot_between_rounds();
-    cluster.advance_time(400);
+    cluster.advance_time(2600);
     assert_eq!(
         cluster.get_reply(cancel),
         Some(Reply::Failure(ErrorCode::Unavailable))
