@@ -8,6 +8,8 @@ compute nodes down.
   failed calls since. Ten of those within a minute, after the newest result on any edge router, are an outage. Codes that the
   device's own request explains, such as `invalid-params`, do not count. The same rule shows the removed callee, so its test
   makes ten calls where the expected failure made three.
+  A reviewing tester (a model) got an outage from one failure that ten devices shared, so identical calls count once. Calls
+  that all get one saved error are therefore no outage.
 - **The false outage.** Only the node of a successful run remembered it. The edge router's record of that run now counts too.
   It can still occur if both restart, or if the success was a submitted job.
 - **Most nodes down.** The controllers evict no node then, so the map shows every shard as available. The overview now also

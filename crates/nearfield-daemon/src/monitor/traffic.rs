@@ -18,8 +18,9 @@ pub struct ReplyAges {
     pub result_age_ms: Option<u64>,
     /// Of the last result that came from a new execution.
     pub run_age_ms: Option<u64>,
-    /// Of at most [`FAILED_CALL_COUNT`] recent failed calls that followed the last result.
-    pub failure_ages_ms: Vec<u64>,
+    /// Of at most [`FAILED_CALL_COUNT`] recent failed calls that followed the last result, each after
+    /// the first bytes of its `params_sha256`. Identical calls count once.
+    pub failure_ages_ms: Vec<(u32, u64)>,
 }
 
 /// Results by where they came from. Each result counts once, however often it was forwarded.

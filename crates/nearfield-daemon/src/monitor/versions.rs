@@ -30,6 +30,8 @@ pub(crate) struct VersionSummary {
     runs: FailureSequence,
     #[serde(skip)]
     calls: FailureSequence,
+    #[serde(skip)]
+    failed_request_ids: std::collections::BTreeSet<u32>,
 }
 
 /// The failures on all nodes since the newest success on any.
@@ -73,8 +75,10 @@ impl VersionSummary {
     fn add_reply_ages(&mut self, ages: &ReplyAges) {
         // The node of that run forgets it when it restarts.
         self.runs.add_ages(ages.run_age_ms, &[]);
-        self.calls
-            .add_ages(ages.result_age_ms, &ages.failure_ages_ms);
+        let failures =
+            (ages.failure_ages_ms.iter()).filter(|(id, _)| self.failed_request_ids.insert(*id));
+        let failure_ages_ms = Vec::from_iter(failures.map(|(_, age_ms)| *age_ms));
+        self.calls.add_ages(ages.result_age_ms, &failure_ages_ms);
         self.is_failing = self.describe_failures().is_some();
     }
 
@@ -168,6 +172,17 @@ mod tests {
             });
         }
         summary.is_failing
+    }
+
+    #[test]
+    fn one_failed_request_of_many_edge_routers_is_no_outage() {
+        let mut summary = VersionSummary::default();
+        let ages = ReplyAges {
+            failure_ages_ms: vec![(7, 10)],
+            ..ReplyAges::default()
+        };
+        (0..FAILED_CALL_COUNT).for_each(|_| summary.add_reply_ages(&ages));
+        assert!(!summary.is_failing);
     }
 
     #[test]

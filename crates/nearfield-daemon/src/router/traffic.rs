@@ -31,7 +31,7 @@ struct VersionRecord {
     last_result: Option<Time>,
     last_run: Option<Time>,
     /// The failed calls since `last_result`, newest first.
-    last_failures: Vec<Time>,
+    last_failures: Vec<(u32, Time)>,
 }
 
 #[derive(Default)]
@@ -66,8 +66,13 @@ impl TrafficRecorder {
                 None => _ = counts.insert(failure.code.to_string(), 1),
             }
             if is_failed_call(failure.code) {
+                let [first, second, third, fourth, ..] = logged.params_sha256.unwrap_or_default();
+                let id = u32::from_be_bytes([first, second, third, fourth]);
+                version
+                    .last_failures
+                    .retain(|(other_id, _)| *other_id != id);
                 version.last_failures.truncate(FAILED_CALL_COUNT - 1);
-                version.last_failures.insert(0, record.sent_at);
+                version.last_failures.insert(0, (id, record.sent_at));
             }
         } else if let Some(trace) = record.trace {
             version.last_failures.clear();
@@ -124,8 +129,8 @@ impl VersionRecord {
             result_age_ms: self.last_result.map(compute_age_ms),
             run_age_ms: self.last_run.map(compute_age_ms),
             failure_ages_ms: failures
-                .filter(|&time| now - time <= MAX_FAILURE_AGE)
-                .map(compute_age_ms)
+                .filter(|&(_, time)| now - time <= MAX_FAILURE_AGE)
+                .map(|(id, time)| (id, compute_age_ms(time)))
                 .collect(),
         }
     }

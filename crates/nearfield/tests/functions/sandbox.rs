@@ -292,14 +292,18 @@ fn a_function_signals_its_descendants_but_not_its_node_or_reaper() -> Result<()>
     let node_command = format!("kill -0 {}", std::process::id());
     let child_command = "setsid sleep 120 & kill -KILL $!";
     let script = build_script(&[&node_command, "kill -0 $PPID", child_command]);
+    // Before Linux 6.12 this is a known issue, and the test expects the failure.
+    let release = fs::read_to_string("/proc/sys/kernel/osrelease")?;
+    let numbers = release.split(['.', '-']).take(2).map(str::parse::<u32>);
+    let has_signal_scope = numbers.collect::<Result<Vec<_>, _>>()? >= vec![6, 12];
     for mechanism in MECHANISMS {
         let directory = TempDir::new()?;
         let sandbox = create_protected_files(directory.path(), mechanism)?;
         let output = create_runner(directory.path(), &script, sandbox).run_execution("{}");
         assert_eq!(
-            output.unwrap().trim(),
-            child_command,
-            "{mechanism:?}, which needs Linux 6.12"
+            output.as_ref().unwrap().trim() == child_command,
+            has_signal_scope,
+            "{mechanism:?}: {output:?}"
         );
     }
     Ok(())

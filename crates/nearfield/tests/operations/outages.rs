@@ -161,19 +161,24 @@ fn parent_of_a_removed_callee_is_an_outage() {
     });
 }
 
+fn kill_most_compute_nodes(cluster: &LocalCluster) -> Result<()> {
+    // Paused controllers cannot evict the first node before the second one stops.
+    for (action, nodes) in [
+        (Pause, &CONTROLLERS[..]),
+        (Kill, &COMPUTE_NODES[1..]),
+        (Resume, &CONTROLLERS[..]),
+    ] {
+        nodes
+            .iter()
+            .try_for_each(|node| cluster.apply_fault(action, node))?;
+    }
+    Ok(())
+}
+
 #[test]
 fn loss_of_most_compute_nodes_is_an_outage() {
     run_with_program("true", |cluster| {
-        // Paused controllers cannot evict the first node before the second one stops.
-        for (action, nodes) in [
-            (Pause, &CONTROLLERS[..]),
-            (Kill, &COMPUTE_NODES[1..]),
-            (Resume, &CONTROLLERS[..]),
-        ] {
-            nodes
-                .iter()
-                .try_for_each(|node| cluster.apply_fault(action, node))?;
-        }
+        kill_most_compute_nodes(cluster)?;
         let reply = cluster.call_with_deadline(EDGE, FUNCTION, "{}", Duration::from_secs(2))?;
         ensure!(reply.status != 200);
         wait_until("an outage names the shards", TIMEOUT, || {
@@ -230,6 +235,23 @@ fn idle_edge_is_not_ready_while_its_zone_router_is_paused() {
 
 mod known_issues {
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "no shard is reported as unavailable")]
+    fn loss_of_most_compute_nodes_is_reported_as_unavailable_shards() {
+        run_with_program("true", |cluster| {
+            kill_most_compute_nodes(cluster)?;
+            let deadline = std::time::Instant::now() + Duration::from_secs(6);
+            let reply = cluster.call_with_deadline(EDGE, FUNCTION, "{}", Duration::from_secs(2))?;
+            ensure!(reply.status != 200);
+            let shard_count = wait_for_value("a controller counts the shards", TIMEOUT, || {
+                let shard_count = get_overview(cluster)?["unavailable_shards"].as_u64();
+                Ok(shard_count.filter(|&count| count > 0 || std::time::Instant::now() > deadline))
+            })?;
+            assert_ne!(shard_count, 0, "no shard is reported as unavailable");
+            Ok(())
+        });
+    }
 
     #[test]
     #[should_panic(expected = "the failed job is not listed")]
