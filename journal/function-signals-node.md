@@ -14,3 +14,7 @@ hole stays and the test fails. Start time was not measured.
 
 **Tests.** `a_function_signals_its_descendants_but_not_its_node_or_reaper`. In `a_status_that_the_program_did_not_choose_is_a_crash`,
 the test now sends the reaper the SIGTERM that the program used to send.
+
+**Undone.** The audit's crashing function kills its node with a signal, so the full check failed with this fix. The version of
+the audit for separate machines needs the same signal. The bug is open again, with its expected failure. To restore the fix,
+the audit first needs a process outside the sandbox that sends the signal.

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use landlock::{
-    ABI, Access, AccessFs, Ruleset, RulesetAttr, RulesetCreatedAttr, RulesetStatus, Scope,
+    ABI, Access, AccessFs, Ruleset, RulesetAttr, RulesetCreatedAttr, RulesetStatus,
     path_beneath_rules,
 };
 
@@ -27,8 +27,6 @@ pub(super) fn restrict_process(sandbox: &Sandbox) -> Result<()> {
     let read_rights = AccessFs::from_read(LANDLOCK_ABI);
     let status = Ruleset::default()
         .handle_access(all_rights)?
-        // A second ruleset would deny renaming a file into another directory.
-        .scope(Scope::Signal)?
         .create()?
         // Python lists a directory to import from it.
         .add_rules(path_beneath_rules(["/"], AccessFs::ReadDir))?
@@ -39,13 +37,6 @@ pub(super) fn restrict_process(sandbox: &Sandbox) -> Result<()> {
         status.ruleset != RulesetStatus::NotEnforced,
         "this kernel allows neither user namespaces nor Landlock"
     );
-    Ok(())
-}
-
-/// Denies signals to every process but this one and its future descendants. It has no effect
-/// without Landlock, or before Linux 6.12.
-pub(super) fn restrict_signals() -> Result<()> {
-    (Ruleset::default().scope(Scope::Signal)?.create()?).restrict_self()?;
     Ok(())
 }
 

@@ -68,10 +68,7 @@ impl Sandbox {
         self.read_only_paths.retain(|path| path.exists());
         match self.mechanism {
             Some(SandboxMechanism::Landlock) => landlock_rules::restrict_process(&self)?,
-            _ => {
-                namespace::enter_namespace(&self)?;
-                landlock_rules::restrict_signals()?;
-            }
+            _ => namespace::enter_namespace(&self)?,
         }
         // Together, these keep a root process from regaining the right to undo the mounts.
         nix::sys::prctl::set_no_new_privs()?;

@@ -286,29 +286,6 @@ fn probe_user_base(mechanism: SandboxMechanism) -> String {
     runner.run_execution("{}").unwrap()
 }
 
-#[test]
-fn a_function_signals_its_descendants_but_not_its_node_or_reaper() -> Result<()> {
-    // This process is the node. Signal 0 checks the permission and delivers nothing.
-    let node_command = format!("kill -0 {}", std::process::id());
-    let child_command = "setsid sleep 120 & kill -KILL $!";
-    let script = build_script(&[&node_command, "kill -0 $PPID", child_command]);
-    // Before Linux 6.12 this is a known issue, and the test expects the failure.
-    let release = fs::read_to_string("/proc/sys/kernel/osrelease")?;
-    let numbers = release.split(['.', '-']).take(2).map(str::parse::<u32>);
-    let has_signal_scope = numbers.collect::<Result<Vec<_>, _>>()? >= vec![6, 12];
-    for mechanism in MECHANISMS {
-        let directory = TempDir::new()?;
-        let sandbox = create_protected_files(directory.path(), mechanism)?;
-        let output = create_runner(directory.path(), &script, sandbox).run_execution("{}");
-        assert_eq!(
-            output.as_ref().unwrap().trim() == child_command,
-            has_signal_scope,
-            "{mechanism:?}: {output:?}"
-        );
-    }
-    Ok(())
-}
-
 mod known_issues {
     use anyhow::{Context, ensure};
     use nix::sys::signal::{Signal, kill};
@@ -328,6 +305,21 @@ mod known_issues {
         let sandbox = create_protected_files(directory.path(), SandboxMechanism::Landlock).unwrap();
         let output = create_runner(directory.path(), &script, sandbox).run_execution("{}");
         assert_eq!(output.unwrap(), "", "a function changed a protected mode");
+    }
+
+    #[test]
+    #[should_panic(expected = "a function signalled its node")]
+    fn a_function_cannot_signal_its_node() {
+        // This process is the node. Signal 0 checks the permission and delivers nothing.
+        let script = build_script(&[&format!("kill -0 {}", Pid::this())]);
+        let outputs = MECHANISMS.map(|mechanism| {
+            let directory = TempDir::new().unwrap();
+            let sandbox = create_protected_files(directory.path(), mechanism).unwrap();
+            create_runner(directory.path(), &script, sandbox)
+                .run_execution("{}")
+                .unwrap()
+        });
+        assert_eq!(outputs, ["", ""], "a function signalled its node");
     }
 
     fn read_status_field(pid: Pid, prefix: &str) -> Result<String> {
