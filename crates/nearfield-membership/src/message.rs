@@ -7,7 +7,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::map::{
     ClusterId, ClusterMap, ControllerSet, FunctionVersion, HostLockId, Incarnation, Launch,
-    MapDelta, MapPosition, NodeDescriptor, Step,
+    MapDelta, MapPosition, NodeDescriptor, Step, trailer,
 };
 
 /// Says which incarnations wrote to a disk. It is stored with the replica's data, so that it is
@@ -41,7 +41,11 @@ impl Registration {
 }
 
 /// Returns the default for a message that ends before the field.
-fn deserialize_appended_field<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+pub(crate) fn deserialize_appended_field<
+    'de,
+    D: Deserializer<'de>,
+    T: Deserialize<'de> + Default,
+>(
     deserializer: D,
 ) -> Result<T, D::Error> {
     Ok(T::deserialize(deserializer).unwrap_or_default())
@@ -53,6 +57,7 @@ pub struct MapReport {
     /// `None` unless the node has registered.
     pub incarnation: Option<Incarnation>,
     /// The node's map, or before its registration the one on its disk.
+    #[serde(with = "trailer")]
     pub map: Option<Arc<ClusterMap>>,
 }
 
@@ -130,7 +135,7 @@ pub enum ControlMessage {
     /// The sender has become the leader.
     LeaderElected,
     /// The whole map. A registering node finds its incarnation in it.
-    Snapshot(Arc<ClusterMap>),
+    Snapshot(#[serde(with = "trailer")] Arc<ClusterMap>),
     Delta(Arc<MapDelta>),
     Renewal {
         request: LeaseRequest,

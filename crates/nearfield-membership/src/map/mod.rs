@@ -14,6 +14,7 @@ mod record;
 mod replaced_disks;
 mod retention;
 mod size;
+pub mod trailer;
 mod unconfirmed_settings;
 mod waits;
 
@@ -96,6 +97,7 @@ pub struct MapDelta {
 /// Incarnations, shard configurations and function versions.
 ///
 /// Disks hold it as JSON, so a new field of this or any contained type needs `#[serde(default)]`.
+/// Messages hold it as postcard, so a new field must also travel in the [`trailer`].
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ClusterMap {
     cluster_id: ClusterId,
@@ -121,10 +123,10 @@ pub struct ClusterMap {
     #[serde(default)]
     former_members: Vec<FormerMembers>,
     /// The version and the lineage of the map that each recovery has started from.
-    #[serde(default)]
+    #[serde(default, with = "trailer::self_describing_only")]
     recovery_bases: Vec<(u64, Lineage)>,
     /// By function and version: the declaration that an unconfirmed one has replaced.
-    #[serde(default)]
+    #[serde(default, with = "trailer::self_describing_only")]
     confirmed_declarations: BTreeMap<String, BTreeMap<String, String>>,
 }
 
