@@ -21,6 +21,7 @@ use super::raft::{
 use super::rpc_server::serve_rpc;
 use super::{api, group};
 use crate::monitor::Dashboard;
+use crate::node::REFUSED_EXIT_CODE;
 use crate::process::NodeContext;
 
 /// The limit on queued jobs, and on running ones.
@@ -55,7 +56,7 @@ pub async fn run_controller(
 
     let jobs = stream::poll_fn(|task_context| job_receiver.poll_recv(task_context));
     tokio::select! {
-        outcome = run_raft(&process, trust_disk) => outcome?,
+        outcome = run_raft(&process, trust_disk) => return outcome,
         () = jobs.for_each_concurrent(MAX_JOBS, |job| run_job(&process, job)) => {}
         () = forward_wall_clock(&process) => {}
         () = termination => {}
@@ -72,9 +73,10 @@ async fn forward_wall_clock(process: &Process) {
     }
 }
 
-/// Returns only if Raft fails.
-async fn run_raft(process: &Process, trust_disk: bool) -> anyhow::Result<()> {
-    let name = &process.context.node.name;
+/// Returns only if Raft fails, or another process has this controller's name.
+async fn run_raft(process: &Process, trust_disk: bool) -> anyhow::Result<ExitCode> {
+    let node = &process.context.node;
+    let name = &node.name;
     // Each controller has dialed those that were installed before it, so every pair has a link.
     let controllers = process.context.config.list_nodes(Role::Controller);
     for peer in controllers.filter(|node| node.name != *name) {
@@ -84,7 +86,12 @@ async fn run_raft(process: &Process, trust_disk: bool) -> anyhow::Result<()> {
     }
     let (network, configured) = (Network(process.reactor.clone()), process.list_controllers());
     tracing::info!(?configured, trust_disk, "catching up before voting");
-    raft::catch_up_with_peers(&process.file, &network, name, &configured, trust_disk).await;
+    if let Err(conflict) =
+        raft::catch_up_with_peers(&process.file, &network, node, &configured, trust_disk).await
+    {
+        tracing::error!("{conflict}");
+        return Ok(REFUSED_EXIT_CODE.into());
+    }
     tracing::info!("caught up");
     process
         .initial_log_end
@@ -102,10 +109,11 @@ async fn run_raft(process: &Process, trust_disk: bool) -> anyhow::Result<()> {
     .map_err(|error| anyhow::anyhow!("cannot start Raft: {error}"))?;
     let raft = process.raft.get_or_init(|| raft);
     tokio::select! {
-        outcome = follow_leadership(process, raft) => outcome,
-        outcome = raft::compact_log(raft, &process.file) => outcome,
-        () = group::publish_controllers(process, raft) => Ok(()),
+        outcome = follow_leadership(process, raft) => outcome?,
+        outcome = raft::compact_log(raft, &process.file) => outcome?,
+        () = group::publish_controllers(process, raft) => {}
     }
+    Ok(ExitCode::SUCCESS)
 }
 
 async fn follow_leadership(process: &Process, raft: &Raft) -> anyhow::Result<()> {

@@ -8,6 +8,7 @@ use anyhow::{Result, ensure};
 use nearfield_daemon::config::ClusterConfig;
 use nearfield_daemon::controller::ControllerClient;
 use nearfield_daemon::monitor::status::RoleStatus;
+use nearfield_daemon::node::REFUSED_EXIT_CODE;
 use nearfield_membership::{ClusterMap, FENCING_DELAY};
 use nearfield_testkit::local::FaultAction::{Kill, Restart};
 use nearfield_testkit::local::harness::{
@@ -89,6 +90,14 @@ impl Operator {
         create_runtime()?.block_on(ControllerClient::new(self.config.clone())?.read_map())
     }
 
+    fn wait_for_address(&self, name: &str, host: &str) -> Result<()> {
+        wait_until("the map has the address", TIMEOUT, || {
+            let map = self.read_map()?;
+            let address = map.get_controllers().addresses.get(name);
+            Ok(address.is_some_and(|address| address.starts_with(host)))
+        })
+    }
+
     fn kill_controllers(&mut self) {
         for mut child in self.children.drain(..) {
             _ = child.kill();
@@ -131,11 +140,7 @@ fn check_replacements(rename: impl Fn(&str) -> String) -> Result<()> {
                 operator.run_command(&["node", "update-controllers"])?;
                 cluster.apply_fault(Kill, name)?;
             }
-            wait_until("the map has the new address", TIMEOUT, || {
-                let map = operator.read_map()?;
-                let address = map.get_controllers().addresses.get(&new_name);
-                Ok(address.is_some_and(|address| address.starts_with("127.0.0.2")))
-            })?;
+            operator.wait_for_address(&new_name, "127.0.0.2")?;
             operator.run_command(&["status", "--wait", "30s"])?;
         }
         sleep(FENCING_DELAY);
@@ -159,6 +164,59 @@ fn no_node_notices_controllers_that_move_to_new_addresses() -> Result<()> {
 #[test]
 fn no_node_notices_controllers_that_are_replaced_under_new_names() -> Result<()> {
     check_replacements(|name| format!("new-{name}"))
+}
+
+/// Replaces `controller-1` at a new address, and returns the operators of the old host and the new one.
+fn replace_controller(cluster: &LocalCluster) -> Result<(Operator, Operator)> {
+    let (old, mut new) = (Operator::new(cluster)?, Operator::new(cluster)?);
+    std::fs::write(old.get_config_path(), old.config.to_toml()?)?;
+    let state_path = (cluster.load_config()?.get_node_directory("controller-1")).join("raft-state");
+    let address = &old.config.find_node("controller-1").unwrap().ndn_address;
+    let entry = format!(r#""controller-1":"{address}""#);
+    wait_until("the disk has the published address", TIMEOUT, || {
+        Ok(String::from_utf8_lossy(&std::fs::read(&state_path)?).contains(&entry))
+    })?;
+    cluster.apply_fault(Kill, "controller-1")?;
+    let old_disk = old.config.get_node_directory("controller-1");
+    std::fs::create_dir_all(&old_disk)?;
+    std::fs::copy(state_path, old_disk.join("raft-state"))?;
+    new.start_replacement("controller-1", "controller-1")?;
+    new.wait_for_address("controller-1", "127.0.0.2")?;
+    Ok((old, new))
+}
+
+fn assert_start_is_refused(operator: &mut Operator) -> Result<()> {
+    operator.start_controller("controller-1")?;
+    let child = operator.children.last_mut().unwrap();
+    let status = wait_for_value("the controller exits", TIMEOUT, || Ok(child.try_wait()?))?;
+    assert_eq!(status.code(), Some(REFUSED_EXIT_CODE.into()));
+    Ok(())
+}
+
+#[test]
+fn a_replaced_controller_does_not_start_again() -> Result<()> {
+    let cluster = start_cluster(&["--compute-nodes", "3"])?;
+    let (mut old, mut new) = replace_controller(&cluster)?;
+    assert_start_is_refused(&mut old)?;
+    new.kill_controllers();
+    assert_start_is_refused(&mut old)?;
+    new.start_controller("controller-1")?;
+    new.run_command(&["status", "--wait", "60s"])?;
+    new.wait_for_address("controller-1", "127.0.0.2")
+}
+
+#[test]
+fn a_controller_moves_back_with_an_empty_disk_only_once_its_replacement_has_stopped() -> Result<()>
+{
+    let cluster = start_cluster(&["--compute-nodes", "3"])?;
+    let (mut old, mut new) = replace_controller(&cluster)?;
+    std::fs::remove_dir_all(old.config.get_node_directory("controller-1"))?;
+    assert_start_is_refused(&mut old)?;
+    new.run_command(&["status", "--wait", "60s"])?;
+    new.kill_controllers();
+    old.start_controller("controller-1")?;
+    old.wait_for_address("controller-1", "127.0.0.1")?;
+    old.run_command(&["status", "--wait", "60s"])
 }
 
 #[test]

@@ -9,8 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use nearfield_membership::ClusterMap;
+use nearfield_membership::{ClusterMap, ControllerSet};
 use nearfield_wire::Outbox;
+use nearfield_wire::config::NodeConfig;
 use tokio::time::{Instant, sleep};
 
 use super::network::RPC_TIMEOUT;
@@ -23,23 +24,39 @@ const MAX_READ_TIMEOUT: Duration = Duration::from_secs(32);
 /// A leader that does not answer may still count an acknowledgement that this controller has
 /// forgotten. Within this time the others either receive that entry or elect another leader.
 const SILENT_PEER_DELAY: Duration = Duration::from_secs(5);
+/// How long a controller at a new address dials its published one, where another process may run.
+const PUBLISHED_ADDRESS_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Another process has this controller's name. The two would be one voter with two disks.
+#[derive(Debug, thiserror::Error)]
+pub enum NameConflict {
+    #[error(
+        "this controller has been replaced by the one at {0}; disable its unit, or to move it back here, \
+         stop that one and erase this one's data directory"
+    )]
+    Replaced(String),
+    #[error("a controller of this name is running at {0}; stop it before starting its replacement")]
+    Running(String),
+}
 
 /// Returns once `file` holds the merged state of enough voters. Until there are any, those are the
 /// `configured` controllers. With `trust_disk`, the operator vouches for the disk of this controller,
-/// `name`, which then counts toward the majority.
+/// `node`, which then counts toward the majority.
 pub async fn catch_up_with_peers(
     file: &StateFile,
     network: &Network,
-    name: &str,
+    node: &NodeConfig,
     configured: &BTreeSet<String>,
     trust_disk: bool,
-) {
-    let mut majority_since = None;
+) -> Result<(), NameConflict> {
+    let name = node.name.as_str();
+    let (mut majority_since, mut dialed_at) = (None, None);
     let mut read_timeout = RPC_TIMEOUT;
     loop {
         let started_at = Instant::now();
         // The group may have changed since the cluster file and the disk were written.
-        let peers = network.list_connected_controllers();
+        let mut peers = network.list_connected_controllers();
+        peers.remove(name);
         let responses = peers.iter().map(async |peer| {
             let call = network.call_peer_with_timeout(peer, RpcRequest::ReadState, read_timeout);
             match call.await? {
@@ -51,11 +68,25 @@ pub async fn catch_up_with_peers(
         let has_timed_out = started_at.elapsed() >= read_timeout;
         let own = file.get_state().clone();
         let mut merged = merge_states(&own, &Vec::from_iter(states.values()));
-        for (peer, address) in merged
-            .compute_latest_map()
-            .iter()
-            .flat_map(|map| &map.get_controllers().addresses)
+        let (own_controllers, controllers) = (get_controllers(&own), get_controllers(&merged));
+        if let Some(address) = controllers.addresses.get(name)
+            && *address != node.ndn_address
+            && own_controllers.addresses.get(name) != Some(address)
         {
+            if own_controllers.addresses.get(name) == Some(&node.ndn_address)
+                && own_controllers.since_version < controllers.since_version
+            {
+                return Err(NameConflict::Replaced(address.clone()));
+            }
+            network.0.with(|_, _, links| links.connect(name, address));
+            dialed_at.get_or_insert_with(Instant::now);
+            if let Some(RpcResponse::Address(address)) =
+                network.call_peer(name, RpcRequest::ReadAddress).await
+            {
+                return Err(NameConflict::Running(address));
+            }
+        }
+        for (peer, address) in &controllers.addresses {
             if !configured.contains(peer) {
                 network.0.with(|_, _, links| links.connect(peer, address));
             }
@@ -76,7 +107,10 @@ pub async fn catch_up_with_peers(
                 )
             })
             .then(|| majority_since.unwrap_or_else(Instant::now));
-        if is_complete || majority_since.is_some_and(|since| since.elapsed() >= SILENT_PEER_DELAY) {
+        if (is_complete || majority_since.is_some_and(|since| since.elapsed() >= SILENT_PEER_DELAY))
+            && dialed_at.is_none_or(|time| time.elapsed() >= PUBLISHED_ADDRESS_TIMEOUT)
+        {
+            network.0.with(|_, _, links| links.disconnect(name));
             // A former leader would otherwise lead at once, and could reuse a log position of its term.
             if let Some(vote) = merged
                 .vote
@@ -85,13 +119,19 @@ pub async fn catch_up_with_peers(
             {
                 vote.committed &= may_resume_term;
             }
-            return file.update_state(|state| *state = merged).await;
+            file.update_state(|state| *state = merged).await;
+            return Ok(());
         }
         if has_timed_out && majority_since.is_none() {
             read_timeout = MAX_READ_TIMEOUT.min(2 * read_timeout);
         }
         sleep(RETRY_INTERVAL).await;
     }
+}
+
+fn get_controllers(state: &RaftState) -> ControllerSet {
+    let map = state.compute_latest_map();
+    map.map_or_else(ControllerSet::default, |map| map.get_controllers().clone())
 }
 
 /// An empty disk has evidently forgotten whatever it held, so it does not count.
