@@ -10,6 +10,11 @@
 revokes nothing. `--force` revokes a name that a copy of the directory has issued.
 
 **Cost and limits.** One more file. An incomplete list would refuse a stolen token's name, so only a directory that creates
-its token key starts one. Directories of earlier releases, and those that `restore` writes, accept any name.
+its token key starts one.
 
-**Test.** `revoke_refuses_a_misspelled_name`.
+Directories of earlier releases, and those that `restore` writes, keep an incomplete `known-names.txt`, which a backup fills.
+They revoke first and check afterwards: a name that is in neither that list nor an edge router's log gives exit code 1. So does
+a correct name that is older than the list and has sent no logged request. The search takes up to 30 s.
+
+**Tests.** `revoke_refuses_a_misspelled_name`, `revoke_reports_a_misspelled_name_in_a_restored_directory` and
+`revoke_reports_a_misspelled_name_in_a_directory_of_an_earlier_release`.

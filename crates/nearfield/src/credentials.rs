@@ -8,10 +8,14 @@ use std::time::Duration;
 use anstream::{print, println};
 use anyhow::{Context, bail, ensure};
 use nearfield_daemon::config::{ClusterArguments, ClusterConfig};
+use nearfield_daemon::monitor::requests::has_logged_device;
+use nearfield_transport::create_runtime;
 use nearfield_transport::security::{Access, CredentialsDirectory, Rights, write_private_file};
-use nearfield_wire::FunctionName;
+use nearfield_wire::{FunctionName, Role};
 
 use crate::revocations::publish_revocations;
+
+const LOG_SEARCH_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -53,7 +57,7 @@ pub enum Command {
         cluster: ClusterArguments,
         #[command(flatten)]
         names: Names,
-        /// Also revoke names that this credentials directory has not issued, such as those of a copy
+        /// Also revoke names that this credentials directory has not recorded, such as those of a copy
         #[arg(long)]
         force: bool,
     },
@@ -132,7 +136,7 @@ impl Command {
                     cancel_running,
                 };
                 let mut issued_names = Vec::new();
-                let lines = names.sign_each(|name| {
+                let lines = names.sign_each(|name, _| {
                     issued_names.push(name.to_owned());
                     let grant = issuer.create_grant(name, access.clone(), rights, expires_in)?;
                     Ok(if certificate {
@@ -172,20 +176,20 @@ impl AccessArguments {
 }
 
 impl Names {
-    /// Applies `sign` to every name. An error names the line that it came from.
+    /// Applies `sign` to every name, and whether its line has a token. An error names that line.
     fn sign_each(
         &self,
-        mut sign: impl FnMut(&str) -> anyhow::Result<String>,
+        mut sign: impl FnMut(&str, bool) -> anyhow::Result<String>,
     ) -> anyhow::Result<Vec<String>> {
         let mut seen = HashSet::new();
-        let mut sign_unique = |name: &str| {
+        let mut sign_unique = |name: &str, has_token| {
             ensure!(seen.insert(name.to_owned()), "name {name:?} is repeated");
-            sign(name)
+            sign(name, has_token)
         };
         let mut signed = self
             .names
             .iter()
-            .map(|name| sign_unique(name))
+            .map(|name| sign_unique(name, false))
             .collect::<anyhow::Result<Vec<_>>>()?;
         if let Some(path) = &self.names_file {
             let text = std::fs::read_to_string(path)
@@ -194,13 +198,13 @@ impl Names {
                 .trim_start_matches('\u{feff}')
                 .lines()
                 .flat_map(|line| line.split('\r'))
-                .map(|line| strip_token(line).trim())
+                .map(|line| (strip_token(line).trim(), strip_token(line) != line))
                 .zip(1..);
-            for (name, line_number) in
-                lines.filter(|(line, _)| !line.is_empty() && !line.starts_with('#'))
+            for ((name, has_token), line_number) in
+                lines.filter(|((line, _), _)| !line.is_empty() && !line.starts_with('#'))
             {
                 signed.push(
-                    sign_unique(name)
+                    sign_unique(name, has_token)
                         .with_context(|| format!("{}:{line_number}", path.display()))?,
                 );
             }
@@ -226,19 +230,23 @@ fn revoke_tokens(
 ) -> anyhow::Result<()> {
     let lock = directory.lock_revocations()?;
     let (mut issuer, admin_names) = (directory.load_token_issuer()?, directory.list_admin_names());
-    let issued_names = directory.read_issued_names()?;
-    let mut node_name = None;
-    let revocations = names.sign_each(|name| {
+    let issued = directory.read_issued_names()?;
+    let (mut node_name, mut unrecorded_names) = (None, Vec::new());
+    let revocations = names.sign_each(|name, has_token| {
         node_name = node_name.or(config.find_node(name).map(|node| &node.name));
         if let Some((file_name, _)) = admin_names.iter().find(|(_, admin)| admin == name) {
             bail!("{name:?} is the name in {file_name}; first put an --admin credential of another name in that file");
         }
-        if !force && issued_names.as_ref().is_some_and(|issued| !issued.contains(name)) {
+        let is_unrecorded = !force && !issued.names.contains(name);
+        if is_unrecorded && issued.is_complete {
             let remedy = match config.find_node(name) {
                 Some(_) => "to revoke that node, run `nearfield credentials revoke-node`",
                 None => "check the spelling, or pass --force if a copy of the directory issued it",
             };
             bail!("nothing is revoked, because this credentials directory has issued no token to {name:?}; {remedy}");
+        }
+        if is_unrecorded && !has_token {
+            unrecorded_names.push(name.to_owned());
         }
         Ok(issuer.issue_revocation(name)?)
     })?;
@@ -248,6 +256,22 @@ fn revoke_tokens(
     if let Some(name) = node_name {
         bail!(
             "{name:?} is also a node, whose certificate stays valid; to end that, run `nearfield credentials revoke-node {name}`"
+        );
+    }
+    // An incomplete list must not keep a stolen credential valid, so this check comes last.
+    create_runtime()?.block_on(require_logged_devices(config, &unrecorded_names))
+}
+
+/// Fails unless the edge routers' logs show that each of `names` has had a token.
+async fn require_logged_devices(config: &ClusterConfig, names: &[String]) -> anyhow::Result<()> {
+    let client = (config.create_admin_client()?).with_timeout(LOG_SEARCH_TIMEOUT);
+    let deadline = tokio::time::Instant::now() + LOG_SEARCH_TIMEOUT;
+    for name in names {
+        let search = has_logged_device(&client, config.list_nodes(Role::Edge), name);
+        ensure!(
+            (tokio::time::timeout_at(deadline, search).await).unwrap_or(Ok(false))?,
+            "the names are revoked, but {name:?} may be misspelled: this credentials directory has not recorded it, \
+             and no request of it was found in the edge routers' logs; if it is correct, pass --force to skip this check"
         );
     }
     Ok(())

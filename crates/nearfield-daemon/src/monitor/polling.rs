@@ -8,7 +8,7 @@ use nearfield_wire::config::NodeConfig;
 use serde::de::DeserializeOwned;
 
 /// Below the usual limit of 1,024 open files, and enough that a silent zone costs one timeout.
-const MAX_CONCURRENT_REQUESTS: usize = 256;
+pub(super) const MAX_CONCURRENT_REQUESTS: usize = 256;
 
 /// Gets the JSON at `path` from each of `nodes` concurrently. The responses keep the nodes' order.
 pub async fn poll_nodes<'a, T: DeserializeOwned>(

@@ -1,8 +1,13 @@
 //! The query and response of `GET /v1/requests` and `GET /v1/failures`, which every edge router
 //! serves.
 
+use futures_util::{StreamExt, stream};
+use nearfield_transport::AdminClient;
+use nearfield_wire::config::NodeConfig;
 use nearfield_wire::{Stage, StageTimes};
 use serde::{Deserialize, Serialize};
+
+use super::polling::MAX_CONCURRENT_REQUESTS;
 
 pub const REQUESTS_PATH: &str = "/v1/requests";
 pub const FAILURES_PATH: &str = "/v1/failures";
@@ -127,4 +132,27 @@ impl RequestQuery {
 /// Reads the wall clock.
 pub fn read_unix_ms() -> i64 {
     jiff::Timestamp::now().as_millisecond()
+}
+
+/// Returns whether the log of one of `edges` has a reply to `device`.
+pub async fn has_logged_device<'a>(
+    client: &AdminClient,
+    edges: impl IntoIterator<Item = &'a NodeConfig>,
+    device: &str,
+) -> anyhow::Result<bool> {
+    let query = RequestQuery {
+        device: Some(device.into()),
+        limit: Some(1),
+        ..RequestQuery::default()
+    };
+    let path = format!("{REQUESTS_PATH}?{}", serde_urlencoded::to_string(&query)?);
+    let mut responses = stream::iter(edges)
+        .map(|edge| client.get_json::<Vec<RequestRecord>>(edge, &path))
+        .buffer_unordered(MAX_CONCURRENT_REQUESTS);
+    while let Some(response) = responses.next().await {
+        if response.is_ok_and(|records| !records.is_empty()) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }

@@ -31,9 +31,23 @@ const CALL_TOKEN: &str = "call.token";
 const ADMIN_CERTIFICATE: &str = "admin.pem";
 const ADMIN_CERTIFICATE_NAME: &str = "nearfield-admin";
 const MONITOR_CERTIFICATE: &str = "monitor.pem";
+const ADMIN_TOKEN_NAME: &str = "admin";
+const MONITOR_TOKEN_NAME: &str = "monitor";
+const CALL_TOKEN_NAME: &str = "nearfield-call";
+const MONITOR_CERTIFICATE_NAME: &str = "nearfield-monitor";
+/// The names of the credentials that every directory is created with.
+const DEFAULT_NAMES: [&str; 5] = [
+    ADMIN_TOKEN_NAME,
+    MONITOR_TOKEN_NAME,
+    CALL_TOKEN_NAME,
+    ADMIN_CERTIFICATE_NAME,
+    MONITOR_CERTIFICATE_NAME,
+];
 const REVOKED_NAMES: &str = "revoked-names.txt";
-/// Exists only if it is as old as the token key. A backup omits it, because its copy would lack later names.
+/// Exists only if it is as old as the token key.
 const ISSUED_NAMES: &str = "issued-names.txt";
+/// An incomplete list of issued names, for a directory without `ISSUED_NAMES` and for a backup.
+const KNOWN_NAMES: &str = "known-names.txt";
 /// The files that a backup holds, besides those of the nodes.
 const CLUSTER_FILES: [&str; 10] = [
     AUTHORITY_CERTIFICATE,
@@ -50,6 +64,19 @@ const CLUSTER_FILES: [&str; 10] = [
 const NODES_DIRECTORY: &str = "nodes";
 /// Starts a line of a compute node's file, outside its PEM blocks.
 const WORKER_TOKEN_PREFIX: &str = "Worker token: ";
+
+/// The names that a directory has recorded as having a credential.
+pub struct IssuedNames {
+    pub names: BTreeSet<String>,
+    /// False if a backup or an earlier release has supplied the directory's token key.
+    pub is_complete: bool,
+}
+
+impl IssuedNames {
+    fn format_lines(&self) -> String {
+        String::from_iter(self.names.iter().map(|name| format!("{name}\n")))
+    }
+}
 
 /// The directory that the cluster file's `credentials` key names. The operator's copy is complete;
 /// a host needs only [`list_node_files`](Self::list_node_files).
@@ -85,23 +112,25 @@ impl CredentialsDirectory {
         let tokens = self.load_token_issuer()?;
         let any_function = Access::Device(vec!["/".parse().expect("the root is a name")]);
         for (file_name, name, access) in [
-            (ADMIN_TOKEN, "admin", Access::Admin),
-            (MONITOR_TOKEN, "monitor", Access::Monitor),
-            (CALL_TOKEN, "nearfield-call", any_function),
+            (ADMIN_TOKEN, ADMIN_TOKEN_NAME, Access::Admin),
+            (MONITOR_TOKEN, MONITOR_TOKEN_NAME, Access::Monitor),
+            (CALL_TOKEN, CALL_TOKEN_NAME, any_function),
         ] {
             if !self.0.join(file_name).exists() {
                 let grant = tokens.create_grant(name, access, Rights::ALL, None)?;
-                self.record_issued_names([name.into()])?;
                 self.write(file_name, &tokens.sign_grant(&grant)?)?;
             }
         }
         for (file_name, name, access) in [
             (ADMIN_CERTIFICATE, ADMIN_CERTIFICATE_NAME, Access::Admin),
-            (MONITOR_CERTIFICATE, "nearfield-monitor", Access::Monitor),
+            (
+                MONITOR_CERTIFICATE,
+                MONITOR_CERTIFICATE_NAME,
+                Access::Monitor,
+            ),
         ] {
             if renew || !self.0.join(file_name).exists() {
                 let grant = tokens.create_grant(name, access, Rights::default(), None)?;
-                self.record_issued_names([name.into()])?;
                 self.write(file_name, &self.issue_certificate(&grant)?)?;
             }
         }
@@ -275,26 +304,31 @@ impl CredentialsDirectory {
         self.write(REVOKED_NAMES, &issuer.format_revoked_names())
     }
 
-    /// Returns every name that has been issued a credential, or `None` if the directory has no list.
-    pub fn read_issued_names(&self) -> Result<Option<BTreeSet<String>>, SecurityError> {
-        let has_list = self.0.join(ISSUED_NAMES).exists();
-        let text = has_list.then(|| self.read(ISSUED_NAMES)).transpose()?;
-        Ok(text.map(|text| text.lines().map(String::from).collect()))
+    pub fn read_issued_names(&self) -> Result<IssuedNames, SecurityError> {
+        let mut names = BTreeSet::from(DEFAULT_NAMES.map(String::from));
+        for file_name in [ISSUED_NAMES, KNOWN_NAMES] {
+            if self.0.join(file_name).exists() {
+                names.extend(self.read(file_name)?.lines().map(String::from));
+            }
+        }
+        let is_complete = self.0.join(ISSUED_NAMES).exists();
+        Ok(IssuedNames { names, is_complete })
     }
 
-    /// Adds `names` to the list of issued names, if there is one. It takes the lock of
+    /// Adds `names` to the list of issued names. It takes the lock of
     /// [`lock_revocations`](Self::lock_revocations).
     pub fn record_issued_names(
         &self,
         names: impl IntoIterator<Item = String>,
     ) -> Result<(), SecurityError> {
         let _lock = self.lock_revocations()?;
-        let Some(mut issued_names) = self.read_issued_names()? else {
-            return Ok(());
+        let mut issued = self.read_issued_names()?;
+        issued.names.extend(names);
+        let file_name = match issued.is_complete {
+            true => ISSUED_NAMES,
+            false => KNOWN_NAMES,
         };
-        issued_names.extend(names);
-        let lines = issued_names.into_iter().map(|name| name + "\n");
-        self.write(ISSUED_NAMES, &String::from_iter(lines))
+        self.write(file_name, &issued.format_lines())
     }
 
     pub fn load_token_verifier(&self) -> Result<TokenVerifier, SecurityError> {
@@ -320,11 +354,13 @@ impl CredentialsDirectory {
                 entry.file_name().to_str()?.strip_suffix(".pem")?,
             ))
         });
+        let known_names = (KNOWN_NAMES.into(), self.read_issued_names()?.format_lines());
         (node_files.chain(CLUSTER_FILES.map(String::from)))
             .filter(|name| {
                 matches!(&**name, AUTHORITY_KEY | TOKEN_KEY) || self.0.join(name).exists()
             })
             .map(|name| Ok((PathBuf::from(&name), self.read(&name)?)))
+            .chain([Ok(known_names)])
             .collect()
     }
 

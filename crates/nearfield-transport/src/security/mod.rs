@@ -26,7 +26,7 @@ use std::path::PathBuf;
 #[cfg(feature = "server")]
 pub use certificates::{NODE_CERTIFICATE_LIFETIME, read_client_grant};
 #[cfg(feature = "server")]
-pub use directory::{CredentialsDirectory, write_private_file};
+pub use directory::{CredentialsDirectory, IssuedNames, write_private_file};
 #[cfg(feature = "server")]
 pub use issuer::TokenIssuer;
 pub use node_certificate::NodeCertificate;

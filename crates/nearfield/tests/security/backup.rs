@@ -136,3 +136,22 @@ fn credentials_with_their_own_revocations_are_not_replaced() -> Result<()> {
     assert_eq!(cluster.credentials.read_files()?, files);
     Ok(())
 }
+
+#[test]
+fn revoke_reports_a_misspelled_name_in_a_restored_directory() -> Result<()> {
+    let (cluster, directory) = (SecureCluster::start(&[])?, TempDir::new()?);
+    let (local, backup) = (&cluster.local, directory.path().join("backup"));
+    let mut tokens = issue_tokens(&cluster)?;
+    local.run_command(&["backup", &backup.to_string_lossy()])?;
+    tokens.push(cluster.issue_token("crane-3", "--prefix=/test")?);
+    fs::remove_dir_all(local.get_directory().join("credentials"))?;
+    local.run_command(&["restore", &backup.to_string_lossy()])?;
+    local.run_command(&["credentials", "revoke", "crane-0"])?;
+    for name in ["crane1", "crane-3"] {
+        let result = local.run_command(&["credentials", "revoke", name]);
+        let error = result.unwrap_err().to_string();
+        assert!(error.contains("may be misspelled"), "{error}");
+    }
+    assert_eq!(list_statuses(&cluster, &tokens)?, [401, 200, 200, 401]);
+    Ok(())
+}

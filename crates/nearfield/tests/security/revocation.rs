@@ -269,6 +269,38 @@ fn revoke_refuses_a_misspelled_name() -> Result<()> {
     let token = cluster.issue_token("crane-19", "--prefix=/test")?;
     std::fs::remove_file(directory.join("issued-names.txt"))?;
     cluster.issue_token("crane-20", "--prefix=/test")?;
-    run_revoke(&["crane-19"])?;
+    let error = run_revoke(&["crane-19"]).unwrap_err().to_string();
+    assert!(error.contains("the names are revoked, but"), "{error}");
+    assert_revoked(&cluster, &token)
+}
+
+#[test]
+fn revoke_reports_a_misspelled_name_in_a_directory_of_an_earlier_release() -> Result<()> {
+    let cluster = SecureCluster::start(&[])?;
+    let directory = cluster.local.get_directory();
+    let run_revoke = |argument| (cluster.local).run_command(&["credentials", "revoke", argument]);
+    let token = cluster.issue_token("crane-17", "--prefix=/test")?;
+    let line = format!(
+        "crane-18,{}",
+        cluster.issue_token("crane-18", "--prefix=/test")?
+    );
+    std::fs::write(directory.join("tokens.csv"), line)?;
+    std::fs::remove_file(directory.join("credentials/issued-names.txt"))?;
+    cluster.issue_token("crane-19", "--prefix=/test")?;
+    cluster.send_request(EDGE, CALL, &token)?.into_result()?;
+    wait_until("the request is logged", TIMEOUT, || {
+        Ok(cluster
+            .local
+            .run_command(&["requests"])?
+            .contains("crane-17"))
+    })?;
+    for _ in 0..2 {
+        let error = run_revoke("crane17").unwrap_err().to_string();
+        assert!(error.contains("\"crane17\" may be misspelled"), "{error}");
+    }
+    let option = format!("--names-file={}", directory.join("tokens.csv").display());
+    for argument in ["crane-17", &option, "crane-19", "monitor"] {
+        run_revoke(argument)?;
+    }
     assert_revoked(&cluster, &token)
 }
