@@ -144,7 +144,12 @@ impl Package {
 
     /// Takes the missing chunks from the files in `directory`.
     pub fn copy_files(&self, directory: &Path) -> Result<(), PackageError> {
-        (self.manifest.locate_chunks(directory).iter())
+        self.copy_chunks(&self.manifest.locate_chunks(directory))
+    }
+
+    /// Takes the missing chunks from `locations`.
+    pub fn copy_chunks(&self, locations: &[ChunkLocation]) -> Result<(), PackageError> {
+        (locations.iter())
             .filter(|location| self.lock_missing_chunks().contains(&location.digest))
             .try_for_each(|location| self.write_chunk(&location.digest, &location.read_chunk()?))
     }

@@ -1,15 +1,24 @@
-//! Finds scripts that `command` names outside the function's directory, where no version can pin them.
+//! Pins the scripts that `command` names outside the function's directory, with the modules beside them.
+//!
+//! Their paths in a manifest follow from the text of `command`, so a node relocates them without the originals.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::Read;
-use std::path::Path;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
 
 use nearfield_membership::function::FunctionConfig;
+use nearfield_wire::compute_sha256;
 
-use crate::package::PackageError;
 use crate::package::path_references::{find_paths, is_delimiter, make_relative};
+use crate::package::privacy::PrivatePaths;
 use crate::package::requirements::is_interpreter;
+use crate::package::selection::expand_glob;
+use crate::package::{Manifest, PackageError, describe_io, format_short_digest};
 
+/// Holds a subdirectory for each directory of external scripts. Version digests cover this name.
+const EXTERNAL_DIRECTORY: &str = ".nearfield-external";
 const SCRIPT_EXTENSIONS: [&str; 11] = [
     "py", "sh", "bash", "js", "mjs", "rb", "pl", "php", "lua", "jl", "R",
 ];
@@ -30,36 +39,230 @@ const SYSTEM_DIRECTORIES: [&str; 12] = [
     "/usr/sbin",
     "/usr/share",
 ];
-/// Package managers install a runtime's launcher scripts, without an extension, in such directories.
-const LAUNCHER_DIRECTORY_NAMES: [&str; 4] = ["bin", "condabin", "sbin", "shims"];
+/// One of these is beside the directory in which a virtual environment, conda or a version manager
+/// installs its launchers.
+const RUNTIME_MARKERS: [&str; 3] = ["pyvenv.cfg", "conda-meta", "shims"];
+const LAUNCHER_DIRECTORY_NAMES: [&str; 3] = ["bin", "condabin", "shims"];
+/// With these, a script finds files from its own path.
+const OWN_PATH_EXPRESSIONS: [&str; 14] = [
+    "__file__",
+    "sys.path[0]",
+    "(sys.argv[0])",
+    "BASH_SOURCE",
+    "${0%",
+    "${0:",
+    "__FILE__",
+    "__dir__",
+    "__DIR__",
+    "__dirname",
+    "__filename",
+    "import.meta",
+    "FindBin",
+    "require_relative",
+];
+const SHELL_PATH_COMMANDS: [&str; 3] = ["dirname", "readlink", "realpath"];
+/// These runtimes resolve the modules of a script from its path, by rules that are not followed here.
+const PATH_RESOLVING_RUNTIMES: [&str; 6] = ["js", "mjs", "node", "php", "jl", "julia"];
+const MODULE_KEYWORDS: [&str; 5] = [
+    "import",
+    "include",
+    "include_once",
+    "require",
+    "require_once",
+];
 
-/// Fails if an edit to a script outside `config.directory` could change the version's results.
-pub(crate) fn check_external_scripts(config: &FunctionConfig) -> Result<(), PackageError> {
+/// The files outside a function's directory that its version pins.
+#[derive(Debug, Default)]
+pub(crate) struct ExternalFiles {
+    /// The originals, by their path in the manifest.
+    pub sources: BTreeMap<String, PathBuf>,
+    /// Why one of the scripts cannot be pinned.
+    pub refusal: Option<PackageError>,
+}
+
+impl ExternalFiles {
+    pub fn scan(config: &FunctionConfig) -> Self {
+        let mut files = Self::default();
+        if config.files.as_ref().is_some_and(Vec::is_empty) {
+            return files;
+        }
+        for script in list_external_scripts(config) {
+            match list_script_files(&config.directory, script) {
+                Ok(sources) => files.sources.extend(sources),
+                Err(error) => {
+                    files.refusal.get_or_insert(PackageError::Invalid(format!(
+                        "`command` names the script {}, which is outside the function's directory {} and cannot \
+                         be pinned: {error}; set `directory` to one that contains it, and list what it needs in `files`",
+                        script.display(),
+                        config.directory.display()
+                    )));
+                }
+            }
+        }
+        files
+    }
+}
+
+/// Returns whether `path` of a manifest is the copy of a file outside the function's directory.
+pub(crate) fn is_external_copy(path: &str) -> bool {
+    Path::new(path).starts_with(EXTERNAL_DIRECTORY)
+}
+
+/// Lists the external scripts that `argument` names and `manifest` has, with their paths in it.
+pub(crate) fn find_script_copies(
+    argument: &str,
+    manifest: &Manifest,
+) -> Vec<(Range<usize>, PathBuf)> {
+    find_argument_paths(argument, |_, script| {
+        let copy = get_copy_directory(script)?.join(script.file_name()?);
+        manifest.files.contains_key(copy.to_str()?).then_some(copy)
+    })
+}
+
+/// Like `find_paths`, but the argument itself, or the value of `--key=value`, may be a relative path.
+fn find_argument_paths<'a, T>(
+    argument: &'a str,
+    match_path: impl Fn(&str, &'a Path) -> Option<T>,
+) -> Vec<(Range<usize>, T)> {
+    let value_start = argument.find("=..").map(|position| position + 1);
+    let whole = [0].into_iter().chain(value_start).find_map(|start| {
+        let (prefix, path) = argument.split_at(start);
+        Some((start..argument.len(), match_path(prefix, Path::new(path))?))
+    });
+    whole.map_or_else(|| find_paths(argument, match_path), |whole| vec![whole])
+}
+
+fn get_copy_directory(script: &Path) -> Option<PathBuf> {
+    let digest = compute_sha256(script.parent()?.to_str()?.as_bytes());
+    Some(Path::new(EXTERNAL_DIRECTORY).join(format_short_digest(&digest)))
+}
+
+/// Returns the paths as `command` spells them.
+fn list_external_scripts(config: &FunctionConfig) -> Vec<&Path> {
+    let mut scripts = Vec::new();
     for (index, argument) in config.command.iter().enumerate() {
-        let find_script = |prefix: &str, path: &Path| {
-            let is_argument = path == Path::new(argument) && !argument.contains(is_delimiter);
-            let path = config.directory.join(path);
+        let matches = find_argument_paths(argument, |prefix, script| {
+            let is_argument = prefix.is_empty() && !argument.contains(is_delimiter);
+            let is_output = prefix.trim_end_matches([' ', '"', '\'']).ends_with('>');
+            let path = config.directory.join(script);
             let prefix = format!("{} {prefix}", config.command[..index].join(" "));
             // The script may exist only on the nodes. In shell text, a missing file may be an output.
             let is_script = match path.is_file() {
-                true => is_script_file(config, &prefix, &path),
+                true => !is_output && is_script_file(config, &prefix, &path),
                 false => is_argument && !path.exists() && has_script_extension(&path),
             };
-            (is_script && is_external(config, &path)).then_some(path)
-        };
-        let embedded = find_paths(argument, find_script).into_iter();
-        if let Some(path) =
-            (embedded.map(|(_, path)| path).next()).or_else(|| find_script("", Path::new(argument)))
-        {
-            return Err(PackageError::Invalid(format!(
-                "`command` names the script {}, which is outside the function's directory {} and cannot be \
-                 pinned; move it there, or set `directory` to one that contains it",
-                path.display(),
-                config.directory.display()
-            )));
+            (is_script && is_external(config, &path)).then_some(script)
+        });
+        scripts.extend(matches.into_iter().map(|(_, script)| script));
+    }
+    scripts
+}
+
+/// Returns `script` and the Python modules that it imports from its own directory, directly or not.
+fn list_script_files(
+    directory: &Path,
+    script: &Path,
+) -> Result<BTreeMap<String, PathBuf>, PackageError> {
+    let source = directory.join(script);
+    // Python searches the directory of a link's target.
+    let resolved = source.canonicalize().map_err(describe_io(&source))?;
+    let root = resolved.parent().expect("a file has a directory");
+    let name = script.file_name().expect("a script is a file");
+    let mut private_paths = PrivatePaths::default();
+    let mut files = BTreeMap::from([(PathBuf::from(name), resolved.clone())]);
+    let mut unread_paths = vec![resolved.clone()];
+    let mut module_names = BTreeSet::new();
+    while let Some(path) = unread_paths.pop() {
+        let content = std::fs::read(&path).map_err(describe_io(&path))?;
+        let text = String::from_utf8_lossy(&content);
+        // A package is copied with its data.
+        if !path.with_file_name("__init__.py").exists() || path.parent() == Some(root) {
+            check_path_independence(&path, &text)?;
+        }
+        for module in list_imported_modules(&text) {
+            if !module_names.insert(module.to_owned()) {
+                continue;
+            }
+            let package_glob = match root.join(module).join("__init__.py").exists() {
+                true => module.to_owned(),
+                false => format!("{module}/**/*.py"),
+            };
+            let module_globs = ["py", "so", "*.so"].map(|suffix| format!("{module}.{suffix}"));
+            for glob in module_globs.iter().chain([&package_glob]) {
+                for relative in expand_glob(root, glob, &mut private_paths)? {
+                    let path = root.join(&relative);
+                    if files.insert(relative, path.clone()).is_none()
+                        && path.extension() == Some("py".as_ref())
+                    {
+                        unread_paths.push(path);
+                    }
+                }
+            }
         }
     }
-    Ok(())
+    let copy_directory = get_copy_directory(script).expect("`command` is text");
+    let check_file = |(relative, source): (PathBuf, PathBuf)| {
+        if private_paths.is_private(&source) {
+            return Err(PackageError::Private(source));
+        }
+        let path = copy_directory.join(relative).into_os_string().into_string();
+        let path = path.map_err(|_| PackageError::Invalid(format!("{source:?} is not UTF-8")))?;
+        Ok((path, source))
+    };
+    files.into_iter().map(check_file).collect()
+}
+
+fn split_identifiers(text: &str) -> impl Iterator<Item = &str> + Clone {
+    text.split(|character: char| !character.is_alphanumeric() && character != '_')
+        .filter(|word| !word.is_empty())
+}
+
+/// Returns a superset of the top-level modules that the Python source `text` imports by a literal name.
+fn list_imported_modules(text: &str) -> Vec<&str> {
+    let mut modules = Vec::new();
+    let mut is_continued = false;
+    for statement in text.split(['\n', ';']) {
+        let code = statement.split('#').next().unwrap_or_default().trim_end();
+        let words = split_identifiers(code);
+        let is_import = is_continued
+            || (words.clone())
+                .any(|word| matches!(word, "import" | "import_module" | "__import__"));
+        match words.clone().next() {
+            Some("from") => modules.extend(words.clone().nth(1)),
+            _ if is_import => modules.extend(words),
+            _ => {}
+        }
+        is_continued = is_import && code.ends_with(['\\', '(']);
+    }
+    modules
+}
+
+/// Fails if the script `text` looks for files from its own `path`. Its copy would lack them.
+fn check_path_independence(path: &Path, text: &str) -> Result<(), PackageError> {
+    let shebang = text.lines().next().filter(|line| line.starts_with("#!"));
+    let resolves_modules = (path.extension().and_then(|extension| extension.to_str()))
+        .into_iter()
+        .chain(split_identifiers(shebang.unwrap_or_default()))
+        .any(|word| PATH_RESOLVING_RUNTIMES.contains(&word));
+    let find_expression = |line: &str| {
+        let find_word = |words: &[&'static str]| {
+            (words.iter().copied()).find(|word| split_identifiers(line).any(|other| other == *word))
+        };
+        (OWN_PATH_EXPRESSIONS
+            .into_iter()
+            .find(|expression| line.contains(expression)))
+        .or_else(|| {
+            find_word(&SHELL_PATH_COMMANDS).filter(|_| line.contains("$0") || line.contains("${0}"))
+        })
+        .or_else(|| find_word(&MODULE_KEYWORDS).filter(|_| resolves_modules))
+    };
+    match text.lines().find_map(find_expression) {
+        Some(expression) => Err(PackageError::Invalid(format!(
+            "{} uses `{expression}`, and so may need other files beside it",
+            path.display()
+        ))),
+        None => Ok(()),
+    }
 }
 
 pub(crate) fn has_script_extension(path: &Path) -> bool {
@@ -86,11 +289,18 @@ fn is_script_file(config: &FunctionConfig, prefix: &str, path: &Path) -> bool {
 /// Returns whether `path` belongs to neither the function's directory nor the host's software.
 fn is_external(config: &FunctionConfig, path: &Path) -> bool {
     let resolved = path.canonicalize().unwrap_or_else(|_| path.into());
-    let is_launcher = !has_script_extension(path)
-        && (path.parent()).is_some_and(|parent| {
-            (LAUNCHER_DIRECTORY_NAMES.iter()).any(|name| parent.ends_with(name))
-        });
     make_relative(&config.directory, path).is_none()
-        && !is_launcher
+        && !is_launcher(config, path)
         && !(SYSTEM_DIRECTORIES.iter()).any(|directory| resolved.starts_with(directory))
+}
+
+/// Returns whether `path` is an interpreter's wrapper, or a command that a runtime's installer has written.
+fn is_launcher(config: &FunctionConfig, path: &Path) -> bool {
+    let is_installed = path.parent().is_some_and(|parent| {
+        (LAUNCHER_DIRECTORY_NAMES.iter()).any(|name| parent.ends_with(name))
+            && (RUNTIME_MARKERS.iter()).any(|name| parent.with_file_name(name).exists())
+    });
+    (is_installed && !has_script_extension(path))
+        || is_interpreter(config, &path.to_string_lossy())
+        || INTERPRETER_NAMES.iter().any(|name| path.ends_with(name))
 }

@@ -12,6 +12,7 @@ use nearfield_wire::Sha256Digest;
 use nearfield_wire::config::NodeConfig;
 use nearfield_wire::limits::MAX_VERSION_BYTES;
 
+use crate::package::external_scripts::is_external_copy;
 use crate::package::originals::check_original_references;
 use crate::package::relocation::{align_directory, refers_to_directory};
 use crate::package::requirements::check_search_path;
@@ -178,7 +179,8 @@ impl LocalDeclaration {
     }
 
     /// Returns whether this declares the published or retired package `deployed`. If a release up to 0.5.0
-    /// pinned it without the files that `command` names through a link or `..`, they leave the manifest.
+    /// pinned it without the files that `command` names through a link, through `..` or outside `directory`,
+    /// they leave the manifest.
     pub fn adopt_package(&mut self, deployed: &FunctionVersion) -> bool {
         let Ok(mut manifest) = self.manifest.clone() else {
             return false;
@@ -206,7 +208,7 @@ impl LocalDeclaration {
         if is_adopted {
             self.manifest = Ok(manifest);
             self.refusal.get_or_insert_with(|| {
-                "a file that `command` names through a link or `..` is not pinned; set a new `version`".into()
+                "a file that `command` names through a link, through `..` or outside `directory` is not pinned; set a new `version`".into()
             });
         }
         is_adopted
@@ -266,7 +268,7 @@ impl LocalDeclaration {
     }
 
     /// Like `match_files`, for a version that a release up to 0.5.0 pinned without the files that
-    /// `command` names through a link or `..`.
+    /// `command` names through a link, through `..` or outside `directory`.
     fn match_direct_files(&self, pinned: &FunctionVersion) -> Result<Manifest, String> {
         let mut direct = self.clone();
         if let (Ok(manifest), CodeSource::Installed { file_digests }) =
@@ -297,7 +299,9 @@ impl LocalDeclaration {
         if self.config.files.is_none() && (1..MAX_LISTED_FILES).contains(&file_digests.len()) {
             let executable = &self.command_files.executable;
             manifest.files.retain(|path, _| {
-                file_digests.contains_key(path) || executable.as_deref() == Some(Path::new(path))
+                file_digests.contains_key(path)
+                    || is_external_copy(path)
+                    || executable.as_deref() == Some(Path::new(path))
             });
         }
         match manifest.compute_digest() == pinned.files_digest {

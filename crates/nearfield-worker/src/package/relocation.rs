@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use nearfield_membership::function::FunctionConfig;
 
+use crate::package::external_scripts::find_script_copies;
 use crate::package::path_references::{
     find_directory_alias, find_paths, make_relative, strip_directory,
 };
@@ -19,6 +20,7 @@ pub fn relocate_function(
     directory: PathBuf,
     manifest: &Manifest,
 ) -> Result<(), PackageError> {
+    relocate_external_scripts(config, &directory, manifest)?;
     let host_executable = find_host_executable(config, manifest);
     if config.relocates_embedded_paths {
         align_directory(config, manifest);
@@ -29,6 +31,42 @@ pub fn relocate_function(
         config.command[0] = path.to_string_lossy().into();
     }
     Ok(())
+}
+
+/// Replaces each path in `command` to a pinned script outside the function's directory with its copy's.
+fn relocate_external_scripts(
+    config: &mut FunctionConfig,
+    directory: &Path,
+    manifest: &Manifest,
+) -> Result<(), PackageError> {
+    for argument in &mut config.command {
+        for (range, copy) in find_script_copies(argument, manifest).into_iter().rev() {
+            let is_script = argument[..range.start].contains(char::is_whitespace)
+                || argument[range.end..].contains(char::is_whitespace);
+            if is_script {
+                check_quoting(directory, Path::new(""))?;
+            }
+            argument.replace_range(range, &directory.join(copy).to_string_lossy());
+        }
+    }
+    Ok(())
+}
+
+/// Fails if shell text cannot have `directory` instead of `source`. It quotes only the characters that
+/// its own path has.
+fn check_quoting(directory: &Path, source: &Path) -> Result<(), PackageError> {
+    let needs_quoting = directory.to_string_lossy().contains(|character: char| {
+        (character.is_whitespace() || SHELL_METACHARACTERS.contains(character))
+            && !source.to_string_lossy().contains(character)
+    });
+    match needs_quoting {
+        true => Err(PackageError::Invalid(format!(
+            "a script in `command` has an absolute path to a pinned file, and the path of its copy in {} \
+             would need quoting; use a relative path",
+            directory.display()
+        ))),
+        false => Ok(()),
+    }
 }
 
 /// Returns whether `command` or `environment` has an absolute path in the function's directory.
@@ -81,19 +119,10 @@ pub(crate) fn relocate_paths(
         }
         !references.is_empty()
     };
-    // A script quotes only the characters that its own path has.
-    let needs_quoting = directory.to_string_lossy().contains(|character: char| {
-        (character.is_whitespace() || SHELL_METACHARACTERS.contains(character))
-            && !source.to_string_lossy().contains(character)
-    });
     for argument in &mut config.command {
         let is_script = argument.contains(char::is_whitespace);
-        if relocate_text(argument, false) && is_script && needs_quoting {
-            return Err(PackageError::Invalid(format!(
-                "a script in `command` has an absolute path to a pinned file, and the path of its copy in {} \
-                 would need quoting; use a relative path",
-                directory.display()
-            )));
+        if relocate_text(argument, false) && is_script {
+            check_quoting(directory, source)?;
         }
     }
     for (name, value) in &mut config.environment {

@@ -9,6 +9,7 @@ use glob::Pattern;
 use nearfield_membership::function::FunctionConfig;
 use walkdir::{DirEntry, WalkDir};
 
+use crate::package::external_scripts::ExternalFiles;
 use crate::package::path_references::{make_relative, strip_directory};
 use crate::package::privacy::PrivatePaths;
 use crate::package::requirements::is_interpreter;
@@ -21,7 +22,7 @@ pub(crate) const BYTECODE_DIRECTORY: &str = "__pycache__";
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct CommandFiles {
     pub executable: Option<PathBuf>,
-    /// The files that it names through a link or `..`. Releases up to 0.5.0 did not pin them.
+    /// The files that it names through a link or `..`, and the copies of external scripts. Releases up to 0.5.0 did not pin them.
     pub indirect_paths: BTreeSet<PathBuf>,
 }
 
@@ -102,7 +103,9 @@ fn list_command_paths(config: &FunctionConfig) -> impl Iterator<Item = PathBuf> 
 fn list_indirect_paths(config: &FunctionConfig) -> BTreeSet<PathBuf> {
     let direct_paths = list_argument_values(config, usize::from(!has_own_executable(config)))
         .filter_map(|path| strip_directory(&config.directory, path));
-    &BTreeSet::from_iter(list_command_paths(config)) - &BTreeSet::from_iter(direct_paths)
+    let external_paths = ExternalFiles::scan(config).sources.into_keys();
+    let paths = list_command_paths(config).chain(external_paths.map(PathBuf::from));
+    &BTreeSet::from_iter(paths) - &BTreeSet::from_iter(direct_paths)
 }
 
 fn list_argument_values(
@@ -122,7 +125,7 @@ fn list_argument_values(
 /// A directory stands for the files below it. Only a literal name matches a hidden file.
 ///
 /// The `glob` crate's own traversal panics on a name that is not UTF-8, and cannot skip node data.
-fn expand_glob(
+pub(crate) fn expand_glob(
     directory: &Path,
     glob: &str,
     private_paths: &mut PrivatePaths,

@@ -232,39 +232,155 @@ fn only_a_published_package_with_the_same_files_is_adopted() {
     assert!(!scan_declaration(&config).adopt_package(&deployed));
 }
 
+/// Returns the original files that the version pins, relative to `root`, and its command in `/copy`.
+fn pin_command(root: &Path, command: &str) -> Result<(String, String), String> {
+    let command = command.replace("ROOT", root.to_str().unwrap());
+    let arguments = Vec::from_iter(command.split(','));
+    let mut config = declare_function(&root.join("code"), &arguments, None);
+    let local = scan_declaration(&config);
+    local.refusal.map_or(Ok(()), Err)?;
+    let manifest = local.manifest?;
+    let chunks = manifest.locate_original_chunks(&config);
+    let mut sources = Vec::from_iter(chunks.iter().map(|chunk| {
+        chunk.read_chunk().unwrap();
+        chunk.path.strip_prefix(root).unwrap().to_str().unwrap()
+    }));
+    sources.sort();
+    relocate_function(&mut config, "/copy".into(), &manifest).unwrap();
+    let mut command = config.command.join(",");
+    for path in manifest.files.keys() {
+        let name = path.rsplit('/').next().unwrap();
+        command = command.replace(&format!("/copy/{path}"), &format!("COPY/{name}"));
+    }
+    let command = command.replace(root.to_str().unwrap(), "ROOT");
+    Ok((sources.join(" "), command))
+}
+
 #[test]
-fn a_script_outside_the_directory_is_refused_but_the_hosts_software_is_not() {
+fn a_script_outside_the_directory_is_pinned_but_the_hosts_software_is_not() {
     let root = create_directory(&[
         "code/run.sh",
         "main.py",
         "plain",
         "tool",
-        "bin/conda",
-        "bin/job.sh",
+        "bin/job",
+        "bin/python3",
+        "conda/bin/conda",
+        "conda/bin/job.sh",
+        "conda/conda-meta/history",
     ]);
-    for name in ["tool", "bin/conda"] {
-        std::fs::write(root.path().join(name), "#!/bin/sh\n").unwrap();
+    for name in ["tool", "bin/job", "bin/python3", "conda/bin/conda"] {
+        fs::write(root.path().join(name), "#!/bin/sh\n").unwrap();
     }
-    for (command, is_refused) in [
-        ("python3,ROOT/main.py", true),
-        ("python3,ROOT/only-on-nodes.py", true),
-        ("sh,-e,ROOT/plain", true),
-        ("ROOT/tool", true),
-        ("../tool", true),
-        ("ROOT/bin/job.sh", true),
-        ("sh,run.sh,--plugin=ROOT/main.py", true),
-        ("sh,-c,exec python3 'ROOT/main.py' | cat", true),
-        ("/bin/sh,ROOT/code/run.sh", false),
-        ("sh,../code/run.sh", false),
-        ("ROOT/bin/conda,run,sh,run.sh", false),
-        ("sh,run.sh,ROOT/plain", false),
-        ("sh,-c,sh >> ROOT/plain", false),
-        ("sh,-c,/bin/cat > ROOT/output.py", false),
+    for (command, sources, expected) in [
+        ("python3,ROOT/main.py", "main.py", "python3,COPY/main.py"),
+        ("sh,-e,ROOT/plain", "plain", "sh,-e,COPY/plain"),
+        ("ROOT/tool", "tool", "COPY/tool"),
+        ("../tool", "tool", "COPY/tool"),
+        ("ROOT/bin/job", "bin/job", "COPY/job"),
+        ("ROOT/conda/bin/job.sh", "conda/bin/job.sh", "COPY/job.sh"),
+        ("cat,--x=ROOT/main.py", "main.py", "cat,--x=COPY/main.py"),
+        ("cat,--x=../main.py", "main.py", "cat,--x=COPY/main.py"),
+        (
+            "sh,-c,exec python3 'ROOT/main.py' | sh ROOT/plain",
+            "main.py plain",
+            "sh,-c,exec python3 'COPY/main.py' | sh COPY/plain",
+        ),
+        (
+            "/bin/sh,ROOT/code/run.sh",
+            "code/run.sh",
+            "/bin/sh,COPY/run.sh",
+        ),
     ] {
-        let command = command.replace("ROOT", root.path().to_str().unwrap());
-        let arguments = Vec::from_iter(command.split(','));
-        let config = declare_function(&root.path().join("code"), &arguments, None);
-        let refusal = scan_declaration(&config).refusal;
-        assert_eq!(refusal.is_some(), is_refused, "{command}: {refusal:?}");
+        let pinned = pin_command(root.path(), command);
+        assert_eq!(pinned, Ok((sources.into(), expected.into())), "{command}");
+    }
+    for command in [
+        "ROOT/conda/bin/conda,run",
+        "ROOT/bin/python3",
+        "cat,ROOT/plain",
+        "sh,-c,sh >> ROOT/plain",
+        "sh,-c,/bin/cat > ROOT/output.py",
+        "sh,-c,/bin/cat > ROOT/main.py",
+    ] {
+        let pinned = pin_command(root.path(), command);
+        assert_eq!(pinned, Ok((String::new(), command.into())));
+    }
+}
+
+#[test]
+fn an_external_script_is_pinned_with_the_modules_that_it_imports() {
+    let root = create_directory(&[
+        "code/run.sh",
+        "lib/main.py",
+        "lib/first.py",
+        "lib/second.py",
+        "lib/native.abi3.so",
+        "lib/package/__init__.py",
+        "lib/package/table.csv",
+        "lib/namespace/module.py",
+        "lib/namespace/output.log",
+        "lib/unused.py",
+    ]);
+    for (name, text) in [
+        (
+            "main.py",
+            "import os, \\\n  first\nfrom package import unused",
+        ),
+        ("first.py", "if True: import second, first # unused"),
+        (
+            "package/__init__.py",
+            "import native, namespace.module\n__file__",
+        ),
+    ] {
+        fs::write(root.path().join("lib").join(name), text).unwrap();
+    }
+    symlink("lib/main.py", root.path().join("link.py")).unwrap();
+    for script in ["lib/main.py", "link.py"] {
+        let (sources, _) = pin_command(root.path(), &format!("python3,ROOT/{script}")).unwrap();
+        assert_eq!(
+            sources.replace("lib/", ""),
+            "first.py main.py namespace/module.py native.abi3.so package/__init__.py package/table.csv second.py"
+        );
+    }
+}
+
+#[test]
+fn an_external_script_is_refused_if_its_copy_could_lack_files() {
+    let root = create_directory(&["code/run.sh", "private/raft-state"]);
+    for (name, text, problem) in [
+        ("module.py", "open(__file__ + '.model')", "__file__"),
+        ("main.py", "import module", "module.py uses"),
+        ("run.sh", ". \"$(dirname \"$0\")/settings\"", "dirname"),
+        ("main.js", "require('./module')", "require"),
+        ("private/main.py", "pass", "credentials or node data"),
+    ] {
+        fs::write(root.path().join(name), text).unwrap();
+        let error = pin_command(root.path(), &format!("env,ROOT/{name}")).unwrap_err();
+        assert!(error.contains(problem), "{error}");
+    }
+    let error = pin_command(root.path(), "python3,ROOT/only-on-nodes.py").unwrap_err();
+    assert!(error.contains("No such file"), "{error}");
+}
+
+#[test]
+fn a_version_that_was_pinned_without_its_external_script_still_matches() {
+    let root = create_directory(&["code/settings"]);
+    for command in [&["sh", "../job"][..], &["sh", "../job", "settings"]] {
+        let config = declare_function(&root.path().join("code"), command, None);
+        // Without the script, the scan gives the version that release 0.5.0 pinned.
+        let earlier = scan_declaration(&config);
+        let mut package = earlier.to_package_version().unwrap();
+        package.state = nearfield_membership::VersionState::Published;
+        fs::write(root.path().join("job"), "true").unwrap();
+        let mut local = scan_declaration(&config);
+        let version = local.to_version().unwrap();
+        assert_ne!(version.digest, package.digest);
+        assert!(local.is_installed_as(&earlier.to_version().unwrap()));
+        assert!(local.adopt_package(&package) && local.refusal.is_some());
+
+        fs::write(root.path().join("job"), "false").unwrap();
+        assert!(!scan_declaration(&config).is_installed_as(&version));
+        fs::remove_file(root.path().join("job")).unwrap();
     }
 }

@@ -220,19 +220,38 @@ fn up_starts_with_a_broken_worker_and_status_shows_its_output() -> Result<()> {
     Ok(())
 }
 
-#[test]
-fn script_outside_the_directory_is_refused() -> Result<()> {
+/// Returns a directory with a script and its module, and the keys of a function elsewhere that runs it.
+fn create_external_script() -> Result<(Project, String)> {
     let external = Project::new("")?;
-    external.write_file("program.sh", "printf old")?;
-    let script_path = external.get_path("program.sh");
-    let keys = format!("kind = 'program'\ncommand = ['sh', {script_path:?}]");
-    let (project, cluster) = (Project::new(&keys)?, start_cluster(&[])?);
-    assert_fails_with(project.deploy(&cluster), "outside the function's directory");
+    external.write_file("main.py", "import answer\nprint(answer.TEXT, end='')")?;
+    external.write_file("answer.py", "TEXT = 'old'")?;
+    let script_path = external.get_path("main.py");
+    let keys = format!("version = '1'\nkind = 'program'\ncommand = ['python3', {script_path:?}]");
+    Ok((external, keys))
+}
 
-    project.write_declaration(&format!("{keys}\ndirectory = {:?}", external.get_path("")))?;
+#[test]
+fn deployed_script_outside_the_directory_is_pinned_with_its_modules() -> Result<()> {
+    let (external, keys) = create_external_script()?;
+    let (project, cluster) = (Project::new(&keys)?, start_cluster(&[])?);
     project.deploy(&cluster)?;
-    external.write_file("program.sh", "printf new")?;
+    external.write_file("answer.py", "TEXT = 'edited'")?;
     assert_eq!(wait_for_answer(&cluster, 0)?, "old");
+    assert_fails_with(project.deploy(&cluster), "other files");
+    Ok(())
+}
+
+#[test]
+fn installed_script_outside_the_directory_is_pinned_with_its_modules() -> Result<()> {
+    let (external, keys) = create_external_script()?;
+    let project = Project::new(&keys)?;
+    let mut cluster = project.start_cluster()?;
+    assert_eq!(wait_for_answer(&cluster, 0)?, "old");
+    external.write_file("answer.py", "TEXT = 'edited'")?;
+    assert_eq!(wait_for_answer(&cluster, 1)?, "old");
+    cluster.stop()?;
+    cluster.resume(&[])?;
+    assert_eq!(wait_for_answer(&cluster, 0)?, "edited");
     Ok(())
 }
 

@@ -101,9 +101,9 @@ impl FunctionHost {
             Origin::Installed(manifest) => manifest.encode(),
         };
         let package = self.open_package(encoded_manifest).await?;
-        let source = assignment.config.directory.clone();
+        let config = assignment.config.clone();
         run_blocking(move || {
-            package.copy_files(&source)?;
+            package.copy_chunks(&package.manifest.locate_original_chunks(&config))?;
             package.seal_files()?;
             Ok(package)
         })

@@ -95,7 +95,7 @@ impl Deployment {
             version.declaration = local.config.to_redeclaration(&published.declaration);
         }
         let previous = map.find_version(&name, &version.version);
-        let chunks = manifest.locate_chunks(&local.config.directory);
+        let chunks = manifest.locate_original_chunks(&local.config);
         Ok(Self::new(name, previous, version, manifest, chunks))
     }
 
