@@ -4,6 +4,7 @@
 //! have one value for the cluster, which may change. The others belong to each node.
 
 use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
 
 use nearfield_wire::{Sha256Digest, compute_sha256};
 use serde_json::{Value, json};
@@ -23,23 +24,45 @@ impl crate::FunctionVersion {
     }
 
     /// Returns [`FunctionConfig::directory`]. A retired version has it only if its declaration named it.
-    pub fn find_directory(&self) -> Option<std::path::PathBuf> {
+    pub fn find_directory(&self) -> Option<PathBuf> {
         let config = FunctionConfig::from_declaration(&self.declaration);
         (config.map(|config| config.directory))
             .or_else(|_| serde_json::from_str(&self.declaration))
             .ok()
     }
 
+    /// Returns this entry with the relocation of `pinned`, an entry of the same version. It affects
+    /// results, but is not in the digest.
+    pub fn with_relocation_of(&self, pinned: &Self) -> Self {
+        let Ok(original) = FunctionConfig::from_declaration(&self.declaration) else {
+            return self.clone();
+        };
+        let mut config = FunctionConfig {
+            relocates_embedded_paths: pinned.relocates_embedded_paths(),
+            ..original.clone()
+        };
+        if self.is_package()
+            && pinned.is_package()
+            && let Some(directory) = pinned.find_directory()
+            && (config.has_path_in(&directory) || config.has_path_in(&config.directory))
+        {
+            config.directory = directory;
+        }
+        match config == original {
+            true => self.clone(),
+            false => Self {
+                declaration: config.to_declaration(),
+                ..self.clone()
+            },
+        }
+    }
+
     /// Keeps only the relocation rule and the relocated directory, which affect results but are not in
     /// the digest.
     pub(crate) fn discard_declaration(&mut self) {
         let directory = match FunctionConfig::from_declaration(&self.declaration) {
-            Ok(config) => {
-                let directory = config.directory.to_string_lossy().into_owned();
-                let mut texts = config.command.iter().chain(config.environment.values());
-                (self.is_package() && texts.any(|text| text.contains(&directory)))
-                    .then_some(directory)
-            }
+            Ok(config) => (self.is_package() && config.has_path_in(&config.directory))
+                .then(|| config.directory.to_string_lossy().into_owned()),
             Err(_) => serde_json::from_str(&self.declaration).ok(),
         };
         self.declaration
@@ -135,6 +158,14 @@ impl FunctionConfig {
             gpus: self.gpus,
             ..Self::new(self.name.clone(), &self.version, self.kind).with_cluster_settings(self)
         }
+    }
+
+    /// Returns whether the text of `command` or `environment` contains `directory`.
+    fn has_path_in(&self, directory: &Path) -> bool {
+        // Paths are relocated by their components, so `/app/.` stands for `/app`.
+        let directory = PathBuf::from_iter(directory.components());
+        (self.command.iter().chain(self.environment.values()))
+            .any(|text| text.contains(&*directory.to_string_lossy()))
     }
 
     /// A stand-in has no kind in a functions file, and runs only from a node's own declaration.

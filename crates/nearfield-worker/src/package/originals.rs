@@ -83,6 +83,45 @@ pub fn check_redeployment(
     }
 }
 
+/// Like [`check_redeployment`], for a retired version whose entry has no directory. Releases up to 0.5.0
+/// discarded it, so every directory in which the declaration seems to name the pinned files is checked.
+pub fn check_unrecorded_directory(
+    config: &FunctionConfig,
+    manifest: &Manifest,
+) -> Result<(), PackageError> {
+    let relocated = relocate_to_placeholder(config, manifest)?;
+    let mut candidates = Vec::new();
+    for text in relocated
+        .command
+        .iter()
+        .chain(relocated.environment.values())
+    {
+        let matches = find_paths(text, |_, path| {
+            let mut ancestors = path.ancestors().filter(|ancestor| {
+                !path.starts_with(PLACEHOLDER_DIRECTORY)
+                    && make_relative(&config.directory, ancestor).as_deref() != Some(Path::new(""))
+            });
+            ancestors.find(|ancestor| {
+                let relative = path.strip_prefix(ancestor).expect("it is an ancestor");
+                let is_checkout = (manifest.files.keys()).any(|file| ancestor.join(file).is_file());
+                match relative == Path::new("") {
+                    true => is_checkout,
+                    false => contains_path(manifest, relative) && (is_checkout || !path.exists()),
+                }
+            })
+        });
+        candidates.extend(matches.into_iter().map(|(_, directory)| directory));
+    }
+    let check_candidate = |directory| {
+        check_redeployment(config, directory, manifest).map_err(|error| {
+            PackageError::Invalid(format!(
+                "{error}; deploy the retired version from that directory, or set a new `version`"
+            ))
+        })
+    };
+    candidates.into_iter().try_for_each(check_candidate)
+}
+
 fn relocate_to_placeholder(
     config: &FunctionConfig,
     manifest: &Manifest,

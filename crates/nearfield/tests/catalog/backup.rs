@@ -369,3 +369,26 @@ fn repeated_restore_after_a_recovery_undoes_no_rollback() -> Result<()> {
     assert_eq!(wait_for_answer(&cluster, 1)?, "first");
     Ok(())
 }
+
+#[test]
+fn a_restore_keeps_the_relocation_of_a_version_that_the_cluster_has() -> Result<()> {
+    let project = Project::new("")?;
+    let model_path = project.get_path("model.txt");
+    let keys = format!(
+        "version = '1'\nkind = 'program'\ncommand = ['sh', '-c', 'cat {}']\nfiles = ['*.txt']\n",
+        model_path.display()
+    );
+    project.write_declaration(&keys)?;
+    let cluster = start_cluster(&[])?;
+    project.deploy(&cluster)?;
+    // From another directory, the same version does not relocate `model_path`, as in release 0.5.0.
+    let checkout = Project::new(&format!("{keys}concurrency = 2"))?;
+    let other_cluster = cluster.start_beside(&["--compute-nodes", "3", "--zone-routers", "1"])?;
+    checkout.deploy(&other_cluster)?;
+    let backup = create_backup(&checkout, &other_cluster)?;
+    project.write_file("model.txt", "edited\n")?;
+    let output = cluster.run_command(&["restore", &backup])?;
+    assert!(output.contains("is restored"), "{output}");
+    assert_answers(&cluster, 0..3, "1", "old\n");
+    Ok(())
+}

@@ -2,6 +2,7 @@
 
 mod backup;
 mod deployment;
+mod known_issues;
 mod pinning;
 mod removal;
 mod saved_results;

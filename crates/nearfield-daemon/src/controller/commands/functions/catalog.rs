@@ -202,6 +202,7 @@ impl FunctionRestoration<'_> {
             }
             Some(current) if has_installed_settings(current, saved) => current.clone(),
             Some(current) => {
+                let saved = &saved.with_relocation_of(current);
                 let target = saved.with_longer_retentions(current);
                 if target != *saved {
                     let outcome = match target == *current {

@@ -6,7 +6,7 @@ use nearfield_membership::function::FunctionConfig;
 use nearfield_membership::{ClusterMap, FunctionVersion, VersionState};
 use nearfield_worker::package::{
     FileScanner, LocalDeclaration, Requirements, align_directory, check_redeployment,
-    write_lock_file,
+    check_unrecorded_directory, write_lock_file,
 };
 
 /// Returns a declaration whose manifest is `Ok`. If a requirement lacks a hash, this first writes a
@@ -97,9 +97,11 @@ pub(super) fn scan_package(
             local.config.directory = directory;
         }
         local.config.relocates_embedded_paths |= deployed.relocates_embedded_paths();
-        if let Some(directory) = deployed.find_directory() {
-            check_redeployment(&local.config, &directory, manifest).context(name)?;
+        match deployed.find_directory() {
+            Some(directory) => check_redeployment(&local.config, &directory, manifest),
+            None => check_unrecorded_directory(&local.config, manifest),
         }
+        .context(name)?;
     }
     Ok(local)
 }
@@ -180,6 +182,53 @@ mod tests {
             format!("{error:#}").contains("directory is now"),
             "{error:#}"
         );
+    }
+
+    #[test]
+    fn a_version_that_was_retired_without_its_directory_is_refused_from_another_one() {
+        let ((directory, mut config), scanner) = (declare_program("/src"), FileScanner::default());
+        let model_path = directory.path().join("src/model");
+        config.environment = [
+            ("MODEL".into(), model_path.to_string_lossy().into()),
+            ("PYTHONPATH".into(), "/usr/src:/absent".into()),
+        ]
+        .into();
+        let version = LocalDeclaration::scan(config.clone(), &scanner).to_package_version();
+        // Release 0.5.0 discards the whole declaration.
+        let map = create_map(Function {
+            versions: vec![FunctionVersion {
+                declaration: String::new(),
+                state: VersionState::Retired,
+                ..version.unwrap()
+            }],
+            ..Function::default()
+        });
+        scan_package(config.clone(), &scanner, &map).unwrap();
+        let (checkout, _) = declare_program("/src");
+        config.directory = checkout.path().into();
+        let error = scan_package(config, &scanner, &map).unwrap_err();
+        assert!(
+            format!("{error:#}").contains("set a new `version`"),
+            "{error:#}"
+        );
+    }
+
+    #[test]
+    fn a_restored_entry_gets_the_relocation_of_the_published_or_retired_one() {
+        let ((_directory, config), scanner) = (declare_program("/src"), FileScanner::default());
+        let new = LocalDeclaration::scan(config, &scanner)
+            .to_package_version()
+            .unwrap();
+        let old = FunctionVersion {
+            declaration: format!("{}\n", new.declaration.trim_end()),
+            ..new.clone()
+        };
+        for (saved, pinned) in [(&old, &new), (&new, &old), (&new, &new)] {
+            let map = retire_version(pinned.clone(), false);
+            for current in [pinned, map.find_version("/f", "1").unwrap()] {
+                assert_eq!(saved.with_relocation_of(current), *pinned);
+            }
+        }
     }
 
     #[test]
