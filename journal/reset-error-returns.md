@@ -14,8 +14,7 @@ it under that ballot before, so it cannot supersede the result on any other repl
 **Alternative.** A tombstone with the result's own ballot needs no extra record. But a replica that expired the result under an
 outdated retention could then destroy the live copies.
 
-**Still open,** from reading. The header is not copied to new replicas, so the error can return if both other disks were
-replaced while the result lived. A crashed attempt that a result replaced without a reset can likewise count again.
+**Later.** `superseded-failure-returns.md` moves that ballot into the result, so that new replicas get it too.
 
 **Cost.** One small record per request that is reset and runs again, which is never freed. One more read per
 expired result, which is not prefetched, only if `error_retention` exceeds `retention`. Speed was not measured.

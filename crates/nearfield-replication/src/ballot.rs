@@ -25,6 +25,12 @@ impl Ballot {
         counter: 0,
         owner: Incarnation::new(NodeId(0), 0),
     };
+
+    /// Returns the lowest ballot above this one.
+    pub(crate) fn get_successor(mut self) -> Self {
+        self.owner.generation = self.owner.generation.saturating_add(1);
+        self
+    }
 }
 
 impl fmt::Display for Ballot {

@@ -334,6 +334,28 @@ impl Message {
         )
     }
 
+    /// Removes from the message's outcomes what requires `Capabilities::CLUSTER_TIME`.
+    pub fn strip_outcome_extensions(&mut self) {
+        let strip_record = |record: &mut OutcomeRecord| {
+            record.header = record.header.strip_extensions();
+        };
+        match self {
+            Self::Claim(
+                _,
+                ClaimMessage::Request(Request::Store { record, .. })
+                | ClaimMessage::ThirdCopy(Request::Store { record, .. })
+                | ClaimMessage::Reply(Reply {
+                    vote: Vote::Outcome { record, .. } | Vote::Committed(record),
+                    ..
+                }),
+            ) => strip_record(Arc::make_mut(record)),
+            Self::CatchUp(_, CatchUpMessage::Outcomes(records)) => {
+                records.iter_mut().flatten().for_each(strip_record)
+            }
+            _ => {}
+        }
+    }
+
     /// Returns whether nothing waits for the message, so that it may share a later write.
     pub fn is_lazy(&self) -> bool {
         matches!(
@@ -362,4 +384,74 @@ pub fn describe_message(payload: &[u8]) -> String {
 
 pub(crate) fn covers_range(shards: &ShardSet, range: &Range<Shard>) -> bool {
     shards.gaps(range).next().is_none()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::OutcomeKind;
+    use crate::outcome::{OutcomeHeader, Stamp};
+
+    fn create_messages(header: OutcomeHeader) -> [Message; 5] {
+        let identity = nearfield_wire::IdentityRef {
+            function: b"f",
+            version: b"1",
+            params: &[0xa0],
+        };
+        let record = Arc::new(OutcomeRecord::new(
+            header,
+            identity.to_identity(),
+            &Bytes::new(),
+        ));
+        let store = Request::Store {
+            record: Arc::clone(&record),
+            source: NodeId(0),
+        };
+        let create_reply = |vote| {
+            ClaimMessage::Reply(Reply {
+                ballot: Ballot::ZERO,
+                is_store: false,
+                voters: VoterSet::ALL,
+                deletion_number: 0,
+                observers_version: 0,
+                has_missing_disks: false,
+                vote,
+            })
+        };
+        let vote = Vote::Outcome {
+            record: Arc::clone(&record),
+            has_higher_promise: false,
+            dead_attempt: 0,
+            dead_ballot: None,
+        };
+        let outcomes = CatchUpMessage::Outcomes(vec![None, Some(OutcomeRecord::clone(&record))]);
+        let key = Key([0; 32]);
+        [
+            Message::Claim(key, ClaimMessage::Request(store.clone())),
+            Message::Claim(key, ClaimMessage::ThirdCopy(store)),
+            Message::Claim(key, create_reply(vote)),
+            Message::Claim(key, create_reply(Vote::Committed(record))),
+            Message::CatchUp(0, outcomes),
+        ]
+    }
+
+    #[test]
+    fn outcome_extensions_are_encoded_unless_they_are_stripped() {
+        let header = OutcomeHeader {
+            is_committed: true,
+            ..OutcomeHeader::new(Ballot::ZERO, OutcomeKind::Result, 1, Stamp::default())
+        };
+        let extended_header = OutcomeHeader {
+            tombstone_ballot: Some(Ballot::ZERO),
+            ..header
+        };
+        for (mut message, expected) in
+            std::iter::zip(create_messages(extended_header), create_messages(header))
+        {
+            let bytes = postcard::to_stdvec(&message).unwrap();
+            assert_eq!(postcard::from_bytes(&bytes), Ok(message.clone()));
+            message.strip_outcome_extensions();
+            assert_eq!(message, expected);
+        }
+    }
 }

@@ -56,6 +56,9 @@ pub(crate) struct OutcomeHeader {
     pub stamp: Stamp,
     /// Set on a result that a coordinator has reported as saved. No other can replace it.
     pub is_committed: bool,
+    /// Set on a result that has replaced an error or a tombstone. A tombstone under this ballot
+    /// supersedes that outcome, and no copy of the result.
+    pub tombstone_ballot: Option<Ballot>,
 }
 
 /// When an outcome was produced. Times are Unix seconds in the executor's cluster time.
@@ -80,11 +83,20 @@ enum StoredFields {
     Tombstone(u8, Option<u64>),
     Stamped(OutcomeKind, u8, Stamp),
     CommittedResult(u8, Stamp),
+    /// With `is_committed` and `tombstone_ballot`. Requires `Capabilities::CLUSTER_TIME`.
+    ResultAfterFailure(u8, Stamp, bool, Ballot),
 }
 
 impl From<OutcomeHeader> for StoredHeader {
     fn from(header: OutcomeHeader) -> Self {
-        let fields = if header.is_committed {
+        let fields = if let Some(ballot) = header.tombstone_ballot {
+            StoredFields::ResultAfterFailure(
+                header.attempt,
+                header.stamp,
+                header.is_committed,
+                ballot,
+            )
+        } else if header.is_committed {
             StoredFields::CommittedResult(header.attempt, header.stamp)
         } else {
             StoredFields::Stamped(header.kind, header.attempt, header.stamp)
@@ -95,7 +107,13 @@ impl From<OutcomeHeader> for StoredHeader {
 
 impl From<StoredHeader> for OutcomeHeader {
     fn from(StoredHeader(ballot, fields): StoredHeader) -> Self {
-        let is_committed = matches!(fields, StoredFields::CommittedResult(..));
+        let (is_committed, tombstone_ballot) = match fields {
+            StoredFields::CommittedResult(..) => (true, None),
+            StoredFields::ResultAfterFailure(.., is_committed, ballot) => {
+                (is_committed, Some(ballot))
+            }
+            _ => (false, None),
+        };
         let create_stamp = |expires_at| Stamp {
             expires_at,
             ..Stamp::default()
@@ -111,7 +129,10 @@ impl From<StoredHeader> for OutcomeHeader {
                 (OutcomeKind::Tombstone, attempt, create_stamp(expiry))
             }
             StoredFields::Stamped(kind, attempt, stamp) => (kind, attempt, stamp),
-            StoredFields::CommittedResult(attempt, stamp) => (OutcomeKind::Result, attempt, stamp),
+            StoredFields::CommittedResult(attempt, stamp)
+            | StoredFields::ResultAfterFailure(attempt, stamp, ..) => {
+                (OutcomeKind::Result, attempt, stamp)
+            }
         };
         Self {
             ballot,
@@ -119,6 +140,7 @@ impl From<StoredHeader> for OutcomeHeader {
             attempt,
             stamp,
             is_committed,
+            tombstone_ballot,
         }
     }
 }
@@ -131,6 +153,24 @@ impl OutcomeHeader {
             attempt,
             stamp,
             is_committed: false,
+            tombstone_ballot: None,
+        }
+    }
+
+    /// Returns the header without the fields that require `Capabilities::CLUSTER_TIME`.
+    pub fn strip_extensions(self) -> Self {
+        Self {
+            tombstone_ballot: None,
+            ..self
+        }
+    }
+
+    /// Returns the `tombstone_ballot` of a result that replaces this outcome.
+    pub fn get_superseding_ballot(self) -> Option<Ballot> {
+        match self.kind {
+            OutcomeKind::Result => self.tombstone_ballot,
+            _ if self.is_failure() => Some(self.ballot.get_successor()),
+            _ => Some(self.ballot),
         }
     }
 

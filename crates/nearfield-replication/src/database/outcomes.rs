@@ -80,15 +80,6 @@ impl<S: Storage> Database<S> {
         if previous.is_some_and(|previous| previous.header.ballot == record.header.ballot) {
             return self.write(Table::Outcomes, &key.0, record);
         }
-        if let Some(reset) =
-            previous.filter(|previous| previous.is_tombstone() && !previous.header.is_failure())
-        {
-            self.write(
-                Table::Segments,
-                &encode_replaced_reset_key(key),
-                &reset.header,
-            )?;
-        }
         let replaced_body = previous.and_then(OutcomeRecord::get_segmented_body);
         if let Some(body) = replaced_body {
             self.mark_body(key, body)?;
@@ -106,7 +97,8 @@ impl<S: Storage> Database<S> {
         replaced_body.map_or(Ok(()), |body| self.collect_body(key, body))
     }
 
-    /// Reads the header of the latest tombstone without attempts that an outcome of `key` has replaced.
+    /// Reads the header of the reset that an outcome of `key` has replaced. Only builds from before
+    /// `OutcomeHeader::tombstone_ballot` wrote one.
     pub fn read_replaced_reset(&self, key: Key) -> StorageResult<Option<OutcomeHeader>> {
         self.read(Table::Segments, &encode_replaced_reset_key(key))
     }

@@ -247,7 +247,7 @@ impl Links {
             }
         }
         let mut sent_count = 0;
-        for (node, message) in self.outgoing.drain(..) {
+        for (node, mut message) in self.outgoing.drain(..) {
             let link = get_or_insert_link(&mut self.links, node);
             let Some(&face) = link.faces.last() else {
                 self.dials.dial_node(&topology.map, node, out);
@@ -258,6 +258,11 @@ impl Links {
             }
             if out.get_queued_bytes(face) > MAX_QUEUED_BYTES {
                 continue;
+            }
+            if !(self.capabilities.get(&face))
+                .is_some_and(|announced| announced.contains(Capabilities::CLUSTER_TIME))
+            {
+                message.strip_outcome_extensions();
             }
             let write = |buffer: &mut Vec<u8>| {
                 encode_message(

@@ -49,7 +49,15 @@ impl Entry {
         if Some(get_rank(outcome)) > self.outcome.as_ref().map(get_rank)
             || !Rule::KeepHighestOutcome.is_enforced()
         {
-            self.outcome = Some(Arc::clone(outcome));
+            let mut outcome = Arc::clone(outcome);
+            let ballot = (self.outcome.as_ref())
+                .and_then(|previous| previous.header.get_superseding_ballot());
+            if outcome.header.kind == OutcomeKind::Result
+                && ballot > outcome.header.tombstone_ballot
+            {
+                Arc::make_mut(&mut outcome).header.tombstone_ballot = ballot;
+            }
+            self.outcome = Some(outcome);
         }
     }
 }
@@ -167,6 +175,17 @@ impl<S: Storage> Replica<S> {
         self.update_records(shards, |record| record.mark_in_doubt(recovery))
     }
 
+    /// Deletes each of `records` that is still the record of its key.
+    pub fn discard_records(&mut self, records: BTreeMap<Key, ClaimRecord>) -> StorageResult {
+        records.into_iter().try_for_each(|(key, discarded)| {
+            self.update_record(key, |record| {
+                if *record == discarded {
+                    *record = ClaimRecord::default();
+                }
+            })
+        })
+    }
+
     /// Forgets old withdrawals, and returns the old grants whose holders should be queried.
     pub fn age_records(&mut self, map: &ClusterMap) -> Vec<(Key, Ballot)> {
         let mut old_grants = Vec::new();
@@ -215,7 +234,7 @@ impl<S: Storage> Replica<S> {
             .take_if(|outcome| self.lifetimes.has_ended(outcome))
         {
             self.delete_ended_outcome(key, &ended)?;
-            // A reset's tombstone may have taken its place.
+            // A tombstone may have replaced it.
             entry.outcome = self.database.read_outcome(key)?.map(Arc::new);
         }
         let previous = entry.clone();

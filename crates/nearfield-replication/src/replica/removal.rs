@@ -10,7 +10,7 @@ use super::Replica;
 use crate::claim_record::ClaimRecord;
 use crate::database::StorageResult;
 use crate::limits::DELETE_BATCH_SIZE;
-use crate::outcome::OutcomeRecord;
+use crate::outcome::{OutcomeHeader, OutcomeRecord};
 use crate::{OutcomeKind, Storage};
 
 impl<S: Storage> Replica<S> {
@@ -92,31 +92,52 @@ impl<S: Storage> Replica<S> {
     ) -> StorageResult<bool> {
         self.record_expiration(record)?;
         self.expired_counter = self.expired_counter.max(record.header.ballot.counter);
-        let tombstone = self.find_needed_reset(key, record)?.map(Arc::new);
+        let tombstone = self.create_tombstone(key, record)?.map(Arc::new);
         if let Some(entry) = self.entries.get_mut(&key) {
             entry.outcome.clone_from(&tombstone);
         }
         match tombstone {
-            Some(tombstone) => self.database.revert_outcome(key, record, &tombstone),
+            Some(tombstone) => {
+                self.index_expiry(key, &tombstone)?;
+                self.database.revert_outcome(key, record, &tombstone)
+            }
             None => self.database.delete_outcome(key, record),
         }
     }
 
-    /// Returns the tombstone of a reset before the `ended` outcome, if the failure that it cleared may
-    /// still be live on a disk that has missed both.
-    fn find_needed_reset(
+    /// Stores what must remain of another replica's outcome `ended`, whose lifetime has ended.
+    pub fn merge_ended_outcome(&mut self, key: Key, ended: &OutcomeRecord) -> StorageResult {
+        self.record_expiration(ended)?;
+        match self.create_tombstone(key, ended)? {
+            Some(tombstone) => self.merge_outcome(key, &Arc::new(tombstone)),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns the tombstone that supersedes a failure before the result `ended`, if that failure may
+    /// still be live on a disk that has missed the result. It lives as long as an error of its age.
+    fn create_tombstone(
         &self,
         key: Key,
         ended: &OutcomeRecord,
     ) -> StorageResult<Option<OutcomeRecord>> {
-        let mut record = OutcomeRecord::new(ended.header, ended.identity.clone(), &Bytes::new());
-        record.header.kind = OutcomeKind::Error;
-        if self.lifetimes.has_ended(&record) {
+        let (ballot, stamp) = (ended.header.ballot, ended.header.stamp);
+        let header = OutcomeHeader::new(ballot, OutcomeKind::Tombstone, 0, stamp);
+        let mut tombstone = OutcomeRecord::new(header, ended.identity.clone(), &Bytes::new());
+        tombstone.header.stamp.expires_at = self.lifetimes.get_expiry(&tombstone);
+        if self.lifetimes.has_ended(&tombstone) {
             return Ok(None);
         }
-        Ok((self.database.read_replaced_reset(key)?)
-            .filter(|header| header.ballot < ended.header.ballot)
-            .map(|header| OutcomeRecord { header, ..record })
-            .filter(|tombstone| !self.lifetimes.has_ended(tombstone)))
+        let tombstone_ballot = match ended.header.tombstone_ballot {
+            None => (self.database.read_replaced_reset(key)?).map(|header| header.ballot),
+            known => known,
+        };
+        // A replica that has expired the result early must not supersede the other copies.
+        Ok(
+            (tombstone_ballot.filter(|lower| *lower < ballot)).map(|ballot| {
+                tombstone.header.ballot = ballot;
+                tombstone
+            }),
+        )
     }
 }

@@ -21,6 +21,7 @@ mod scenario;
 mod search;
 mod stale_controllers;
 mod stale_disks;
+mod superseded_failures;
 mod sync_wakeups;
 mod unknown_attempts;
 mod unseen_observers;

@@ -8,7 +8,7 @@ use crate::harness::{Call, Cluster};
 use crate::node::compute_key;
 use crate::scenario::Scenario;
 
-fn crash_worker(cluster: &mut Cluster, node: usize) {
+pub fn crash_worker(cluster: &mut Cluster, node: usize) {
     let (now, key) = (cluster.now, compute_key(0));
     cluster.nodes[node]
         .process

@@ -208,7 +208,7 @@ impl Repair {
         record: Arc<OutcomeRecord>,
     ) -> StorageResult<bool> {
         if context.replica.lifetimes.has_ended(&record) {
-            context.replica.record_expiration(&record)?;
+            context.replica.merge_ended_outcome(key, &record)?;
             return Ok(false);
         }
         context.shared.counters.outcomes_copied += 1;

@@ -29,8 +29,18 @@ impl Repair {
                 check.record_history(context.shared.now, &self.polls, sender, history)
             }
             (Work::Reassert(_), StepMessage::Reasserted) => {}
-            (Work::Merge { positions, .. }, StepMessage::Snapshot { records, position }) => {
+            (
+                Work::Merge {
+                    positions,
+                    stale_records,
+                    ..
+                },
+                StepMessage::Snapshot { records, position },
+            ) => {
                 context.replica.merge_records(&records)?;
+                for (key, _) in &records {
+                    stale_records.remove(key);
+                }
                 positions.insert(sender, position);
                 self.catch_up.request_polls(|node| node == sender.node);
             }

@@ -15,6 +15,7 @@ use nearfield_wire::{Key, Time};
 
 use super::{Context, Repair};
 use crate::ballot::Reassertion;
+use crate::claim_record::ClaimRecord;
 use crate::database::StorageResult;
 use crate::engine::gaps::SurvivorCheck;
 use crate::listing::LogPosition;
@@ -30,6 +31,8 @@ enum Work {
         positions: BTreeMap<Incarnation, LogPosition>,
         /// The sync that makes the complete merge durable.
         sync: Option<SyncId>,
+        /// This disk's claim records from before the snapshots, except those that a snapshot has.
+        stale_records: BTreeMap<Key, ClaimRecord>,
     },
     Reassert(Vec<(Key, Reassertion)>),
     /// The sync that makes the map with a seal or a change of members durable.
@@ -87,6 +90,29 @@ fn find_reconfiguration(map: &ClusterMap, step: Step) -> Option<(&Copyset, &Reco
     };
     let next = copyset.next.as_ref()?;
     (next.configuration.number == step.number && next.phase == phase).then_some((copyset, next))
+}
+
+/// Returns this disk's claim records, if `next` takes all state from a quorum of other members, as
+/// it would for an empty disk.
+///
+/// That quorum has each claim that was granted, or an outcome that ends it. So a record that it lacks
+/// was never granted, or its outcome has expired or been deleted, and it must not count as an attempt.
+fn list_stale_records(
+    context: &Context<impl Storage>,
+    copyset: &Copyset,
+    next: &Reconfiguration,
+) -> BTreeMap<Key, ClaimRecord> {
+    let local = context.shared.topology.local;
+    let is_disk_needed = next.recovery != Recovery::Quorum
+        || copyset.has_member(local)
+        || copyset.may_defer_copy(local)
+        || !copyset.missing_disks.is_empty()
+        || !next.returned_disks.is_empty();
+    if is_disk_needed {
+        return BTreeMap::new();
+    }
+    let records = context.replica.iter_records(&copyset.shards);
+    records.map(|(key, record)| (key, record.clone())).collect()
 }
 
 impl Repair {
@@ -231,6 +257,7 @@ impl Repair {
                     Work::Merge {
                         positions: BTreeMap::new(),
                         sync: None,
+                        stale_records: list_stale_records(context, copyset, next),
                     },
                     sources.collect(),
                 ))
@@ -314,7 +341,11 @@ impl Repair {
             Work::Merge {
                 sync: Some(sync), ..
             } => context.replica.database.is_synced(*sync),
-            Work::Merge { positions, sync } => {
+            Work::Merge {
+                positions,
+                sync,
+                stale_records,
+            } => {
                 let is_merged = has_enough_sources(next, |peer| {
                     let progress = self.catch_up.get_source(peer).zip(positions.get(&peer));
                     peer == local
@@ -323,6 +354,7 @@ impl Repair {
                         })
                 });
                 if is_merged {
+                    (context.replica).discard_records(std::mem::take(stale_records))?;
                     if next.recovery == Recovery::Survivor {
                         context
                             .replica
