@@ -29,7 +29,9 @@ impl<S: Storage> Engine<S> {
                     (replica.database)
                         .add_failure(key, Some((identity.clone(), stamp.saved_at)))?;
                     let header = replica.database.read_outcome_header(key)?;
-                    if header.is_none_or(|header| header.attempt < MAX_ATTEMPTS) {
+                    if header.is_none_or(|header| {
+                        header.attempt < MAX_ATTEMPTS || header.stamp.saved_at.is_none()
+                    }) {
                         self.coordinator.remove_operation(key);
                         return self.start_or_park(
                             key,

@@ -268,6 +268,16 @@ impl Operation {
         header.ballot = ballot;
         // Storing a tombstone again discards the grants below it, so it takes over their count.
         if header.kind == OutcomeKind::Tombstone && keeps_attempts {
+            // The exhaustion is dated by its refusal. A reset's tombstone has no date.
+            if let OperationKind::RecordAttempts(stamp) = &self.kind
+                && (dead_attempt > header.attempt
+                    || header.is_failure() && header.stamp.saved_at.is_none())
+            {
+                header.stamp = Stamp {
+                    map_version: header.stamp.map_version.max(stamp.map_version),
+                    ..**stamp
+                };
+            }
             header.attempt = header.attempt.max(dead_attempt);
             // A deletion may hide this node's own tombstone, but not the attempts made since.
             if highest_header.is_none() && dead_attempt > 0 {

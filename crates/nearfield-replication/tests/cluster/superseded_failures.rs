@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nearfield_membership::FunctionChange;
-use nearfield_replication::{Event, MemoryStorage, Table};
+use nearfield_replication::{Event, FailureReason, MemoryStorage, Table};
 
 use crate::harness::{Call, Cluster};
 use crate::node::compute_key;
@@ -117,4 +117,21 @@ fn tombstone_of_an_expired_result_ends_with_the_error_retention() {
     cluster.run_for_millis(10_000);
     assert_eq!(count_outcomes(&mut cluster, 1), 0);
     expect_first_attempt_after_return(&mut cluster);
+}
+
+#[test]
+fn exhaustion_after_a_reset_ends_with_the_error_retention() {
+    let mut cluster = start_cluster(RETENTION);
+    cluster.run_call(Call::Reset, 1, 0);
+    for node in 0..2 {
+        cluster.start_execution(node, 0, 60);
+        cluster.restart_node(node);
+        cluster.wait_until_replicated();
+    }
+    cluster.expect_failure(2, 0, FailureReason::Exhausted);
+    cluster.run_for_millis(RETENTION.as_millis() as u64 - 5000);
+    cluster.expect_failure(2, 0, FailureReason::Exhausted);
+    cluster.run_for_millis(10_000);
+    cluster.history.allow_rerun(0);
+    cluster.expect_outcome(Call::Claim, 2, 0);
 }
