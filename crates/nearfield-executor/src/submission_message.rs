@@ -3,6 +3,8 @@
 use nearfield_wire::{Identity, Key, Priority, Sha256Digest, Shard, Traceparent};
 use serde::{Deserialize, Serialize};
 
+use crate::submissions::Renewals;
+
 /// A submitted request, without the content of its inputs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Description {
@@ -42,7 +44,7 @@ pub(crate) enum SubmissionMessage {
         state: CopyState,
         is_stored: bool,
     },
-    /// The request has an outcome, was cancelled, or can never run.
+    /// The request was cancelled or can never run. It also stands in for [`Self::Finished`].
     End,
     /// The announcement of a job that may have been accepted, to which no caller's share applies. It
     /// and the next two require [`SUBMISSION_REPAIR`](nearfield_wire::Capabilities::SUBMISSION_REPAIR).
@@ -51,6 +53,15 @@ pub(crate) enum SubmissionMessage {
     Cancellations(Vec<CancellationRecord>),
     /// Acknowledges the [`Self::Cancellations`] with the same identifier.
     CancellationsSynced(Shard),
+    /// The announcement of a copy that a further `submit` has joined. It and the next require
+    /// [`SUBMISSION_RENEWALS`](nearfield_wire::Capabilities::SUBMISSION_RENEWALS).
+    Renewed {
+        announcement: Announcement,
+        is_repair: bool,
+        renewals: Renewals,
+    },
+    /// The request had an outcome after each of these renewals.
+    Finished(Renewals),
 }
 
 /// A cancelled submission. Disks hold it in the same encoding.

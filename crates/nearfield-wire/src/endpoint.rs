@@ -84,6 +84,9 @@ impl Capabilities {
     /// Repairs of submitted requests' copies, and copies of their cancellations.
     pub const SUBMISSION_REPAIR: Self = Self(1 << 10);
 
+    /// An outcome ends only the copies of a submitted request that have no later `submit`.
+    pub const SUBMISSION_RENEWALS: Self = Self(1 << 41);
+
     /// Compute nodes tell each other which packages they have synced.
     pub const PACKAGE_REPORTS: Self = Self(1 << 11);
 
@@ -119,6 +122,7 @@ impl Capabilities {
             | Self::REPLICA_QUERIES.0
             | Self::RESTORED_DELETIONS.0
             | Self::REVOCATION_SYNC.0
+            | Self::SUBMISSION_RENEWALS.0
             | Self::SUBMISSION_REPAIR.0
             | Self::SUBMISSIONS.0,
     );

@@ -113,6 +113,7 @@ impl<S: Storage> Executor<S> {
             .submissions
             .find_renewable(key)
             .map(|submission| submission.id);
+        let is_renewal = id.is_some();
         let id = match (id, job.phase.get_work()) {
             (Some(id), _) => id,
             (None, Some(_)) => self.create_submission(now, key)?,
@@ -142,8 +143,14 @@ impl<S: Storage> Executor<S> {
         }
         let submission = (self.submissions.find_submission(id)).expect("the copy exists");
         // Earlier acknowledgements may predate a cancellation or an outcome that this node has missed.
-        if becomes_shared || submission.renewal_sent_at < earliest_arrival {
-            (submission.renewed_at, submission.renewal_sent_at) = (now, now);
+        let must_announce = becomes_shared || submission.renewal_sent_at < earliest_arrival;
+        if must_announce && is_renewal {
+            let renewals = (submission.renewals).create_next(now, self.jobs.get_process_id());
+            self.submissions.merge_renewals(now, id, &renewals);
+        }
+        let submission = (self.submissions.find_submission(id)).expect("the copy exists");
+        if must_announce {
+            submission.renewal_sent_at = submission.compute_announcement_time(now);
             let faces = connect_to_recipients(&mut self.engine, key, out);
             submission.send_announcements(now, &faces, (true, epoch), &self.engine, out);
         }
@@ -172,7 +179,7 @@ impl<S: Storage> Executor<S> {
             submission.is_unaccepted = false;
             let accepted_until = job.unsaved_at.min(Some(renewal_sent_at));
             self.answer_submitters_until(now, key, accepted_until, &reply, out);
-        } else if submission.is_renewable {
+        } else if submission.is_renewable() {
             return Ok(());
         }
         // The remaining submitters need another renewal, or another submission.

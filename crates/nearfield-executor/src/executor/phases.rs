@@ -138,7 +138,7 @@ impl<S: Storage> Executor<S> {
         self.engine.leave_upload_election(key, false);
         self.rerun_gate.handle_job_finished(key);
         if self.jobs.get_job(key).waiters.has_call() {
-            self.submissions.settle_submissions(now, key, &reply, out);
+            (self.submissions).settle_submissions(now, key, &reply, &self.engine, out);
         }
         let (job, waiters) = self.jobs.remove_job(key);
         let identity = job.identity.as_ref();

@@ -10,8 +10,8 @@ use crate::peer_message::{PeerMessage, VersionName};
 use crate::reply::Reply;
 use crate::submission_message::{Announcement, SubmissionMessage};
 use crate::submissions::{
-    ANNOUNCEMENT_INTERVAL, can_hold_copies, connect_to_live_nodes, connect_to_recipients,
-    find_handover,
+    ANNOUNCEMENT_INTERVAL, Renewals, Tombstone, can_hold_copies, connect_to_live_nodes,
+    connect_to_recipients, find_handover, send_tombstone,
 };
 
 impl<S: Storage> Executor<S> {
@@ -24,12 +24,31 @@ impl<S: Storage> Executor<S> {
         out: &mut impl Outbox,
     ) {
         match message {
-            SubmissionMessage::Announcement(announcement) => {
-                self.handle_copy_announcement(now, (face, id), announcement, false, out)
-            }
-            SubmissionMessage::Repair(announcement) => {
-                self.handle_copy_announcement(now, (face, id), announcement, true, out)
-            }
+            SubmissionMessage::Announcement(announcement) => self.handle_copy_announcement(
+                now,
+                (face, id),
+                (announcement, Renewals::default()),
+                false,
+                out,
+            ),
+            SubmissionMessage::Repair(announcement) => self.handle_copy_announcement(
+                now,
+                (face, id),
+                (announcement, Renewals::default()),
+                true,
+                out,
+            ),
+            SubmissionMessage::Renewed {
+                announcement,
+                is_repair,
+                renewals,
+            } => self.handle_copy_announcement(
+                now,
+                (face, id),
+                (announcement, renewals),
+                is_repair,
+                out,
+            ),
             SubmissionMessage::Acknowledgement {
                 sent_at_ns,
                 state,
@@ -41,6 +60,14 @@ impl<S: Storage> Executor<S> {
                 }
             }
             SubmissionMessage::End => self.end_submission(now, id, out),
+            SubmissionMessage::Finished(renewals) => {
+                self.apply_tombstone(now, id, &Tombstone::Finished(renewals), out);
+                if let Some(submission) = self.submissions.find_submission(id) {
+                    submission.record_earlier_outcome(face);
+                    let key = submission.key;
+                    self.fetch_outcome(now, key, out);
+                }
+            }
             SubmissionMessage::Cancellations(records) => {
                 for record in &records {
                     self.submissions.cancelled.add_record(now, *record);
@@ -64,7 +91,7 @@ impl<S: Storage> Executor<S> {
         &mut self,
         now: Time,
         (face, id): (FaceId, u64),
-        mut announcement: Announcement,
+        (mut announcement, renewals): (Announcement, Renewals),
         is_repair: bool,
         out: &mut impl Outbox,
     ) {
@@ -81,6 +108,12 @@ impl<S: Storage> Executor<S> {
             self.send_fence(key, face, out);
             announcement.description = None;
         }
+        // A copy that has outlasted its tombstone passes its renewals on instead.
+        if self.submissions.find_submission(id).is_none()
+            && let Some(tombstone) = self.submissions.find_tombstone(key, id, &renewals)
+        {
+            return send_tombstone(id, tombstone, face, &self.engine, out);
+        }
         let storage = self.engine.get_storage();
         // A drain waits for the handovers to this node, and those wait for its copies.
         let is_receiver = find_handover(&self.engine, key)
@@ -95,7 +128,13 @@ impl<S: Storage> Executor<S> {
                 }
             });
         let decision = (accepts_copies, is_repair);
-        (self.submissions).handle_announcement(now, (face, id), announcement, decision, out);
+        (self.submissions).handle_announcement(
+            now,
+            (face, id),
+            (announcement, renewals),
+            decision,
+            out,
+        );
         self.schedule_sweep(now);
     }
 
@@ -112,9 +151,19 @@ impl<S: Storage> Executor<S> {
         self.schedule_sweep(now);
     }
 
-    /// Also ends a job that has not started, if it existed only for the submission `id`.
     pub(super) fn end_submission(&mut self, now: Time, id: u64, out: &mut impl Outbox) {
-        if let Some(key) = self.submissions.end_submission(id, out) {
+        self.apply_tombstone(now, id, &Tombstone::Unconditional, out);
+    }
+
+    /// Also ends a job that has not started, if it existed only for the submission `id`.
+    fn apply_tombstone(
+        &mut self,
+        now: Time,
+        id: u64,
+        tombstone: &Tombstone,
+        out: &mut impl Outbox,
+    ) {
+        if let Some(key) = (self.submissions).end_submission(id, tombstone, &self.engine, out) {
             self.abort_submitted_job(now, key, out);
         }
     }

@@ -4,7 +4,7 @@
 //! deleted first, so a header on the disk has all of its inputs. An ended submission has a tombstone
 //! instead, for the holders that were down when it ended.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use nearfield_replication::{Engine, Storage, SyncId};
@@ -12,7 +12,7 @@ use nearfield_wire::{Outbox, Time};
 use serde::{Deserialize, Serialize};
 
 use super::cancelled::RECORD_INDEX;
-use super::{Submission, SubmissionTable};
+use super::{Renewals, Submission, SubmissionTable, Tombstone};
 use crate::submission_message::Description;
 
 const CHUNK_BYTES: usize = 64 << 10;
@@ -20,9 +20,11 @@ const CHUNK_BYTES: usize = 64 << 10;
 /// More would delay the event loop, and the claims that share the sync.
 const MAX_CHUNKS_PER_SYNC: usize = 32;
 
-/// The chunk of a tombstone. It has a sequence number, which orders evictions.
+/// The chunk of a tombstone. It has a sequence number, which orders evictions, and then the renewals
+/// of a [`Tombstone::Finished`].
 const TOMBSTONE_INDEX: u32 = u32::MAX;
 
+/// The copy's [`Renewals`] follow it, unless an earlier release has written it.
 #[derive(Serialize, Deserialize)]
 struct Header {
     description: Description,
@@ -38,7 +40,7 @@ pub(super) struct PendingWrites {
     /// Each removed copy, with the index of its last chunk.
     deletions: Vec<(u64, usize)>,
     /// Each ended submission, with the one whose tombstone it replaces.
-    tombstones: Vec<(u64, Option<u64>)>,
+    tombstones: Vec<(u64, Tombstone, Option<u64>)>,
     last_tombstone_number: u64,
     /// The submissions whose headers `sync` covers.
     unsynced_ids: Vec<u64>,
@@ -46,19 +48,24 @@ pub(super) struct PendingWrites {
 }
 
 impl PendingWrites {
-    /// `submission` has become complete, or its header has changed.
+    /// `submission` has become complete.
     pub fn add_copy(&mut self, submission: &Submission) {
-        // The sync in progress covers only the previous header.
-        self.unsynced_ids.retain(|id| *id != submission.id);
-        let written_count = match submission.is_stored {
-            true => iter_chunks(submission).count(),
-            false => 0,
-        };
-        (self.chunk_counts.entry(submission.id)).or_insert(written_count);
+        self.chunk_counts.insert(submission.id, 0);
     }
 
-    pub fn add_tombstone(&mut self, id: u64, evicted_id: Option<u64>) {
-        self.tombstones.push((id, evicted_id));
+    /// An incomplete copy has no header yet.
+    pub fn update_header(&mut self, submission: &mut Submission) {
+        if submission.is_complete() {
+            // The sync in progress covers only the previous header.
+            self.unsynced_ids.retain(|id| *id != submission.id);
+            (self.chunk_counts.entry(submission.id))
+                .or_insert_with(|| iter_chunks(submission).count());
+            submission.is_stored = false;
+        }
+    }
+
+    pub fn add_tombstone(&mut self, id: u64, tombstone: &Tombstone, evicted_id: Option<u64>) {
+        self.tombstones.push((id, tombstone.clone(), evicted_id));
     }
 
     pub fn remove_copy(&mut self, submission: &Submission) {
@@ -76,23 +83,19 @@ impl SubmissionTable {
             self.cancelled.load_record(&chunk);
         }
         let tombstones = chunks.extract_if(.., |((_, index), _)| *index == TOMBSTONE_INDEX);
-        let numbers = tombstones.map(|((id, _), number)| {
-            (
-                number
-                    .first_chunk()
-                    .map_or(0, |bytes| u64::from_be_bytes(*bytes)),
-                id,
-            )
+        let tombstones = tombstones.map(|((id, _), chunk)| {
+            let (number, tombstone) = decode_tombstone(&chunk);
+            ((number, id), tombstone)
         });
-        for (number, id) in BTreeSet::from_iter(numbers) {
+        for ((number, id), tombstone) in BTreeMap::from_iter(tombstones) {
             self.pending_writes.last_tombstone_number = number;
-            if let Some(evicted_id) = self.ended_ids.insert(id, ()) {
+            if let Some(evicted_id) = self.ended_ids.insert(id, tombstone) {
                 engine.delete_submission_chunk(now, (evicted_id, TOMBSTONE_INDEX));
             }
         }
         for chunks in chunks.chunk_by(|((id, _), _), ((other_id, _), _)| id == other_id) {
             match decode_copy(now, chunks)
-                .filter(|submission| !self.has_ended(submission.key, submission.id))
+                .filter(|copy| (self.find_tombstone(copy.key, copy.id, &copy.renewals)).is_none())
             {
                 Some(submission) => _ = self.insert_copy(submission),
                 None => {
@@ -111,10 +114,10 @@ impl SubmissionTable {
     ) {
         self.cancelled.write_records(now, engine, out);
         let writes = &mut self.pending_writes;
-        for (id, evicted_id) in writes.tombstones.drain(..) {
+        for (id, tombstone, evicted_id) in writes.tombstones.drain(..) {
             writes.last_tombstone_number += 1;
-            let number = Bytes::copy_from_slice(&writes.last_tombstone_number.to_be_bytes());
-            engine.write_submission_chunk(now, (id, TOMBSTONE_INDEX), number);
+            let chunk = encode_tombstone(writes.last_tombstone_number, &tombstone);
+            engine.write_submission_chunk(now, (id, TOMBSTONE_INDEX), chunk);
             if let Some(evicted_id) = evicted_id {
                 engine.delete_submission_chunk(now, (evicted_id, TOMBSTONE_INDEX));
             }
@@ -159,20 +162,36 @@ fn iter_chunks(submission: &Submission) -> impl Iterator<Item = Bytes> {
     })
 }
 
+fn encode_tombstone(number: u64, tombstone: &Tombstone) -> Bytes {
+    let mut chunk = number.to_be_bytes().to_vec();
+    if let Tombstone::Finished(renewals) = tombstone {
+        chunk.extend(postcard::to_allocvec(renewals).expect("a map has a known length"));
+    }
+    chunk.into()
+}
+
+fn decode_tombstone(chunk: &[u8]) -> (u64, Tombstone) {
+    let (number, renewals) = chunk.split_first_chunk().unwrap_or((&[0; 8], &[]));
+    let tombstone =
+        postcard::from_bytes(renewals).map_or(Tombstone::Unconditional, Tombstone::Finished);
+    (u64::from_be_bytes(*number), tombstone)
+}
+
 fn encode_header(submission: &Submission) -> Bytes {
     let header = Header {
         description: submission.description.clone(),
         is_shared: submission.is_shared,
         content_lengths: submission.contents.iter().map(Bytes::len).collect(),
     };
-    (postcard::to_allocvec(&header).expect("a header has sequences of known length")).into()
+    let chunk = postcard::to_allocvec(&(header, &submission.renewals));
+    (chunk.expect("a header has sequences of known length")).into()
 }
 
 fn decode_copy(now: Time, chunks: &[((u64, u32), Bytes)]) -> Option<Submission> {
     let [((id, 0), header), chunks @ ..] = chunks else {
         return None;
     };
-    let header: Header = postcard::from_bytes(header).ok()?;
+    let (header, renewals) = postcard::take_from_bytes::<Header>(header).ok()?;
     let mut bytes =
         Bytes::from(Vec::from_iter(chunks.iter().map(|(_, chunk)| &chunk[..])).concat());
     if header.content_lengths.iter().sum::<usize>() != bytes.len() {
@@ -181,6 +200,7 @@ fn decode_copy(now: Time, chunks: &[((u64, u32), Bytes)]) -> Option<Submission> 
     let contents = (header.content_lengths.iter()).map(|length| bytes.split_to(*length));
     let mut submission = Submission::new(now, *id, header.description, contents.collect());
     submission.is_shared = header.is_shared;
+    submission.renewals = postcard::from_bytes::<Renewals>(renewals).unwrap_or_default();
     (submission.is_stored, submission.may_have_ended) = (true, true);
     (submission.is_unknown_to_peers, submission.created_at) = (true, Time::ZERO);
     Some(submission)

@@ -7,6 +7,7 @@
 mod cancelled;
 mod capacity;
 mod disk;
+mod renewals;
 mod replicas;
 mod submission;
 
@@ -15,10 +16,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use nearfield_replication::{Engine, Storage};
 use nearfield_wire::link::TransferMessage;
 use nearfield_wire::transfer::{FetchEvent, Fetcher, WorkSpawner, send_to, serve_range};
-use nearfield_wire::{FaceId, Key, Outbox, Time};
+use nearfield_wire::{Capabilities, FaceId, Key, Outbox, Time};
 
 use self::cancelled::CancelledSubmissions;
 use self::disk::PendingWrites;
+pub(crate) use self::renewals::{Renewals, Tombstone};
 pub(crate) use self::replicas::{
     can_hold_copies, compute_age, connect_to_live_nodes, connect_to_recipients, find_handover,
     list_replica_faces, select_handover_quorum,
@@ -44,7 +46,7 @@ pub(crate) struct SubmissionTable {
     repair_queue: VecDeque<u64>,
     ids_by_key: BTreeSet<(Key, u64)>,
     /// Keeps a holder that has missed the end of a submission from spreading it again.
-    ended_ids: RecentMap<u64, ()>,
+    ended_ids: RecentMap<u64, Tombstone>,
     pending_writes: PendingWrites,
     capacity_bytes: u64,
 }
@@ -96,15 +98,19 @@ impl SubmissionTable {
     /// Returns the submission of `key` that a further `submit` may join.
     pub fn find_renewable(&self, key: Key) -> Option<&Submission> {
         self.iter_by_key(key)
-            .find(|copy| copy.is_complete() && !copy.may_have_ended && copy.is_renewable)
+            .find(|copy| copy.is_complete() && !copy.may_have_ended && copy.is_renewable())
     }
 
     pub fn find_submission(&mut self, id: u64) -> Option<&mut Submission> {
         self.submissions.get_mut(&id)
     }
 
-    fn has_ended(&self, key: Key, id: u64) -> bool {
-        self.ended_ids.get(id).is_some() || self.cancelled.contains(key, id)
+    /// Returns the tombstone that ends a copy of the submission `id` with `renewals`.
+    pub fn find_tombstone(&self, key: Key, id: u64, renewals: &Renewals) -> Option<&Tombstone> {
+        match self.cancelled.contains(key, id) {
+            true => Some(&Tombstone::Unconditional),
+            false => (self.ended_ids.get(id)).filter(|tombstone| tombstone.covers(renewals)),
+        }
     }
 
     /// The caller has checked that the table has capacity for the copy.
@@ -124,10 +130,18 @@ impl SubmissionTable {
     pub fn mark_shared(&mut self, id: u64) {
         if let Some(submission) = self.submissions.get_mut(&id)
             && !std::mem::replace(&mut submission.is_shared, true)
-            && submission.is_complete()
         {
-            self.pending_writes.add_copy(submission);
-            submission.is_stored = false;
+            self.pending_writes.update_header(submission);
+        }
+    }
+
+    /// Adds the `submit`s of `renewals` to the copy `id`.
+    pub fn merge_renewals(&mut self, now: Time, id: u64, renewals: &Renewals) {
+        if let Some(submission) = self.submissions.get_mut(&id)
+            && submission.renewals.merge(renewals)
+        {
+            submission.renewed_at = now;
+            self.pending_writes.update_header(submission);
         }
     }
 
@@ -140,15 +154,31 @@ impl SubmissionTable {
         }
     }
 
-    /// Ends the submission `id` on every holder, and returns its key if this node was one.
-    pub fn end_submission(&mut self, id: u64, out: &mut impl Outbox) -> Option<Key> {
-        if self.ended_ids.get(id).is_none() {
-            let evicted_id = self.ended_ids.insert(id, ());
-            self.pending_writes.add_tombstone(id, evicted_id);
+    /// Ends the copies of the submission `id` that `tombstone` covers, on every holder. Returns its key
+    /// if this node had one.
+    pub fn end_submission(
+        &mut self,
+        id: u64,
+        tombstone: &Tombstone,
+        engine: &Engine<impl Storage>,
+        out: &mut impl Outbox,
+    ) -> Option<Key> {
+        match self.ended_ids.get_mut(id) {
+            Some(known) => {
+                if known.merge(tombstone) {
+                    self.pending_writes.add_tombstone(id, known, None);
+                }
+            }
+            None => {
+                let evicted_id = self.ended_ids.insert(id, tombstone.clone());
+                self.pending_writes.add_tombstone(id, tombstone, evicted_id);
+            }
         }
+        let copy = self.submissions.get(&id)?;
+        let tombstone = self.find_tombstone(copy.key, id, &copy.renewals)?.clone();
         let submission = self.remove_copy(id, out)?;
         for holder in &submission.holders {
-            SubmissionMessage::End.send(id, holder.face, out);
+            send_tombstone(id, &tombstone, holder.face, engine, out);
         }
         Some(submission.key)
     }
@@ -159,11 +189,13 @@ impl SubmissionTable {
         now: Time,
         key: Key,
         reply: &Reply,
+        engine: &Engine<impl Storage>,
         out: &mut impl Outbox,
     ) {
         for id in self.list_ids(key) {
             if reply.is_permanent() {
-                self.end_submission(id, out);
+                let tombstone = Tombstone::Finished(self.submissions[&id].renewals.clone());
+                self.end_submission(id, &tombstone, engine, out);
             } else if let Some(submission) = self.find_submission(id) {
                 submission.record_failure(now);
             }
@@ -237,18 +269,16 @@ impl SubmissionTable {
         }
     }
 
-    /// Acknowledges `announcement`, and with `accepts_copies` starts to fetch a missing copy.
+    /// Acknowledges the `announcement` of a copy that has not ended, and with `accepts_copies` starts to
+    /// fetch a missing one.
     pub fn handle_announcement(
         &mut self,
         now: Time,
         (face, id): (FaceId, u64),
-        mut announcement: Announcement,
+        (mut announcement, renewals): (Announcement, Renewals),
         (accepts_copies, is_repair): (bool, bool),
         out: &mut impl Outbox,
     ) {
-        if self.has_ended(announcement.key, id) {
-            return SubmissionMessage::End.send(id, face, out);
-        }
         let is_new = !self.submissions.contains_key(&id);
         let refusal = match announcement.description.take() {
             _ if !is_new => None,
@@ -270,6 +300,7 @@ impl SubmissionTable {
         } else if announcement.is_shared {
             self.mark_shared(id);
         }
+        self.merge_renewals(now, id, &renewals);
         let submission = self.submissions.get_mut(&id).expect("the copy exists");
         submission.record_announcement(now, face, &announcement);
         submission.send_acknowledgements(|other| other == face, out);
@@ -342,8 +373,8 @@ impl SubmissionTable {
     pub fn handle_close(&mut self, now: Time, face: FaceId, out: &mut impl Outbox) {
         self.fetcher.handle_close(now, face, &mut send_to(out));
         for submission in self.submissions.values_mut() {
-            submission.is_renewable &=
-                !(submission.holders.iter()).any(|holder| holder.face == face && holder.has_copy());
+            submission.has_lost_holder |=
+                (submission.holders.iter()).any(|holder| holder.face == face && holder.has_copy());
             submission.holders.retain(|holder| holder.face != face);
         }
     }
@@ -374,4 +405,21 @@ impl SubmissionTable {
         self.fetcher.cancel(&id, &mut send_to(out));
         Some(submission)
     }
+}
+
+pub(crate) fn send_tombstone(
+    id: u64,
+    tombstone: &Tombstone,
+    face: FaceId,
+    engine: &Engine<impl Storage>,
+    out: &mut impl Outbox,
+) {
+    let is_legacy = engine.lacks_capability(face, Capabilities::SUBMISSION_RENEWALS);
+    let message = match tombstone {
+        Tombstone::Finished(renewals) if !is_legacy => {
+            SubmissionMessage::Finished(renewals.clone())
+        }
+        _ => SubmissionMessage::End,
+    };
+    message.send(id, face, out);
 }

@@ -8,6 +8,7 @@ use nearfield_replication::{Engine, Storage};
 use nearfield_wire::{Capabilities, ErrorCode, FaceId, Key, Outbox, Sha256Digest, Time};
 use smallvec::SmallVec;
 
+use super::Renewals;
 use crate::reply::{Refusal, Reply};
 use crate::submission_message::{Announcement, CopyState, Description, SubmissionMessage};
 
@@ -16,7 +17,8 @@ pub(crate) const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
 /// A holder that has acknowledged no announcement of this period counts as unreachable.
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// A `submit` gets a new submission if a holder has not acknowledged a renewal for this long.
+/// With a legacy holder, a `submit` gets a new submission if any holder has not acknowledged a renewal
+/// for this long.
 const RENEWAL_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// A holder starts a job once no holder has had one for this long.
@@ -36,8 +38,10 @@ const _: () = assert!(
 pub(crate) struct Holder {
     pub face: FaceId,
     pub state: CopyState,
-    /// It has synced its copy.
+    /// It has synced its copy, though perhaps not the latest header.
     pub is_stored: bool,
+    /// When this node sent the latest announcement whose header the holder has synced.
+    stored_at: Time,
     /// When this node sent the latest announcement that the holder has acknowledged.
     pub confirmed_at: Time,
     /// The `sent_at_ns` of the holder's latest announcement.
@@ -64,7 +68,7 @@ pub(crate) struct Submission {
     pub is_unaccepted: bool,
     /// Another node has or had a copy, so a device may have been told that the job is accepted.
     pub may_be_accepted: bool,
-    /// This node has synced its copy, including `is_shared`.
+    /// This node has synced its copy, including `is_shared` and `renewals`.
     pub is_stored: bool,
     /// The copy is from the disk, and the submission may have ended while this node was down. It
     /// neither spreads nor starts a job until every replica and every live node has answered.
@@ -80,10 +84,14 @@ pub(crate) struct Submission {
     pub created_at: Time,
     /// When this node last learned of a `submit`. Only an outcome that exists later ends the submission.
     pub renewed_at: Time,
+    /// The `submit`s after the first that this node knows of.
+    pub renewals: Renewals,
     /// When this node last told the holders of a `submit` that it had received.
     pub renewal_sent_at: Time,
-    /// False once a holder may have missed a renewal, and so may end the submission with an older outcome.
-    pub is_renewable: bool,
+    /// A holder has disconnected, or has not acknowledged a renewal in time.
+    pub has_lost_holder: bool,
+    /// A holder lacks `SUBMISSION_RENEWALS`, so any holder's outcome can end every copy.
+    has_legacy_holder: bool,
     pub announced_at: Time,
     /// When this node or another holder last had a job.
     last_job_at: Time,
@@ -109,8 +117,10 @@ impl Submission {
             holders: SmallVec::new(),
             created_at: now,
             renewed_at: now,
+            renewals: Renewals::default(),
             renewal_sent_at: Time::ZERO,
-            is_renewable: true,
+            has_lost_holder: false,
+            has_legacy_holder: false,
             announced_at: Time::ZERO,
             last_job_at: now,
             earliest_start: now,
@@ -128,6 +138,11 @@ impl Submission {
 
     pub fn is_requested_only_by(&self, caller: u64) -> bool {
         !self.is_shared && self.description.caller == caller
+    }
+
+    /// Returns whether a further `submit` may join the submission.
+    pub fn is_renewable(&self) -> bool {
+        !(self.has_legacy_holder && self.has_lost_holder)
     }
 
     /// Returns whether some holder has had a job so recently that it may still have it.
@@ -152,6 +167,13 @@ impl Submission {
         self.last_job_at = Time::ZERO;
     }
 
+    /// The node behind `face` has ended its copy, with an outcome that may predate a renewal. A job
+    /// may start at once, to look it up.
+    pub fn record_earlier_outcome(&mut self, face: FaceId) {
+        self.holders.retain(|holder| holder.face != face);
+        self.last_job_at = Time::ZERO;
+    }
+
     /// The node behind `face` has acknowledged the announcement from `sent_at`.
     pub fn record_acknowledgement(
         &mut self,
@@ -161,7 +183,12 @@ impl Submission {
         is_stored: bool,
     ) {
         let holder = self.ensure_holder(face);
-        (holder.state, holder.confirmed_at, holder.is_stored) = (state, sent_at, is_stored);
+        (holder.state, holder.confirmed_at) = (state, sent_at);
+        if is_stored {
+            (holder.is_stored, holder.stored_at) = (true, sent_at);
+        } else if state != CopyState::Complete {
+            holder.is_stored = false;
+        }
         self.may_be_accepted |= is_stored;
         if self.may_have_ended && sent_at > Time::ZERO {
             self.answered_faces.insert(face);
@@ -180,16 +207,17 @@ impl Submission {
     /// theirs since the latest renewal.
     pub fn has_quorum(&self, faces: &[FaceId], required_count: usize) -> bool {
         let confirmed = (self.iter_holders(faces))
-            .filter(|holder| holder.is_stored && holder.confirmed_at >= self.renewal_sent_at);
+            .filter(|holder| holder.is_stored && holder.stored_at >= self.renewal_sent_at);
         self.is_stored && confirmed.count() >= required_count
     }
 
-    /// Returns whether every holder has acknowledged the latest renewal. If not, clears `is_renewable`
-    /// after [`RENEWAL_TIMEOUT`].
+    /// Returns whether no holder's earlier outcome can end the latest renewal. With a legacy holder,
+    /// every holder must have acknowledged it within [`RENEWAL_TIMEOUT`].
     pub fn check_renewal(&mut self, now: Time) -> bool {
-        let is_acknowledged = (self.holders.iter())
-            .all(|holder| !holder.has_copy() || holder.confirmed_at >= self.renewal_sent_at);
-        self.is_renewable &= is_acknowledged || now - self.renewal_sent_at < RENEWAL_TIMEOUT;
+        let is_acknowledged = !self.has_legacy_holder
+            || (self.holders.iter())
+                .all(|holder| !holder.has_copy() || holder.confirmed_at >= self.renewal_sent_at);
+        self.has_lost_holder |= !is_acknowledged && now - self.renewal_sent_at >= RENEWAL_TIMEOUT;
         is_acknowledged
     }
 
@@ -225,12 +253,18 @@ impl Submission {
                 face,
                 state: CopyState::Missing,
                 is_stored: false,
+                stored_at: Time::ZERO,
                 confirmed_at: Time::ZERO,
                 announced_at_ns: 0,
             });
             self.holders.len() - 1
         });
         &mut self.holders[index]
+    }
+
+    /// Returns a time that no earlier announcement has, so that an acknowledgement identifies one.
+    pub fn compute_announcement_time(&self, now: Time) -> Time {
+        now.max(self.announced_at + Duration::from_nanos(1))
     }
 
     /// Announces the copy to the other holders, and asks the nodes behind `faces` to be holders.
@@ -242,7 +276,7 @@ impl Submission {
         engine: &Engine<impl Storage>,
         out: &mut impl Outbox,
     ) {
-        self.announced_at = now;
+        self.announced_at = self.compute_announcement_time(now);
         (self.holders).retain(|holder| holder.has_copy() || faces.contains(&holder.face));
         for face in faces {
             self.ensure_holder(*face);
@@ -252,7 +286,7 @@ impl Submission {
                 !holder.has_copy() || holder.confirmed_at < self.renewal_sent_at;
             let announcement = Announcement {
                 key: self.key,
-                sent_at_ns: now.as_nanos(),
+                sent_at_ns: self.announced_at.as_nanos(),
                 has_job,
                 epoch,
                 is_shared: self.is_shared,
@@ -261,7 +295,14 @@ impl Submission {
             };
             let is_repair = self.may_be_accepted
                 && !engine.lacks_capability(holder.face, Capabilities::SUBMISSION_REPAIR);
+            let is_legacy = engine.lacks_capability(holder.face, Capabilities::SUBMISSION_RENEWALS);
+            self.has_legacy_holder |= is_legacy;
             let message = match is_repair {
+                _ if !is_legacy && !self.renewals.is_empty() => SubmissionMessage::Renewed {
+                    announcement,
+                    is_repair,
+                    renewals: self.renewals.clone(),
+                },
                 true => SubmissionMessage::Repair(announcement),
                 false => SubmissionMessage::Announcement(announcement),
             };

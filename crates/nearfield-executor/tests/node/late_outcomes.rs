@@ -1,8 +1,9 @@
 //! An outcome that predates a `submit` never ends the accepted job.
 
+use nearfield_replication::MemoryStorage;
 use nearfield_wire::harness::{Delivery, Input};
 use nearfield_wire::link::RequestState;
-use nearfield_wire::{Channel, Method, Packet};
+use nearfield_wire::{Capabilities, Channel, Endpoint, Method, Packet, Peer, Role};
 
 use crate::cluster::*;
 
@@ -70,36 +71,176 @@ fn delayed_error_does_not_end_a_job_accepted_after_a_reset() {
 }
 
 /// Node 0 saves the error of a submitted job, but is paused before it can end the other copies.
+/// Then the error is reset.
+fn reset_error_of_paused_holder(cluster: &mut Cluster) {
+    cluster.move_shards([1, 2]);
+    send_request(cluster, 0, Method::Submit);
+    cluster.advance_time(50);
+    occupy_slots(cluster, 1..NODE_COUNT);
+    let host = &mut cluster.hosts[0];
+    let (id, error) = (
+        host.executions[0].id,
+        ExecutionResult::Error("old error".into()),
+    );
+    let executor = host.node.get_executor_mut().unwrap();
+    executor.handle_execution_ended(cluster.now, id, error, &mut host.out);
+    for (face, frame) in host.run_batch(cluster.now, &mut cluster.network) {
+        cluster.network.send_frame(face, frame);
+    }
+    host.is_paused = true;
+    cluster.send_interest(0, &create_plain_identity(100));
+    cluster.advance_time(300);
+    let executor = cluster.hosts[1].node.get_executor_mut().unwrap();
+    assert!(executor.start_reset(cluster.now, &create_plain_identity(0)));
+    cluster.advance_time(300);
+}
+
 #[test]
 fn lagging_holder_does_not_end_a_job_resubmitted_after_a_reset() {
     for pause_ms in [50, 1200] {
         let mut cluster = Cluster::new();
-        cluster.move_shards([1, 2]);
-        send_request(&mut cluster, 0, Method::Submit);
-        cluster.advance_time(50);
-        occupy_slots(&mut cluster, 1..NODE_COUNT);
-        let host = &mut cluster.hosts[0];
-        let (id, error) = (
-            host.executions[0].id,
-            ExecutionResult::Error("old error".into()),
-        );
-        let executor = host.node.get_executor_mut().unwrap();
-        executor.handle_execution_ended(cluster.now, id, error, &mut host.out);
-        for (face, frame) in host.run_batch(cluster.now, &mut cluster.network) {
-            cluster.network.send_frame(face, frame);
-        }
-        host.is_paused = true;
-        cluster.send_interest(0, &create_plain_identity(100));
-        cluster.advance_time(300);
-        let executor = cluster.hosts[1].node.get_executor_mut().unwrap();
-        assert!(executor.start_reset(cluster.now, &create_plain_identity(0)));
-        cluster.advance_time(300);
-
+        reset_error_of_paused_holder(&mut cluster);
         let token = send_request(&mut cluster, 1, Method::Submit);
         cluster.advance_time(pause_ms);
         cluster.hosts[0].is_paused = false;
         cluster.advance_time(50);
         assert_eq!(cluster.get_reply(token), QUEUED);
         assert_job_runs_again(&mut cluster);
+    }
+}
+
+/// Node 1 gets its copy from node 2, and so accepts the second `submit` without knowing of node 0.
+fn resubmit_beside_unknown_holder(cluster: &mut Cluster) {
+    reset_error_of_paused_holder(cluster);
+    cluster.start_next_incarnation(1, MemoryStorage::new());
+    cluster.advance_time(1800);
+    assert_eq!(cluster.count_job_copies(), [1; 3]);
+    occupy_slots(cluster, 1..2);
+    let token = send_request(cluster, 1, Method::Submit);
+    cluster.advance_time(350);
+    assert_eq!(cluster.get_reply(token), QUEUED);
+}
+
+#[test]
+fn unknown_holder_does_not_end_a_job_resubmitted_after_a_reset() {
+    let mut cluster = Cluster::new();
+    resubmit_beside_unknown_holder(&mut cluster);
+    cluster.hosts[0].is_paused = false;
+    assert_job_runs_again(&mut cluster);
+}
+
+/// Node 0 has only its tombstone, and the others only their copies, when they next hear of each other.
+#[test]
+fn resubmitted_job_outlasts_an_older_tombstone_after_a_power_loss() {
+    let mut cluster = Cluster::new();
+    resubmit_beside_unknown_holder(&mut cluster);
+    cluster.delivers_executor_messages = false;
+    cluster.hosts[0].is_paused = false;
+    cluster.advance_time(10);
+    assert_eq!(cluster.count_job_copies(), [0, 1, 1]);
+    for index in 0..NODE_COUNT {
+        let mut disk = cluster.get_disk(index).clone();
+        if index > 0 {
+            disk.lose_power(0);
+        }
+        cluster.start_next_incarnation(index, disk);
+        cluster.advance_time(300);
+    }
+    // The node with the tombstone must also take the copy again.
+    cluster.move_shards([0, 1]);
+    cluster.delivers_executor_messages = true;
+    cluster.advance_time(2500);
+    assert_eq!(cluster.count_job_copies(), [1; 3]);
+}
+
+#[test]
+fn outcome_ends_every_copy_of_a_renewed_job() {
+    let mut cluster = Cluster::new();
+    for index in [0, 1, 2, 1] {
+        let token = send_request(&mut cluster, index, Method::Submit);
+        cluster.advance_time(50);
+        assert!(matches!(cluster.get_reply(token), Some(Reply::Status(..))));
+    }
+    let stale_disk = cluster.get_disk(2).clone();
+    cluster.finish_execution(0, Err("error"));
+    assert_eq!(cluster.count_job_copies(), [0; 3]);
+
+    // Only the tombstones can end the stale copy.
+    let executor = cluster.hosts[1].node.get_executor_mut().unwrap();
+    assert!(executor.start_reset(cluster.now, &create_plain_identity(0)));
+    cluster.advance_time(50);
+    for index in [0, 1] {
+        let disk = cluster.get_disk(index).clone();
+        cluster.start_next_incarnation(index, disk);
+        cluster.advance_time(500);
+    }
+    cluster.start_next_incarnation(2, stale_disk);
+    cluster.advance_time(8000);
+    assert_eq!(cluster.count_job_copies(), [0; 3]);
+    assert_eq!(cluster.count_executions(), 0);
+}
+
+#[test]
+fn outcome_ends_a_job_whose_renewal_the_executor_has_missed() {
+    let mut cluster = Cluster::new();
+    cluster.move_shards([1, 2]);
+    send_request(&mut cluster, 0, Method::Submit);
+    cluster.advance_time(50);
+    let token = send_request(&mut cluster, 1, Method::Submit);
+    cluster.hosts[0].is_paused = true;
+    cluster.advance_time(350);
+    assert!(matches!(cluster.get_reply(token), Some(Reply::Status(..))));
+    drop(cluster.network.hold_inputs(0));
+    cluster.hosts[0].is_paused = false;
+    cluster.finish_execution(0, Ok(b""));
+    cluster.advance_time(1500);
+    assert_eq!(cluster.count_job_copies(), [0; 3]);
+    assert_eq!(cluster.count_executions(), 1);
+}
+
+/// Makes node 0 and `other_index` exchange the submission messages of release 0.5.0.
+fn use_legacy_submissions(cluster: &mut Cluster, other_index: usize) {
+    for (index, peer_index) in [(0, other_index), (other_index, 0)] {
+        let peer = Peer {
+            capabilities: Capabilities::SUBMISSIONS,
+            ..Peer::new_node(get_name(peer_index), Role::Compute, "")
+        };
+        let face = cluster.network.ensure_face(index, peer_index);
+        let host = &mut cluster.hosts[index];
+        host.node.handle_close(cluster.now, face, &mut host.out);
+        (host.node).handle_open(cluster.now, face, &peer, &mut host.out);
+    }
+    cluster.advance_time(10);
+}
+
+#[test]
+fn known_legacy_holder_does_not_end_a_job_resubmitted_after_a_reset() {
+    let mut cluster = Cluster::new();
+    (1..NODE_COUNT).for_each(|index| use_legacy_submissions(&mut cluster, index));
+    reset_error_of_paused_holder(&mut cluster);
+    let token = send_request(&mut cluster, 1, Method::Submit);
+    cluster.advance_time(1200);
+    assert_eq!(cluster.get_reply(token), QUEUED);
+    cluster.hosts[0].is_paused = false;
+    assert_job_runs_again(&mut cluster);
+}
+
+mod known_issues {
+    use super::*;
+
+    /// An open bug: see `journal/resubmitted-job-ended.md`.
+    #[test]
+    #[should_panic(expected = "the resubmitted job has ended")]
+    fn unknown_legacy_holder_does_not_end_a_job_resubmitted_after_a_reset() {
+        let mut cluster = Cluster::new();
+        use_legacy_submissions(&mut cluster, 2);
+        resubmit_beside_unknown_holder(&mut cluster);
+        cluster.hosts[0].is_paused = false;
+        cluster.advance_time(100);
+        assert_ne!(
+            cluster.count_job_copies(),
+            [0; 3],
+            "the resubmitted job has ended"
+        );
     }
 }

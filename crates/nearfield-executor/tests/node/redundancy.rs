@@ -30,7 +30,8 @@ impl Cluster {
 
     /// Gives every shard these replicas, without a reconfiguration.
     pub fn move_shards(&mut self, node_indexes: [u16; 2]) {
-        let members = node_indexes.map(|index| Incarnation::new(NodeId(index), 1));
+        let map = self.copy_map();
+        let members = node_indexes.map(|index| map[NodeId(index)].get_live_incarnation().unwrap());
         self.edit_copysets(|copyset, number| {
             let members = members.into_iter().collect();
             copyset.current = Configuration { number, members };
@@ -89,11 +90,16 @@ impl Cluster {
         });
     }
 
-    fn get_disk(&mut self, node_index: usize) -> &mut MemoryStorage {
+    pub fn get_disk(&mut self, node_index: usize) -> &mut MemoryStorage {
         self.hosts[node_index].node.get_storage_mut().unwrap()
     }
 
     fn restart_node(&mut self, index: usize, disk: MemoryStorage) {
+        self.start_next_incarnation(index, disk);
+        self.advance_time(2500);
+    }
+
+    pub fn start_next_incarnation(&mut self, index: usize, disk: MemoryStorage) {
         self.close_faces_to_node(index);
         let mut map = self.copy_map();
         let delta = create_restart_delta(&map, NodeId(index as u16));
@@ -115,7 +121,6 @@ impl Cluster {
             host.node.handle_open(self.now, face, &peer, &mut host.out);
             host.push_control_message(&ControlMessage::Delta(delta.clone().into()));
         }
-        self.advance_time(2500);
     }
 
     fn send_method(
@@ -159,7 +164,7 @@ impl Cluster {
         executor.get_redundancy_status(self.now)
     }
 
-    fn count_job_copies(&self) -> [usize; NODE_COUNT] {
+    pub fn count_job_copies(&self) -> [usize; NODE_COUNT] {
         std::array::from_fn(|index| self.hosts[index].get_statistics().submission_count)
     }
 }
@@ -203,6 +208,17 @@ fn new_disk_takes_the_accepted_jobs_in_any_order() {
         assert_eq!(cluster.count_job_copies(), [6; 3]);
         assert_eq!(Some(cluster.send_method(2, Method::Submit, 1, 6)), BUSY);
     }
+}
+
+#[test]
+fn repeated_submit_after_a_restart_adds_no_copy() {
+    let mut cluster = Cluster::with_settings(create_settings());
+    (0..4).for_each(|number| cluster.submit_job(1, 1, number));
+    assert_eq!(Some(cluster.send_method(1, Method::Submit, 1, 4)), BUSY);
+    let disk = cluster.get_disk(2).clone();
+    cluster.restart_node(2, disk);
+    (0..4).for_each(|number| cluster.submit_job(1, 1, number));
+    assert_eq!(cluster.count_job_copies(), [4; 3]);
 }
 
 #[test]
