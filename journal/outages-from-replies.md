@@ -11,9 +11,13 @@ compute nodes down.
   A reviewing tester (a model) got an outage from one failure that ten devices shared, so identical calls count once. Calls
   that all get one saved error are therefore no outage.
 - **The false outage.** Only the node of a successful run remembered it. The edge router's record of that run now counts too.
-  It can still occur if both restart, or if the success was a submitted job.
+  It still occurred if both restarted, or if the success was a submitted job. So a node's start, and the last heartbeat of
+  one that is down, now count as a possible success. A real outage then needs three new failed runs or ten calls.
 - **Most nodes down.** The controllers evict no node then, so the map shows every shard as available. The overview now also
-  counts shards by the replicas that answer its poll. `unavailable_shards` keeps its meaning, so the test checks the outage.
+  counts shards by the replicas that answer its poll. That left the metric `unavailable_shards` and its alert at 0, so the
+  leader now also counts a silent majority as lost. A leader that is cut off from serving nodes raises the alert too.
+- **A removed callee.** Ten calls were needed, and the outage named only the parent. A controller now lists the callees
+  without an active version from the map. `status --wait` still succeeds, since the cluster is healthy.
 
 The tests are in crates/nearfield/tests/operations/outages.rs. The cost is three stores for each reply, and a list of the
 copysets in a controller's status; neither was timed.

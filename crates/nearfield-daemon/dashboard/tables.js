@@ -63,7 +63,7 @@ export function renderFailures(overview) {
   getElement("failure-note").textContent = overview.recent_failures.length ? describeSilentEdges(overview) : "";
   const rows = overview.recent_failures.map((failure) => [
     formatTime(failure.unix_ms),
-    failure.device,
+    failure.device || "unknown",
     failure.function,
     createElement("span", `badge ${failure.code === "busy" ? "warning" : "error"}`, failure.code),
     failure.node,

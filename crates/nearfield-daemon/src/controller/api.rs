@@ -5,11 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hyper::{Method, StatusCode};
+use nearfield_membership::function::{FunctionConfig, FunctionKind};
 use nearfield_membership::{
-    ClusterId, ClusterMap, Command, MapProblem, NodeDescriptor, OperationError, RecoveryError,
-    interleave_zones,
+    ClusterId, ClusterMap, Command, Controller, MapProblem, NodeDescriptor, OperationError, QUORUM,
+    RecoveryError, interleave_zones,
 };
 use nearfield_transport::http::{self, Request, Response};
+use nearfield_transport::read_clock;
 use nearfield_wire::{ErrorCode, Failure, Role};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant, ReadPolicy};
@@ -80,8 +82,8 @@ fn get_status(process: &Process) -> NodeStatus {
     };
     if let Some(map) = process.get_map() {
         status.map_version = map.get_version();
-        status.under_replicated_shards = map.count_under_replicated_shards() as u64;
-        status.unavailable_shards = map.count_unavailable_shards() as u64;
+        (process.reactor).inspect(|endpoint| add_liveness(&mut status, &endpoint.controller, &map));
+        add_declarations(&mut status, &map);
         status.live_replicas = Vec::from_iter(map.get_copysets().iter().map(|copyset| {
             let members = (copyset.current.members.iter()).filter(|member| map.is_live(**member));
             let names = members.filter_map(|member| Some(map.get_node(member.node)?.name.clone()));
@@ -101,6 +103,47 @@ fn get_status(process: &Process) -> NodeStatus {
         name: process.context.node.name.clone(),
         not_ready_reason: get_not_ready_reason(process),
         detail: RoleStatus::Controller(status),
+    }
+}
+
+fn add_liveness(status: &mut ControllerStatus, controller: &Controller, map: &ClusterMap) {
+    let now = read_clock();
+    let silent = controller.list_silent_majority(now);
+    for copyset in map.get_copysets() {
+        let (members, shard_count) = (&copyset.current.members, copyset.shards.len() as u64);
+        let live_count = (members.iter())
+            .filter(|member| map.is_live(**member) && !silent.contains(member))
+            .count();
+        status.under_replicated_shards += shard_count * u64::from(live_count < members.len());
+        status.unavailable_shards += shard_count * u64::from(live_count < QUORUM);
+    }
+    status.downtimes_ms = (map.get_nodes().iter())
+        .filter_map(|node| {
+            let downtime = controller.get_downtime(now, node.id)?;
+            Some((node.name.clone(), downtime.as_millis() as u64))
+        })
+        .collect();
+}
+
+fn add_declarations(status: &mut ControllerStatus, map: &ClusterMap) {
+    for (name, function) in map.get_functions() {
+        let versions = function.versions.iter();
+        for pinned in versions.filter(|pinned| map.gets_requests(name, &pinned.version)) {
+            let Ok(config) = FunctionConfig::from_declaration(&pinned.declaration) else {
+                continue;
+            };
+            if config.kind == FunctionKind::Fault && config.command == ["stand-in"] {
+                status.stand_ins.insert(name.clone());
+            }
+            for callee in &config.calls {
+                if map.find_active_version(&callee.to_string()).is_none() {
+                    status.missing_callees.push(format!(
+                        "version {} of {name} calls {callee}, which has no active version",
+                        pinned.version
+                    ));
+                }
+            }
+        }
     }
 }
 

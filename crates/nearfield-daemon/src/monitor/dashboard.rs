@@ -18,10 +18,11 @@ use tokio::sync::Mutex;
 use crate::config::ClusterConfig;
 use crate::monitor::history::{History, MAX_WINDOW, RecentTraffic};
 use crate::monitor::interval::Interval;
-use crate::monitor::overview::Overview;
+use crate::monitor::overview::{Overview, StatusResponse};
 use crate::monitor::polling::poll_nodes_with_time;
+use crate::monitor::requests::RequestRecord;
 use crate::monitor::saved_results::SavedResults;
-use crate::monitor::status::{NodeStatus, STATUS_PATH};
+use crate::monitor::status::{NodeStatus, RoleStatus, STATUS_PATH};
 use crate::process::NodeContext;
 
 const OVERVIEW_PATH: &str = "/v1/overview";
@@ -42,6 +43,8 @@ struct ClusterPoll {
     sample_time: Instant,
     end_time: Instant,
     statuses: BTreeMap<String, NodeStatus>,
+    /// The recent failures in each edge router's last answer, however old it is.
+    edge_failures: BTreeMap<String, Vec<RequestRecord>>,
     history: History,
     /// With the time of their sample.
     saved_results: (Instant, Option<SavedResults>),
@@ -115,7 +118,7 @@ impl Dashboard {
 async fn poll_cluster(
     client: &AdminClient,
     nodes: &[NodeConfig],
-    previous: Option<ClusterPoll>,
+    mut previous: Option<ClusterPoll>,
 ) -> ClusterPoll {
     let refresh_saved_results = async {
         match previous.as_ref().map(|poll| &poll.saved_results) {
@@ -130,15 +133,25 @@ async fn poll_cluster(
         poll_nodes_with_time(client, nodes, STATUS_PATH),
         refresh_saved_results
     );
+    let mut edge_failures = (previous.as_mut()).map_or_else(BTreeMap::new, |poll| {
+        std::mem::take(&mut poll.edge_failures)
+    });
+    let silent_edge_failures = update_edge_failures(&mut edge_failures, &responses);
+    let overview = Overview::with_earlier_failures(&responses, silent_edge_failures);
     let (mut interval, mut history) = (None, History::default());
     if let Some(poll) = previous.filter(|poll| sample_time - poll.sample_time < MAX_WINDOW) {
         let duration = sample_time - poll.sample_time;
-        let interval = interval.insert(Interval::new(duration, &poll.statuses, &responses));
+        let interval = interval.insert(Interval::new(
+            duration,
+            &poll.statuses,
+            &responses,
+            &overview.function_versions,
+        ));
         history = poll.history;
         history.add_interval(duration, std::mem::take(&mut interval.traffic));
     }
     let body = OverviewBody {
-        overview: Overview::new(&responses),
+        overview,
         interval,
         recent_traffic: history.summarize_versions(),
         saved_results: saved_results.1.clone(),
@@ -150,12 +163,34 @@ async fn poll_cluster(
             .into_iter()
             .filter_map(|(node, response)| Some((node.name.clone(), response.ok()?)))
             .collect(),
+        edge_failures,
         history,
         saved_results,
         json: serde_json::to_vec(&body)
             .expect("an overview has only text keys")
             .into(),
     }
+}
+
+/// Returns the failures that the edge routers which do not answer have reported earlier.
+fn update_edge_failures(
+    edge_failures: &mut BTreeMap<String, Vec<RequestRecord>>,
+    responses: &[StatusResponse<'_>],
+) -> Vec<RequestRecord> {
+    let (mut previous, mut silent_edge_failures) = (std::mem::take(edge_failures), Vec::new());
+    for (node, response) in responses {
+        let failures = match response.as_ref().map(|status| &status.detail) {
+            Ok(RoleStatus::Router(router)) => router.recent_failures.clone(),
+            Ok(_) => continue,
+            Err(_) => {
+                let failures = previous.remove(&node.name).unwrap_or_default();
+                silent_edge_failures.extend_from_slice(&failures);
+                failures
+            }
+        };
+        edge_failures.insert(node.name.clone(), failures);
+    }
+    silent_edge_failures
 }
 
 /// Returns the content type and the content of the file at `path`.

@@ -25,6 +25,7 @@ impl Interval {
         duration: Duration,
         earlier: &BTreeMap<String, NodeStatus>,
         later: &[StatusResponse<'_>],
+        active_versions: &BTreeMap<String, String>,
     ) -> Self {
         let mut interval = Self {
             seconds: duration.as_secs_f64(),
@@ -45,20 +46,24 @@ impl Interval {
             if let (RoleStatus::Router(earlier), RoleStatus::Router(later)) =
                 (&earlier.detail, &later.detail)
             {
-                later
-                    .traffic
-                    .iter()
-                    .for_each(|traffic| interval.add_traffic(traffic, &earlier.traffic));
+                for traffic in &later.traffic {
+                    interval.add_traffic(&traffic.version, traffic, &earlier.traffic);
+                }
+                for traffic in &later.unrouted_traffic {
+                    if let Some(version) = active_versions.get(&traffic.function) {
+                        interval.add_traffic(version, traffic, &earlier.unrouted_traffic);
+                    }
+                }
             }
         }
         interval
     }
 
-    fn add_traffic(&mut self, later: &VersionTraffic, earlier: &[VersionTraffic]) {
+    fn add_traffic(&mut self, version: &str, later: &VersionTraffic, earlier: &[VersionTraffic]) {
         let earlier = earlier
             .iter()
             .find(|earlier| earlier.function == later.function && earlier.version == later.version);
-        let key = (later.function.clone(), later.version.clone());
+        let key = (later.function.clone(), version.into());
         let sum = self.traffic.entry(key).or_default();
         sum.add_difference(later, earlier.unwrap_or(&VersionTraffic::default()));
     }
@@ -118,7 +123,7 @@ mod tests {
             .map(|(node, _, count)| (node, Ok(create_status(*count))));
 
         assert_eq!(
-            Interval::new(Duration::from_secs(2), &earlier, &later)
+            Interval::new(Duration::from_secs(2), &earlier, &later, &BTreeMap::new())
                 .totals
                 .requests,
             30

@@ -12,6 +12,7 @@ use super::polling::MAX_CONCURRENT_REQUESTS;
 pub const REQUESTS_PATH: &str = "/v1/requests";
 pub const FAILURES_PATH: &str = "/v1/failures";
 pub const DEFAULT_RECORD_LIMIT: u16 = 100;
+pub(crate) const MAX_MESSAGE_BYTES: usize = 4096;
 /// The `code` of a record whose reply was a result.
 pub const RESULT_CODE: &str = "result";
 

@@ -55,6 +55,12 @@ pub struct RouterStatus {
     pub failures_by_code: BTreeMap<String, u64>,
     pub traffic: Vec<VersionTraffic>,
     pub reply_ages: Vec<ReplyAges>,
+    /// Like those two, for the failed calls of functions of which the router has had no route. Their
+    /// versions are empty, and their names may be those of no function.
+    pub unrouted_traffic: Vec<VersionTraffic>,
+    pub unrouted_reply_ages: Vec<ReplyAges>,
+    /// The time for which an edge router has recorded replies. `None` up to release 0.5.0.
+    pub uptime_ms: Option<u64>,
     /// The slowest results of the last minute or two.
     pub slow_requests: Vec<RequestRecord>,
     pub recent_failures: Vec<RequestRecord>,
@@ -98,6 +104,8 @@ pub struct ComputeStatus {
     /// Executions that have run for at least a second.
     pub executions: Vec<RunningExecution>,
     pub functions: FunctionsStatus,
+    /// The last runs of each version that have failed for good. They name no device or edge router.
+    pub recent_failures: Vec<RequestRecord>,
     /// The zone routers that the node dials. `None` up to release 0.5.0.
     pub upstream_names: Option<BTreeSet<String>>,
     /// `None` before the node has registered, and up to release 0.5.0.
@@ -125,7 +133,8 @@ pub struct ControllerStatus {
     pub map_problem: Option<String>,
     /// Shards with fewer live, caught-up replicas than their configuration calls for.
     pub under_replicated_shards: u64,
-    /// Shards that lack a quorum of live, caught-up replicas.
+    /// Shards that lack a quorum of live, caught-up replicas. While most nodes are silent, the leader
+    /// counts those as not live in both figures.
     pub unavailable_shards: u64,
     /// For each copyset, the nodes that the map counts as its live replicas, and its number of shards.
     pub live_replicas: Vec<(Vec<String>, u64)>,
@@ -135,4 +144,10 @@ pub struct ControllerStatus {
     pub inactive_nodes: BTreeMap<String, String>,
     /// Active version, by function name.
     pub function_versions: BTreeMap<String, String>,
+    /// The functions whose serving version comes from the `[stand_ins]` table.
+    pub stand_ins: BTreeSet<String>,
+    /// Describes each serving version whose `calls` names a function without an active version.
+    pub missing_callees: Vec<String>,
+    /// On the leader, the time since each compute node last reported a valid lease.
+    pub downtimes_ms: BTreeMap<String, u64>,
 }

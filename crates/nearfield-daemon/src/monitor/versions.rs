@@ -69,6 +69,8 @@ impl VersionSummary {
         self.queued += status.queued;
         self.runs
             .add_ages(status.success_age_ms, &status.failure_ages_ms);
+        // The node may have had a success before it restarted.
+        self.runs.add_ages(status.uptime_ms, &[]);
         self.is_failing = self.describe_failures().is_some();
     }
 
@@ -95,18 +97,25 @@ impl VersionSummary {
 }
 
 /// Lists the versions that some node runs, and those that get requests even if none does.
-/// `active_versions` has each function's active version.
+/// `active_versions` has each function's active version. A compute node that does not answer may have
+/// had a success `downtime_ms` ago.
 pub(crate) fn summarize_versions<'a>(
     statuses: impl Iterator<Item = &'a NodeStatus>,
     active_versions: &BTreeMap<String, String>,
+    downtime_ms: Option<u64>,
 ) -> Vec<VersionSummary> {
     let mut summaries = BTreeMap::<(String, String), VersionSummary>::new();
     let mut newest_routes = BTreeMap::new();
-    let mut reply_ages = Vec::new();
+    let (mut reply_ages, mut edge_uptimes_ms) = (Vec::new(), Vec::new());
     for status in statuses {
         let routes = match &status.detail {
             RoleStatus::Router(router) => {
-                reply_ages.extend(&router.reply_ages);
+                reply_ages.extend(router.reply_ages.iter().map(|ages| (&ages.version, ages)));
+                let unrouted = router.unrouted_reply_ages.iter();
+                reply_ages.extend(
+                    unrouted.filter_map(|ages| Some((active_versions.get(&ages.function)?, ages))),
+                );
+                edge_uptimes_ms.extend(router.uptime_ms);
                 &router.functions
             }
             RoleStatus::Compute(compute) => {
@@ -143,10 +152,17 @@ pub(crate) fn summarize_versions<'a>(
             (summary.gets_requests, summary.share_ppm) = (true, share_ppm);
         }
     }
-    for ages in reply_ages {
-        if let Some(summary) = summaries.get_mut(&(ages.function.clone(), ages.version.clone())) {
+    for (version, ages) in reply_ages {
+        if let Some(summary) = summaries.get_mut(&(ages.function.clone(), version.clone())) {
             summary.add_reply_ages(ages);
         }
+    }
+    // An edge router may have sent a result before it restarted.
+    let edge_uptime_ms = edge_uptimes_ms.into_iter().min();
+    for summary in summaries.values_mut() {
+        summary.runs.add_ages(downtime_ms, &[]);
+        summary.calls.add_ages(edge_uptime_ms, &[]);
+        summary.is_failing = summary.describe_failures().is_some();
     }
     let summaries = summaries
         .into_iter()

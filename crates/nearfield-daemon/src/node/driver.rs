@@ -98,6 +98,7 @@ fn record_start(
     if execution.attempt > 1 {
         tracing::warn!(identity = ?execution.identity, attempt = execution.attempt, "rerunning after a crash");
     }
+    functions.record_request(&execution);
     functions.record_start(now, execution.id, execution.function_index);
     Execution {
         id: execution.id,

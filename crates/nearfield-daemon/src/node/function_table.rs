@@ -1,15 +1,16 @@
 //! The state of each version that the node runs, from which its status is served.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nearfield_executor::ComputeNode;
+use nearfield_executor::{ComputeNode, Execution};
 use nearfield_membership::ClusterMap;
 use nearfield_membership::function::{FunctionConfig, FunctionKind};
+use nearfield_replication::MAX_ATTEMPTS;
 use nearfield_store::DiskStorage;
-use nearfield_wire::{Sha256Digest, Time};
+use nearfield_wire::{ErrorCode, Identity, Sha256Digest, Time};
 use nearfield_worker::package::{Assignment, Package};
 use nearfield_worker::{ExecutionResult, Runner};
 use tokio::sync::Notify;
@@ -17,6 +18,8 @@ use tokio::sync::Notify;
 use super::hints::append_files_hint;
 use super::warm_versions::WarmVersions;
 use crate::monitor::functions::{FAILED_RUN_COUNT, FunctionsStatus, VersionPhase, VersionStatus};
+use crate::monitor::requests::{MAX_MESSAGE_BYTES, RequestRecord, read_unix_ms};
+use crate::monitor::status::RECENT_FAILURES_PER_FUNCTION;
 
 pub(super) struct Entry {
     pub status: VersionStatus,
@@ -27,9 +30,12 @@ pub(super) struct Entry {
     pub config: FunctionConfig,
     /// The workers are kept until then, because of a request.
     pub demanded_until: Option<Time>,
+    added_at: Time,
     last_success: Option<Time>,
     /// Newest first.
     last_failures: Vec<Time>,
+    /// The runs whose failure is their request's outcome, newest first.
+    failure_records: VecDeque<RequestRecord>,
     /// Holding it keeps the version's files on the disk.
     pub package: Option<Arc<Package>>,
 }
@@ -49,6 +55,8 @@ pub(crate) struct FunctionTable {
     awaits_pinning: bool,
     /// The function index and start time of each running execution.
     executions: HashMap<u64, (usize, Time)>,
+    /// The identity and attempt of each execution.
+    requests: HashMap<u64, (Identity, u8)>,
 }
 
 impl FunctionTable {
@@ -65,11 +73,19 @@ impl FunctionTable {
         runtimes.max().unwrap_or_default()
     }
 
+    pub fn record_request(&mut self, execution: &Execution) {
+        (self.requests).insert(
+            execution.id,
+            (execution.identity.clone(), execution.attempt),
+        );
+    }
+
     pub fn record_start(&mut self, now: Time, execution_id: u64, function_index: usize) {
         self.executions.insert(execution_id, (function_index, now));
     }
 
     pub fn record_end(&mut self, now: Time, execution_id: u64, execution_result: &ExecutionResult) {
+        let request = self.requests.remove(&execution_id);
         if let Some((index, started_at)) = self.executions.remove(&execution_id)
             && !matches!(
                 execution_result,
@@ -87,8 +103,19 @@ impl FunctionTable {
                 entry.status.failed_executions += 1;
                 entry.last_failures.truncate(FAILED_RUN_COUNT - 1);
                 entry.last_failures.insert(0, now);
+                if let Some((identity, attempt)) = request {
+                    entry.record_failure(&identity, attempt, execution_result);
+                }
             }
         }
+    }
+
+    pub fn list_failures(&self, node_name: &str) -> Vec<RequestRecord> {
+        let records = (self.entries.values()).flat_map(|entry| &entry.failure_records);
+        Vec::from_iter(records.map(|record| RequestRecord {
+            node: node_name.into(),
+            ..record.clone()
+        }))
     }
 
     pub fn get_status(&self, runner: &Runner, node: &ComputeNode<DiskStorage>) -> FunctionsStatus {
@@ -97,6 +124,7 @@ impl FunctionTable {
         let compute_age_ms = |time: &Time| (now - *time).as_millis() as u64;
         let versions = self.entries.values().map(|entry| {
             let mut status = entry.status.clone();
+            status.uptime_ms = Some(compute_age_ms(&entry.added_at));
             status.success_age_ms = entry.last_success.as_ref().map(compute_age_ms);
             status.failure_ages_ms = entry.last_failures.iter().map(compute_age_ms).collect();
             status.gets_requests = status.phase != VersionPhase::Draining
@@ -188,8 +216,10 @@ impl FunctionTable {
             is_offered: false,
             config: config.clone(),
             demanded_until: None,
+            added_at: nearfield_transport::read_clock(),
             last_success: None,
             last_failures: Vec::new(),
+            failure_records: VecDeque::new(),
             package: None,
         };
         self.entries.insert(self.next_id, entry);
@@ -227,6 +257,26 @@ impl FunctionTable {
 impl Entry {
     pub fn has_workers(&self) -> bool {
         self.config.kind == FunctionKind::Worker
+    }
+
+    fn record_failure(&mut self, identity: &Identity, attempt: u8, result: &ExecutionResult) {
+        let (code, message) = match result {
+            ExecutionResult::Error(message) => (ErrorCode::FunctionError, message),
+            ExecutionResult::Crashed(message) if attempt >= MAX_ATTEMPTS => {
+                (ErrorCode::AttemptsExhausted, message)
+            }
+            _ => return,
+        };
+        (self.failure_records).truncate(RECENT_FAILURES_PER_FUNCTION - 1);
+        self.failure_records.push_front(RequestRecord {
+            unix_ms: read_unix_ms(),
+            function: self.status.function.clone(),
+            version: String::from_utf8_lossy(identity.as_ref().version).into(),
+            params_sha256: Some(hex::encode(identity.as_ref().compute_params_sha256())),
+            code: code.to_string(),
+            message: message[..message.floor_char_boundary(MAX_MESSAGE_BYTES)].into(),
+            ..RequestRecord::default()
+        });
     }
 
     fn is_version_of(&self, status: &VersionStatus) -> bool {

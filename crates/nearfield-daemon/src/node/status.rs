@@ -63,6 +63,7 @@ pub(crate) fn get_status(context: &NodeContext, driver: &Driver) -> NodeStatus {
                 .and_then(|usage| driver.disk_growth.predict_seconds_left(usage)),
             executions: executions.collect(),
             functions,
+            recent_failures: driver.functions.list_failures(&context.node.name),
             upstream_names: Some(context.upstream_names.borrow().clone()),
             redundancy: (node.get_executor()).map(|executor| executor.get_redundancy_status(now)),
         }),

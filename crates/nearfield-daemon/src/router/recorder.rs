@@ -6,7 +6,9 @@ use nearfield_forwarder::{Observer, ReplyRecord};
 use nearfield_transport::read_clock;
 use nearfield_wire::{ErrorCode, Failure, IdentityRef, Traceparent};
 
-use crate::monitor::requests::{RESULT_CODE, RequestQuery, RequestRecord, read_unix_ms};
+use crate::monitor::requests::{
+    MAX_MESSAGE_BYTES, RESULT_CODE, RequestQuery, RequestRecord, read_unix_ms,
+};
 use crate::monitor::status::{RECENT_FAILURES_PER_FUNCTION, RouterStatus};
 use crate::router::request_log::{FailureSampler, RecordRef, RequestLogs};
 use crate::router::traffic::TrafficRecorder;
@@ -16,7 +18,6 @@ const MAX_FAILING_FUNCTION_COUNT: usize = 16;
 /// How many logged failures a new process reads to fill its recent failures.
 const RESTORED_FAILURE_COUNT: u16 = 1000;
 const MAX_NAME_BYTES: usize = 512;
-const MAX_MESSAGE_BYTES: usize = 4096;
 
 pub(crate) struct ReplyRecorder {
     edge_name: String,
@@ -59,7 +60,7 @@ impl ReplyRecorder {
         let logged_failures = logs.without_results().search_records(&query);
         let mut recorder = Self {
             edge_name,
-            traffic: TrafficRecorder::default(),
+            traffic: TrafficRecorder::new(read_clock()),
             failure_counts: [0; _],
             early_busy_count: 0,
             early_failure_count: 0,

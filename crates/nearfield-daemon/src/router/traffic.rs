@@ -14,6 +14,8 @@ use crate::router::request_log::RecordRef;
 
 /// Versions accumulate as they are deployed, so the oldest are forgotten.
 const MAX_VERSION_COUNT: usize = 256;
+/// Devices choose the names of functions without a route, so those have their own limit.
+const MAX_UNROUTED_FUNCTION_COUNT: usize = 32;
 /// Each version lists this many slow requests from the current period, and from the previous one.
 const SLOW_REQUEST_COUNT: usize = 2;
 const SLOW_REQUEST_PERIOD: Duration = Duration::from_secs(60);
@@ -34,8 +36,12 @@ struct VersionRecord {
     last_failures: Vec<(u32, Time)>,
 }
 
-#[derive(Default)]
-pub(crate) struct TrafficRecorder(Vec<VersionRecord>);
+pub(crate) struct TrafficRecorder {
+    started_at: Time,
+    versions: Vec<VersionRecord>,
+    /// The functions that were called before the router had a route for them.
+    unrouted_functions: Vec<VersionRecord>,
+}
 
 fn compute_period_index(now: Time) -> u64 {
     now.as_nanos() / SLOW_REQUEST_PERIOD.as_nanos() as u64
@@ -50,15 +56,54 @@ fn is_failed_call(code: ErrorCode) -> bool {
     )
 }
 
+fn find_or_add_version<'a>(
+    records: &'a mut Vec<VersionRecord>,
+    max_count: usize,
+    function: &str,
+    version: &[u8],
+) -> &'a mut VersionRecord {
+    let index = records.iter().rposition(|VersionRecord { traffic, .. }| {
+        traffic.function == function && traffic.version.as_bytes() == version
+    });
+    let index = index.unwrap_or_else(|| {
+        records.drain(..records.len().saturating_sub(max_count - 1));
+        let mut record = VersionRecord::default();
+        record.traffic.function = function.into();
+        record.traffic.version = String::from_utf8_lossy(version).into();
+        records.push(record);
+        records.len() - 1
+    });
+    &mut records[index]
+}
+
 impl TrafficRecorder {
+    pub fn new(now: Time) -> Self {
+        Self {
+            started_at: now,
+            versions: Vec::new(),
+            unrouted_functions: Vec::new(),
+        }
+    }
+
     pub fn record_reply(&mut self, record: &ReplyRecord<'_>, logged: &RecordRef<'_>) {
-        // Only deployed versions get a record, so that devices cannot create any.
-        let is_unknown =
-            (record.failure).is_some_and(|failure| failure.code == ErrorCode::UnknownFunction);
-        let Some(version) = record.counted_version.filter(|_| !is_unknown) else {
-            return;
+        // Only deployed versions get a record in `versions`, so that devices cannot create metrics.
+        let code = record.failure.map(|failure| failure.code);
+        let version = match record.counted_version {
+            _ if code == Some(ErrorCode::UnknownFunction) => return,
+            Some(version) => find_or_add_version(
+                &mut self.versions,
+                MAX_VERSION_COUNT,
+                record.function,
+                strip_binding(version.as_bytes()),
+            ),
+            None if code.is_some_and(is_failed_call) => find_or_add_version(
+                &mut self.unrouted_functions,
+                MAX_UNROUTED_FUNCTION_COUNT,
+                logged.function,
+                b"",
+            ),
+            None => return,
         };
-        let version = self.find_or_add_version(record.function, strip_binding(version.as_bytes()));
         if let Some(failure) = record.failure {
             let counts = &mut version.traffic.failures_by_code;
             match counts.get_mut(failure.code.as_str()) {
@@ -85,24 +130,13 @@ impl TrafficRecorder {
         }
     }
 
-    fn find_or_add_version(&mut self, function: &str, version: &[u8]) -> &mut VersionRecord {
-        let index = self.0.iter().rposition(|VersionRecord { traffic, .. }| {
-            traffic.function == function && traffic.version.as_bytes() == version
-        });
-        let index = index.unwrap_or_else(|| {
-            self.0
-                .drain(..self.0.len().saturating_sub(MAX_VERSION_COUNT - 1));
-            let mut record = VersionRecord::default();
-            record.traffic.function = function.into();
-            record.traffic.version = String::from_utf8_lossy(version).into();
-            self.0.push(record);
-            self.0.len() - 1
-        });
-        &mut self.0[index]
-    }
-
     pub fn add_to_status(&self, now: Time, status: &mut RouterStatus) {
-        for record in &self.0 {
+        status.uptime_ms = Some((now - self.started_at).as_millis() as u64);
+        for record in &self.unrouted_functions {
+            status.unrouted_traffic.push(record.traffic.clone());
+            (status.unrouted_reply_ages).push(record.compute_reply_ages(now));
+        }
+        for record in &self.versions {
             let names = Stage::ALL.map(|stage| stage.as_str().to_owned());
             status.traffic.push(VersionTraffic {
                 stage_latency: names.into_iter().zip(record.stages.clone()).collect(),

@@ -92,6 +92,10 @@ impl Leader {
             .is_some_and(|confirmed_at| now < confirmed_at + MIN_ELECTION_DELAY)
     }
 
+    pub fn get_observations(&self) -> &Observations {
+        &self.observations
+    }
+
     pub fn handle_peer_down(&mut self, name: &str) {
         self.subscribers.remove(name);
         self.registrations.handle_peer_down(name);

@@ -45,7 +45,9 @@ pub use self::precondition::{Precondition, Traffic};
 pub use self::verification::MapProblem;
 use self::verification::Verification;
 use crate::rules::Rule;
-use crate::{BranchId, ClusterMap, ControlMessage, ControlSettings, ControllerSet};
+use crate::{
+    BranchId, ClusterMap, ControlMessage, ControlSettings, ControllerSet, Incarnation, NodeId,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ControllerAction {
@@ -272,6 +274,32 @@ impl Controller {
         {
             leader.publish_controllers(now, addresses);
         }
+    }
+
+    /// Lists the silent incarnations that a leader keeps live in the map because they are the majority.
+    pub fn list_silent_majority(&self, now: Time) -> Vec<Incarnation> {
+        let (Some(leader), Some(map)) = (&self.leader, &self.map) else {
+            return Vec::new();
+        };
+        let live = (map.get_nodes().iter()).filter_map(|node| node.get_live_incarnation());
+        let silent = Vec::from_iter(
+            (live.clone())
+                .filter(|incarnation| leader.get_observations().is_overdue(now, *incarnation)),
+        );
+        match 2 * silent.len() > live.count() {
+            true => silent,
+            false => Vec::new(),
+        }
+    }
+
+    /// Returns how long ago the node `id` last reported a valid lease, or `None` on a follower.
+    pub fn get_downtime(&self, now: Time, id: NodeId) -> Option<Duration> {
+        Some(
+            self.leader
+                .as_ref()?
+                .get_observations()
+                .get_downtime(now, id),
+        )
     }
 
     /// Returns why this controller would not act on its map. A follower's map may merely lag.

@@ -85,6 +85,13 @@ impl Observations {
         last_heartbeat_at.is_some_and(|received_at| now < received_at + RESPONSE_TIMEOUT)
     }
 
+    /// Returns whether `incarnation` has had the time to send a heartbeat, and has sent none.
+    pub fn is_overdue(&self, now: Time, incarnation: Incarnation) -> bool {
+        self.get_observation(incarnation).is_some_and(|node| {
+            now >= node.last_heartbeat_at.unwrap_or(node.last_lease_at) + RESPONSE_TIMEOUT
+        })
+    }
+
     pub fn get_intent(&self, incarnation: Incarnation) -> Intent {
         self.get_observation(incarnation)
             .map_or(Intent::Serve, |node| node.intent)

@@ -8,7 +8,7 @@ use nearfield_daemon::monitor::functions::{FAILED_RUN_COUNT, VersionStatus};
 use nearfield_daemon::monitor::status::RoleStatus;
 use nearfield_daemon::monitor::traffic::FAILED_CALL_COUNT;
 use nearfield_testkit::local::FaultAction::{Kill, Pause, Restart, Resume};
-use nearfield_testkit::local::harness::{LocalCluster, wait_for_value, wait_until};
+use nearfield_testkit::local::harness::{LocalCluster, send_get, wait_for_value, wait_until};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -106,20 +106,54 @@ fn version_whose_calls_all_time_out_is_an_outage() {
     });
 }
 
+/// Returns the last index that the parameters had.
+fn fail_runs_on_two_nodes(cluster: &LocalCluster) -> Result<usize> {
+    let mut index = 0;
+    wait_until("two nodes each have enough failed runs", TIMEOUT, || {
+        index += 1;
+        cluster.call(EDGE, FUNCTION, &format_params(index))?;
+        let nodes = find_nodes(cluster, |status| {
+            status.failure_ages_ms.len() >= FAILED_RUN_COUNT
+        })?;
+        Ok(nodes.len() >= 2)
+    })?;
+    // Nodes report ages at slightly different times, so only events this far apart have an order.
+    std::thread::sleep(Duration::from_secs(2));
+    Ok(index)
+}
+
+#[test]
+fn restart_of_the_node_with_the_last_successful_job_is_no_outage() {
+    run_with_program("grep -q valid", |cluster| {
+        fail_runs_on_two_nodes(cluster)?;
+        ensure!(has_outage(&wait_for_complete_overview(cluster)?, FUNCTION));
+        cluster.run_command(&["submit", FUNCTION, r#"--params={"valid":1}"#])?;
+        let node = wait_for_value("the job succeeds", TIMEOUT, || {
+            Ok(find_nodes(cluster, |status| status.success_age_ms.is_some())?.pop())
+        })?;
+        let has_failed_runs = |overview| has_outage(&overview, "the last 3 runs");
+        cluster.apply_fault(Kill, node)?;
+        assert!(
+            !has_failed_runs(get_overview(cluster)?),
+            "while the node is down"
+        );
+        cluster.apply_fault(Restart, node)?;
+        let overview = wait_for_complete_overview(cluster)?;
+        assert!(!has_failed_runs(overview), "after its restart");
+
+        let mut index = 1_000_000;
+        wait_until("later failures are an outage", TIMEOUT, || {
+            index += 1;
+            cluster.call(EDGE, FUNCTION, &format_params(index))?;
+            Ok(has_failed_runs(get_overview(cluster)?))
+        })
+    });
+}
+
 #[test]
 fn restart_of_the_node_with_the_last_success_is_no_outage() {
     run_with_program("grep -q valid", |cluster| {
-        let mut index = 0;
-        wait_until("two nodes each have enough failed runs", TIMEOUT, || {
-            index += 1;
-            cluster.call(EDGE, FUNCTION, &format_params(index))?;
-            let nodes = find_nodes(cluster, |status| {
-                status.failure_ages_ms.len() >= FAILED_RUN_COUNT
-            })?;
-            Ok(nodes.len() >= 2)
-        })?;
-        // Nodes report ages at slightly different times, so only events this far apart have an order.
-        std::thread::sleep(Duration::from_secs(2));
+        let mut index = fail_runs_on_two_nodes(cluster)?;
         wait_until("the edge router sees a run succeed", TIMEOUT, || {
             index += 1;
             cluster.call(EDGE, FUNCTION, &json!({ "valid": index }).to_string())?;
@@ -136,6 +170,11 @@ fn restart_of_the_node_with_the_last_success_is_no_outage() {
         assert!(
             !has_outage(&overview, FUNCTION),
             "an outage is reported although the last run succeeded"
+        );
+        cluster.apply_fault(Restart, EDGE)?;
+        assert!(
+            !has_outage(&wait_for_complete_overview(cluster)?, FUNCTION),
+            "an outage is reported once the edge router has restarted too"
         );
         Ok(())
     });
@@ -233,63 +272,122 @@ fn idle_edge_is_not_ready_while_its_zone_router_is_paused() {
     });
 }
 
-mod known_issues {
-    use super::*;
+/// Returns the dashboard's data.
+fn read_dashboard(cluster: &LocalCluster) -> Result<Value> {
+    let config = cluster.load_config()?;
+    let node = config.find_node(CONTROLLERS[0]).context("no controller")?;
+    send_get(&node.http_address, "/v1/overview")?.parse_json()
+}
 
-    #[test]
-    #[should_panic(expected = "no shard is reported as unavailable")]
-    fn loss_of_most_compute_nodes_is_reported_as_unavailable_shards() {
-        run_with_program("true", |cluster| {
-            kill_most_compute_nodes(cluster)?;
-            let deadline = std::time::Instant::now() + Duration::from_secs(6);
-            let reply = cluster.call_with_deadline(EDGE, FUNCTION, "{}", Duration::from_secs(2))?;
-            ensure!(reply.status != 200);
-            let shard_count = wait_for_value("a controller counts the shards", TIMEOUT, || {
-                let shard_count = get_overview(cluster)?["unavailable_shards"].as_u64();
-                Ok(shard_count.filter(|&count| count > 0 || std::time::Instant::now() > deadline))
-            })?;
-            assert_ne!(shard_count, 0, "no shard is reported as unavailable");
-            Ok(())
-        });
-    }
+#[test]
+fn status_names_a_removed_callee_before_any_call() {
+    run_with_program("true", |cluster| {
+        ensure!(!has_outage(&wait_for_complete_overview(cluster)?, CALLEE));
+        cluster.run_command(&["function", "retire", CALLEE, "1", "--force"])?;
+        let expected = format!("OUTAGE: version 1 of {FUNCTION} calls {CALLEE}, which has no");
+        let output = cluster.run_command(&["status"])?;
+        assert!(output.contains(&expected), "{output}");
+        Ok(())
+    });
+}
 
-    #[test]
-    #[should_panic(expected = "the failed job is not listed")]
-    fn failed_job_is_a_recent_failure() {
-        run_with_program("exit 1", |cluster| {
-            cluster.run_command(&["submit", FUNCTION, "--params={}"])?;
-            wait_until("the job's error is saved", TIMEOUT, || {
-                let output =
-                    cluster.run_command(&["inspect", FUNCTION, "--params={}", "--json"])?;
-                Ok(serde_json::from_str::<Value>(&output)?["outcome"]["kind"] == "function-error")
-            })?;
-            let failures = wait_for_complete_overview(cluster)?["recent_failures"].to_string();
-            assert!(
-                failures.contains("function-error"),
-                "the failed job is not listed"
-            );
-            Ok(())
-        });
-    }
+#[test]
+fn loss_of_most_compute_nodes_is_reported_as_unavailable_shards() {
+    run_with_program("true", |cluster| {
+        kill_most_compute_nodes(cluster)?;
+        wait_until("the leader counts the shards", TIMEOUT, || {
+            let overview = get_overview(cluster)?;
+            let leader = overview["leader"].as_str().context("no leader")?;
+            Ok(overview["unavailable_shards"] == 4096
+                && cluster.get_metric(leader, "nearfield_unavailable_shards")? == 4096.0)
+        })?;
+        for node in &COMPUTE_NODES[1..] {
+            cluster.apply_fault(Restart, node)?;
+        }
+        cluster.run_command(&["status", "--wait=1m"]).map(drop)
+    });
+}
 
-    #[test]
-    #[should_panic(expected = "a removed stand-in is an outage")]
-    fn removing_the_stand_ins_leaves_no_outage() {
-        run_with_program("true", |cluster| {
-            let path = cluster.get_directory().join("cluster.toml");
-            let mut config: toml::Table = fs::read_to_string(&path)?.parse()?;
-            config.remove("stand_ins").context("no [stand_ins] table")?;
-            fs::write(path, config.to_string())?;
-            for node in COMPUTE_NODES {
-                cluster.apply_fault(Restart, node)?;
-                cluster.wait_until_ready(node)?;
+#[test]
+fn failed_job_is_a_recent_failure() {
+    run_with_program("exit 1", |cluster| {
+        cluster.run_command(&["submit", FUNCTION, "--params={}"])?;
+        wait_until("the job's error is saved", TIMEOUT, || {
+            let output = cluster.run_command(&["inspect", FUNCTION, "--params={}", "--json"])?;
+            Ok(serde_json::from_str::<Value>(&output)?["outcome"]["kind"] == "function-error")
+        })?;
+        let list_failures = || -> Result<Vec<Value>> {
+            let failures = wait_for_complete_overview(cluster)?["recent_failures"].take();
+            Ok(serde_json::from_value(failures)?)
+        };
+        let failures = list_failures()?;
+        assert_eq!(failures.len(), 1, "the failed job is not listed");
+        assert_eq!(failures[0]["code"], "function-error");
+
+        // The edge router's record of a call replaces that of its run.
+        cluster.call(EDGE, FUNCTION, &format_params(1))?;
+        assert_eq!(list_failures()?.len(), 2);
+        Ok(())
+    });
+}
+
+#[test]
+fn dashboard_keeps_the_failures_of_an_unreachable_edge() {
+    run_with_program("true", |cluster| {
+        cluster.call(EDGE, "/test/absent", "{}")?;
+        let is_listed = |data: &Value| data["recent_failures"].to_string().contains("/test/absent");
+        wait_until("the failure is listed", TIMEOUT, || {
+            Ok(is_listed(&read_dashboard(cluster)?))
+        })?;
+        cluster.apply_fault(Kill, EDGE)?;
+        let data = wait_for_value("the edge router is unreachable", TIMEOUT, || {
+            let data = read_dashboard(cluster)?;
+            Ok(has_outage(&data, "no edge router").then_some(data))
+        })?;
+        assert!(is_listed(&data), "the failure is no longer listed");
+        Ok(())
+    });
+}
+
+#[test]
+fn failure_at_an_edge_that_never_had_a_route_counts_for_its_function() {
+    run_with_program("true", |cluster| {
+        cluster.apply_fault(Kill, "zone-router-0")?;
+        cluster.apply_fault(Restart, EDGE)?;
+        let (deadline, mut index) = (Duration::from_millis(300), 0);
+        wait_until("the dashboard counts the failures", TIMEOUT, || {
+            index += 1;
+            for function in ["/test/absent", FUNCTION] {
+                cluster.call_with_deadline(EDGE, function, &format_params(index), deadline)?;
             }
-            let overview = wait_for_complete_overview(cluster)?;
-            assert!(
-                !has_outage(&overview, "/port/"),
-                "a removed stand-in is an outage"
-            );
-            Ok(())
-        });
-    }
+            let data = read_dashboard(cluster)?;
+            let traffic = data["recent_traffic"].as_array().context("no traffic")?;
+            assert!(traffic.iter().all(|entry| entry["function"] == FUNCTION));
+            Ok((traffic.iter()).any(|entry| entry["version"] == "1" && entry["failures"] != 0))
+        })
+    });
+}
+
+#[test]
+fn removing_the_stand_ins_leaves_no_outage() {
+    run_with_program("true", |cluster| {
+        let path = cluster.get_directory().join("cluster.toml");
+        let mut config: toml::Table = fs::read_to_string(&path)?.parse()?;
+        config.remove("stand_ins").context("no [stand_ins] table")?;
+        fs::write(path, config.to_string())?;
+        for node in COMPUTE_NODES {
+            cluster.apply_fault(Restart, node)?;
+            cluster.wait_until_ready(node)?;
+        }
+        let overview = wait_for_complete_overview(cluster)?;
+        assert!(
+            !has_outage(&overview, "/port/"),
+            "a removed stand-in is an outage"
+        );
+        // Routers then have no route at all, as in a new cluster without stand-ins.
+        for function in [FUNCTION, CALLEE] {
+            cluster.run_command(&["function", "retire", function, "1", "--force"])?;
+        }
+        cluster.run_command(&["status", "--wait=1m"]).map(drop)
+    });
 }

@@ -6,7 +6,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use nearfield_membership::{QUORUM, REPLICA_COUNT};
+use nearfield_membership::{HEARTBEAT_INTERVAL, QUORUM, REPLICA_COUNT};
 use nearfield_transport::AdminError;
 use nearfield_wire::config::NodeConfig;
 use nearfield_wire::{NO_ROUTE_REASON, Role};
@@ -32,7 +32,7 @@ pub(crate) type StatusResponse<'a> = (&'a NodeConfig, Result<NodeStatus, AdminEr
 pub(crate) struct Overview {
     pub unix_ms: i64,
     pub outages: Vec<String>,
-    /// Describes each serving version whose runs fail. The cluster itself may be healthy.
+    /// Describes each serving version whose runs or calls fail. The cluster itself may be healthy.
     pub failing_versions: Vec<String>,
     /// PIT entries, over all routers.
     pub pending_entries: u64,
@@ -158,6 +158,17 @@ fn limit_per_function(records: &mut Vec<RequestRecord>, max_count: usize) {
     });
 }
 
+/// Returns whether compute nodes answer, and none of them has `function`.
+fn is_uninstalled(function: &str, responses: &[StatusResponse<'_>]) -> bool {
+    let mut nodes = (responses.iter())
+        .filter_map(|(_, response)| match &response.as_ref().ok()?.detail {
+            RoleStatus::Compute(compute) => Some(&compute.functions.versions),
+            _ => None,
+        })
+        .peekable();
+    nodes.peek().is_some() && nodes.flatten().all(|status| status.function != function)
+}
+
 fn list_copy_waits(
     responses: &[StatusResponse<'_>],
     controller: &ControllerStatus,
@@ -179,10 +190,27 @@ impl Overview {
         Self::with_min_record_age(responses, MIN_REPORTED_RECORD_AGE)
     }
 
+    /// `failures` are those of edge routers that no longer answer.
+    pub fn with_earlier_failures(
+        responses: &[StatusResponse<'_>],
+        failures: Vec<RequestRecord>,
+    ) -> Self {
+        Self::build(responses, MIN_REPORTED_RECORD_AGE, failures)
+    }
+
     /// `copy_waits` omits the jobs and cancellations that are younger than `min_record_age`.
     pub fn with_min_record_age(responses: &[StatusResponse<'_>], min_record_age: Duration) -> Self {
+        Self::build(responses, min_record_age, Vec::new())
+    }
+
+    fn build(
+        responses: &[StatusResponse<'_>],
+        min_record_age: Duration,
+        recent_failures: Vec<RequestRecord>,
+    ) -> Self {
         let mut overview = Self {
             unix_ms: read_unix_ms(),
+            recent_failures,
             ..Self::default()
         };
         for (node, response) in responses {
@@ -204,15 +232,18 @@ impl Overview {
         overview.leader = leaders
             .max_by_key(|(_, controller)| controller.map_version)
             .and_then(|(_, controller)| controller.leader.clone());
-        if let Some((_, controller)) =
-            controllers.max_by_key(|(is_leader, controller)| (controller.map_version, *is_leader))
-        {
-            overview.apply_cluster_map(controller);
+        let controller = controllers
+            .clone()
+            .max_by_key(|(is_leader, controller)| (controller.map_version, *is_leader))
+            .map(|(_, controller)| controller);
+        if let Some(controller) = controller {
+            overview.apply_cluster_map(controller, responses);
             overview.copy_waits = list_copy_waits(responses, controller, min_record_age);
         }
         overview
             .executions
             .sort_by_key(|execution| Reverse(execution.detail.elapsed_ms));
+        overview.add_failed_runs(responses);
         (overview.recent_failures).sort_by_key(|record| Reverse(record.unix_ms));
         limit_per_function(&mut overview.recent_failures, RECENT_FAILURES_PER_FUNCTION);
         overview.recent_failures.truncate(MAX_RECENT_FAILURE_COUNT);
@@ -221,8 +252,13 @@ impl Overview {
         let statuses = responses
             .iter()
             .filter_map(|(_, response)| response.as_ref().ok());
-        overview.versions = summarize_versions(statuses, &overview.function_versions);
+        let downtimes_ms = controllers.flat_map(|(_, controller)| &controller.downtimes_ms);
+        let downtime_ms = overview.find_shortest_downtime_ms(downtimes_ms);
+        overview.versions = summarize_versions(statuses, &overview.function_versions, downtime_ms);
         overview.failing_versions = list_failing_versions(&overview);
+        if let Some(controller) = controller {
+            (overview.failing_versions).extend_from_slice(&controller.missing_callees);
+        }
         overview.outages = list_outages(&overview);
         overview
     }
@@ -291,7 +327,44 @@ impl Overview {
         self.nodes.push(summary);
     }
 
-    fn apply_cluster_map(&mut self, controller: &ControllerStatus) {
+    /// Adds the failures that no edge router lists, such as those of submitted jobs.
+    fn add_failed_runs(&mut self, responses: &[StatusResponse<'_>]) {
+        let create_key = |record: &RequestRecord| {
+            (
+                record.function.clone(),
+                record.params_sha256.clone(),
+                record.code.clone(),
+            )
+        };
+        let listed = BTreeSet::from_iter(self.recent_failures.iter().map(create_key));
+        for (_, response) in responses {
+            if let Ok(RoleStatus::Compute(compute)) = response.as_ref().map(|status| &status.detail)
+            {
+                let records = compute.recent_failures.iter();
+                let unlisted = records.filter(|record| !listed.contains(&create_key(record)));
+                self.recent_failures.extend(unlisted.cloned());
+            }
+        }
+    }
+
+    /// Returns the least time for which any compute node that does not answer has run nothing.
+    fn find_shortest_downtime_ms<'a>(
+        &self,
+        downtimes_ms: impl Iterator<Item = (&'a String, &'a u64)>,
+    ) -> Option<u64> {
+        let nodes = self.nodes.iter();
+        let silent_nodes = nodes.filter(|node| node.state == NodeState::Unreachable);
+        let silent_names = BTreeSet::from_iter(silent_nodes.map(|node| &node.name));
+        let downtimes_ms = downtimes_ms.filter(|(name, _)| silent_names.contains(name));
+        let downtime_ms = downtimes_ms.map(|(_, downtime_ms)| *downtime_ms).min()?;
+        Some(downtime_ms.saturating_sub(HEARTBEAT_INTERVAL.as_millis() as u64))
+    }
+
+    fn apply_cluster_map(
+        &mut self,
+        controller: &ControllerStatus,
+        responses: &[StatusResponse<'_>],
+    ) {
         if self.map_problem.is_some() {
             return;
         }
@@ -313,6 +386,9 @@ impl Overview {
         self.shard_waits.clone_from(&controller.shard_waits);
         self.function_versions
             .extend(controller.function_versions.clone());
+        (self.function_versions).retain(|name, _| {
+            !controller.stand_ins.contains(name) || !is_uninstalled(name, responses)
+        });
         for node in &mut self.nodes {
             // Only the map shows that there is no function to which a router could have a route.
             if self.function_versions.is_empty() && node.reason.as_deref() == Some(NO_ROUTE_REASON)
