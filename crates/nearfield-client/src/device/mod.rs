@@ -33,9 +33,9 @@ use crate::{CallResult, Edge, MAX_EDGE_COUNT, Progress, Request, RequestStatus, 
 /// Calls expire up to twice this much early, so that one scan serves nearby expiries.
 const EXPIRY_MARGIN: Duration = Duration::from_micros(500);
 
-/// The downloads from one edge router that request bytes at once. Their windows fill a quarter of its
-/// default `max_device_queue_bytes`, past which it closes the connection.
-const MAX_PARALLEL_DOWNLOADS: usize = 16;
+/// The bytes that a device requests from one edge router at once. They fill a quarter of its default
+/// `max_device_queue_bytes`, past which it closes the connection.
+const MAX_REQUESTED_BYTES: u64 = 8 << 20;
 
 #[derive(Clone, Debug)]
 pub struct DeviceConfig {
@@ -142,7 +142,7 @@ impl Device {
             // The caller bounds memory by how many calls it makes; each result is at most 64 MiB.
             fetcher: Fetcher::new(u64::MAX, config.work_spawner)
                 .for_offers()
-                .with_max_link_transfer_count(MAX_PARALLEL_DOWNLOADS),
+                .with_max_link_bytes(MAX_REQUESTED_BYTES),
             uploads: Uploads::default(),
             events: VecDeque::new(),
             statuses: VecDeque::new(),
@@ -196,13 +196,7 @@ impl Device {
         if let Some(open) =
             (self.calls.get(&id)).and_then(|call| self.links.pool.get_connection(call.edge))
         {
-            let update = InterestUpdate {
-                token: id,
-                lifetime_ms: 0,
-                priority: Priority::Low,
-                flags: InterestFlags::ABANDONED,
-            };
-            LinkMessage::Update(update).send(open.face, out);
+            send_withdrawal(open.face, id, out);
         }
         self.remove_call(id, out);
     }
@@ -347,6 +341,17 @@ impl Device {
             self.finish_call(id, Err(Failure::new(code, message)), origin, out);
         }
     }
+}
+
+/// Tells the edge router on `face` that the call `id` needs neither its work nor its result.
+fn send_withdrawal(face: FaceId, id: u64, out: &mut impl Outbox) {
+    let update = InterestUpdate {
+        token: id,
+        lifetime_ms: 0,
+        priority: Priority::Low,
+        flags: InterestFlags::ABANDONED,
+    };
+    LinkMessage::Update(update).send(face, out);
 }
 
 impl Endpoint for Device {

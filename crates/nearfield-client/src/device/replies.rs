@@ -15,7 +15,7 @@ use nearfield_wire::{
 
 use super::call::{Call, Download, NOTICE_MARGIN};
 use super::connection::Connection;
-use super::{Device, Event, ReplyOrigin};
+use super::{Device, Event, ReplyOrigin, send_withdrawal};
 use crate::{CallResult, Progress, RequestStatus, VersionedStatus};
 
 /// Two reports of one advance place it at most about this far apart, as their transit times differ.
@@ -40,6 +40,11 @@ impl Device {
             Ok(Packet::Data(data)) => {
                 if let Some(id) = self.match_reply(now, source, data.token) {
                     self.handle_data(now, source, id, &data, out);
+                } else if let Content::Reference(_) = data.content
+                    && let Some(id) = decode_token(data.token)
+                    && !self.calls.contains_key(&id)
+                {
+                    send_withdrawal(source.face, id, out);
                 }
             }
             Ok(Packet::Nack(nack)) => {

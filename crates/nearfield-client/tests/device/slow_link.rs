@@ -73,3 +73,72 @@ fn call_outlasts_a_slow_frame_in_either_direction_and_fails_3_s_into_a_silence()
         assert_eq!(harness.take_reply().unwrap().0, Err(ErrorCode::Unavailable));
     }
 }
+
+/// Starts a call for each of `results`, and answers it with a reference.
+fn start_downloads(harness: &mut Harness, face: FaceId, results: &[&[u8]]) {
+    let interests = Vec::from_iter((0..results.len()).map(|id| {
+        harness.submit(id as u64, build_request());
+        harness.take_interest(face)
+    }));
+    for (interest, result) in interests.iter().zip(results) {
+        let data = Data {
+            content: Content::Reference(BlobReference::from_content(result)),
+            ..build_data(interest)
+        };
+        harness.send_data(face, data);
+    }
+}
+
+#[test]
+fn small_download_finishes_before_the_large_ones_that_precede_it() {
+    let (large_result, small_result) = (vec![7; 2 << 20], vec![7; 100_000]);
+    let mut results = vec![&large_result[..]; 40];
+    results.push(&small_result);
+    let (mut harness, face) = Harness::start();
+    start_downloads(&mut harness, face, &results);
+    let mut finished_ids = Vec::new();
+    while harness.device.get_pending_count() > 0 {
+        let mut segments = MemoryOutbox::default();
+        for frame in harness.out.take_frames(face) {
+            if let TransferMessage::Request(range) = parse_transfer(&frame) {
+                let content = Some(results[range.token as usize]);
+                serve_range(face, &range, content, &mut send_to(&mut segments));
+            }
+        }
+        let frames = segments.take_frames(face);
+        assert!((1..9 << 20).contains(&frames.iter().map(Vec::len).sum::<usize>()));
+        for segment in frames {
+            harness.send_frame(face, |frame| *frame = segment);
+        }
+        for event in harness.take_events() {
+            if let Event::Reply { id, reply, .. } = event {
+                assert!(reply.unwrap().content == results[id as usize]);
+                finished_ids.push(id);
+            }
+        }
+    }
+    assert_eq!(finished_ids[0], 40, "{finished_ids:?}");
+}
+
+#[test]
+fn short_downloads_start_together() {
+    let result = vec![7; 100_000];
+    let (mut harness, face) = Harness::start();
+    start_downloads(&mut harness, face, &[&result[..]; 70]);
+    assert_eq!(harness.out.take_frames(face).len(), 70);
+}
+
+#[test]
+fn releases_a_large_result_that_arrives_after_its_call_was_dropped() {
+    let (mut harness, face) = Harness::start();
+    harness.submit(1, build_request());
+    let interest = harness.take_interest(face);
+    harness.device.cancel(1, &mut harness.out);
+    let withdrawal = harness.out.take_frames(face);
+    let data = Data {
+        content: Content::Reference(BlobReference::from_content(&[7; 100_000])),
+        ..build_data(&interest)
+    };
+    harness.send_data(face, data);
+    assert_eq!(harness.out.take_frames(face), withdrawal);
+}

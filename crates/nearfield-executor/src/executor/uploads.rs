@@ -2,6 +2,8 @@
 //!
 //! An upload holds neither a slot nor a claim.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use nearfield_replication::{Storage, UploadEvent};
 use nearfield_wire::transfer::{FetchEvent, send_to};
@@ -14,6 +16,9 @@ use crate::job::{Job, Phase, UploadStep, Work};
 use crate::reply::Reply;
 use crate::task::{Task, TaskKind, TaskValue};
 use crate::{Action, TaskOutput};
+
+/// Other nodes do not wait for an upload whose mean time for a segment is longer, which is 2 Mbit/s.
+const MAX_AWAITED_SEGMENT_TIME: Duration = Duration::from_millis(250);
 
 impl<S: Storage> Executor<S> {
     /// The driver has carried out an [`Action::RunTask`].
@@ -287,6 +292,8 @@ impl<S: Storage> Executor<S> {
 
     fn record_fetch_advance(&mut self, now: Time, key: Key) {
         self.jobs.get_job_mut(key).record_advance(now, None);
-        self.engine.report_upload_progress(now, key);
+        if self.inputs.fetcher.estimate_segment_time(now, &key) < Some(MAX_AWAITED_SEGMENT_TIME) {
+            self.engine.report_upload_progress(now, key);
+        }
     }
 }

@@ -129,7 +129,8 @@ impl InputStore {
     pub fn new(settings: &ComputeSettings, spawner: Option<WorkSpawner>) -> Self {
         Self {
             fetcher: Fetcher::new(settings.input_memory_bytes, spawner)
-                .with_first_transfer_id(FIRST_INPUT_TRANSFER_ID),
+                .with_first_transfer_id(FIRST_INPUT_TRANSFER_ID)
+                .with_source_sampling(),
             cache: create_blob_cache(settings.blob_cache_bytes),
             budget: MemoryBudget::new(settings.input_memory_bytes),
         }

@@ -66,7 +66,7 @@ pub struct Host {
     pub upload_count: usize,
     /// The devices answer only in `serve_range_requests`.
     pub are_uploads_paused: bool,
-    range_requests: Vec<RangeRequest>,
+    pub range_requests: Vec<RangeRequest>,
     /// What the router and the controller are about to send, each with its source.
     scripted_frames: Vec<(usize, Vec<u8>)>,
 }

@@ -1,5 +1,6 @@
 //! The election of the one node that pulls the inputs of a request that several zones have sent.
 
+use nearfield_wire::link::{LinkMessage, TransferMessage};
 use nearfield_wire::transfer::{SEGMENT_BYTES, WINDOW_BYTES};
 use nearfield_wire::{BlobReference, ErrorCode, Identity, InterestFlags, compute_sha256};
 
@@ -200,6 +201,22 @@ fn one_zone_takes_over_a_stalled_upload_for_every_waiter() {
     serve_windows(&mut cluster, &[1, 2], WINDOW_COUNT - 1);
     assert_single_run(&mut cluster, &tokens);
     assert_eq!(list_pullers(&cluster).len(), 2);
+}
+
+#[test]
+fn one_zone_takes_over_an_upload_that_is_queued_on_a_slow_link() {
+    let (mut cluster, identity) = create_cluster();
+    let tokens = send_interests(&mut cluster, &identity);
+    let transfer = cluster.hosts[0].range_requests[0].transfer;
+    for _ in 0..7 {
+        cluster.hosts[0].push_frame(ROUTER, |buffer| {
+            LinkMessage::Transfer(TransferMessage::Queued { transfer }).encode(buffer)
+        });
+        cluster.advance_time(250);
+    }
+    assert_eq!(list_pullers(&cluster).len(), 2);
+    serve_windows(&mut cluster, &[1, 2], WINDOW_COUNT);
+    assert_single_run(&mut cluster, &tokens);
 }
 
 #[test]

@@ -2,13 +2,13 @@
 //!
 //! A transfer is bound to one waiter, and its segments pass through as they arrive. When that
 //! waiter leaves or lacks the blob, the router interrupts the transfer, and binds the fetcher's
-//! next one to another waiter.
+//! next one to another waiter. A slow transfer moves to a faster waiter without the fetcher's knowledge.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use nearfield_wire::limits::PROGRESS_INTERVAL;
 use nearfield_wire::link::{CloseReason, RangeRequest, Segment, TransferMessage};
-use nearfield_wire::transfer::{WINDOW_BYTES, send_to, serve_range};
+use nearfield_wire::transfer::{SourceSampler, WINDOW_BYTES, send_to, serve_range};
 use nearfield_wire::{Capabilities, FaceId, Outbox, Sha256Digest, Time};
 
 use super::cache::BlobCache;
@@ -17,6 +17,7 @@ use crate::table::entry_id::EntryId;
 use crate::table::face::FaceTable;
 use crate::table::inputs::BlobSearch;
 use crate::table::pit::Pit;
+use crate::table::waiter::Waiter;
 
 /// Separates relay identifiers from those of the router's own result fetches, which count from 1.
 const RELAY_ID_FLAG: u64 = 1 << 62;
@@ -38,6 +39,8 @@ struct Relay {
     reported_at: Time,
     /// The fetcher has closed the transfer as stalled, and its next one may resume the relay.
     is_stalled: bool,
+    /// Earlier bytes of the fetcher's transfer came from another source.
+    has_moved: bool,
 }
 
 impl Relay {
@@ -48,6 +51,17 @@ impl Relay {
         if capabilities.is_some_and(|set| set.contains(Capabilities::QUEUED_TRANSFERS)) {
             send_to(out)(face, TransferMessage::Queued { transfer });
         }
+    }
+
+    /// Returns the request for the bytes that the source owes, if there are any.
+    fn create_owed_request(&self, transfer: u64) -> Option<RangeRequest> {
+        (self.next_offset < self.requested_end).then(|| RangeRequest {
+            transfer,
+            token: self.source.1,
+            digest: self.digest,
+            offset: self.next_offset,
+            length: (self.requested_end - self.next_offset) as u32,
+        })
     }
 
     fn penalize_source(&self, pit: &mut Pit, amount: u32) {
@@ -71,6 +85,8 @@ pub struct BlobRelay {
     by_upstream: BTreeMap<(FaceId, u64), u64>,
     /// Each relay's source face and key.
     by_source: BTreeSet<(FaceId, u64)>,
+    /// The entry of each pending sample, by its source's face and its transfer identifier.
+    samples: BTreeMap<(FaceId, u64), EntryId>,
     created_count: u64,
 }
 
@@ -81,12 +97,13 @@ impl BlobRelay {
             relays: BTreeMap::new(),
             by_upstream: BTreeMap::new(),
             by_source: BTreeSet::new(),
+            samples: BTreeMap::new(),
             created_count: 0,
         }
     }
 
     pub fn get_count(&self) -> usize {
-        self.relays.len()
+        self.relays.len() + self.samples.len()
     }
 
     /// `entry` is the one that `request` names, if the next hop behind `face` owes it a reply.
@@ -169,14 +186,15 @@ impl BlobRelay {
             .get_mut(&relay_id)
             .filter(|relay| relay.source.0 == face)
         else {
-            return false;
+            return self.handle_sample_response(now, pit, face, &message, out);
         };
         match message {
             _ if relay.is_stalled => {
                 self.remove_relay(pit, relay_id, CloseReason::Stalled, out);
             }
             TransferMessage::Queued { .. } if !is_device(faces, face) => {
-                relay.report_queued(now, faces, out)
+                relay.report_queued(now, faces, out);
+                self.find_faster_source(now, pit, relay_id, 0, out);
             }
             TransferMessage::Segment(segment)
                 if segment.bytes.len().max(1) <= relay.credit_bytes as usize =>
@@ -197,6 +215,7 @@ impl BlobRelay {
                         ..segment
                     }),
                 );
+                self.find_faster_source(now, pit, relay_id, segment.bytes.len(), out);
             }
             TransferMessage::Interrupted { .. } => self.interrupt_relay(pit, relay_id, out),
             _ => {
@@ -212,11 +231,12 @@ impl BlobRelay {
     pub fn report_queued_transfers(
         &mut self,
         now: Time,
+        pit: &mut Pit,
         faces: &FaceTable,
         face: FaceId,
         out: &mut impl Outbox,
     ) -> bool {
-        let mut has_reported = false;
+        let mut reported_ids = Vec::new();
         for (_, relay_id) in self.by_source.range((face, 0)..=(face, u64::MAX)) {
             let relay = self
                 .relays
@@ -227,10 +247,95 @@ impl BlobRelay {
                 && relay.reported_at + PROGRESS_INTERVAL <= now
             {
                 relay.report_queued(now, faces, out);
-                has_reported = true;
+                reported_ids.push(*relay_id);
             }
         }
-        has_reported
+        for &relay_id in &reported_ids {
+            self.find_faster_source(now, pit, relay_id, 0, out);
+        }
+        !reported_ids.is_empty()
+    }
+
+    /// The relay's source has sent `segment_length` bytes, or has them queued. Ends the relay if a waiter
+    /// has brought the whole blob, and otherwise samples another waiter if the upload is slow.
+    fn find_faster_source(
+        &mut self,
+        now: Time,
+        pit: &mut Pit,
+        relay_id: u64,
+        segment_length: usize,
+        out: &mut impl Outbox,
+    ) {
+        let relay = self.relays[&relay_id];
+        let entry = pit.get_mut(relay.entry);
+        let inputs = &mut entry.ensure_extension().inputs;
+        if let Some(upload) = inputs.uploads.get(&relay.digest) {
+            let (face, transfer) = relay.upstream;
+            if let Some(request) = relay.create_owed_request(transfer) {
+                serve_range(face, &request, Some(&upload.content), &mut send_to(out));
+            }
+            self.remove_relay(pit, relay_id, CloseReason::Finished, out);
+            return;
+        }
+        let mut sampler = inputs.sampler.take().expect("a relay has a sampler");
+        sampler.record_segment(segment_length);
+        let waiters = entry.iter_waiters().filter(|waiter| waiter.is_interested());
+        if let Some(source) = sampler.select_candidate(now, waiters.filter_map(Waiter::get_link)) {
+            self.close_sample(&mut sampler, out);
+            let transfer = self.allocate_id();
+            sampler.request_sample(now, source, (transfer, relay.digest), &mut send_to(out));
+            self.samples.insert((source.0, transfer), relay.entry);
+        }
+        entry.ensure_extension().inputs.sampler = Some(sampler);
+    }
+
+    pub fn close_sample(&mut self, sampler: &mut SourceSampler<FaceId>, out: &mut impl Outbox) {
+        if let Some(closed) = sampler.close_sample(&mut send_to(out)) {
+            self.samples.remove(&closed);
+        }
+    }
+
+    /// Returns false if `message` belongs to no sample.
+    fn handle_sample_response(
+        &mut self,
+        now: Time,
+        pit: &mut Pit,
+        face: FaceId,
+        message: &TransferMessage<'_>,
+        out: &mut impl Outbox,
+    ) -> bool {
+        let Some(&id) = self.samples.get(&(face, message.get_transfer())) else {
+            return false;
+        };
+        if matches!(message, TransferMessage::Queued { .. }) {
+            return true;
+        }
+        let inputs = &mut pit.get_mut(id).ensure_extension().inputs;
+        let sampler = inputs.sampler.as_mut().expect("a sample has a sampler");
+        let faster_source = sampler.evaluate_sample(now, message);
+        self.close_sample(sampler, out);
+        let Some(source) = faster_source else {
+            return true;
+        };
+        for relay_id in inputs.relay_ids.clone() {
+            let relay = self.relays[&relay_id];
+            if !relay.is_stalled
+                && relay.source != source
+                && pit.get(id).select_blob_source(&relay.digest) == Some(source)
+            {
+                self.remove_relay(pit, relay_id, CloseReason::Finished, out);
+                let relay = Relay {
+                    source,
+                    has_moved: true,
+                    ..relay
+                };
+                let relay_id = self.insert_relay(now, pit, relay);
+                if let Some(request) = relay.create_owed_request(relay_id) {
+                    send_to(out)(source.0, TransferMessage::Request(request));
+                }
+            }
+        }
+        true
     }
 
     pub fn close_transfer(
@@ -253,6 +358,11 @@ impl BlobRelay {
         let is_device = is_device(faces, relay.source.0);
         relay.is_stalled = is_device && reason == CloseReason::Stalled;
         let relay = *relay;
+        // The invalid bytes may have come from the earlier source.
+        let reason = match reason {
+            CloseReason::Corrupt if relay.has_moved => CloseReason::Finished,
+            reason => reason,
+        };
         if !relay.is_stalled {
             self.remove_relay(pit, relay_id, reason, out);
         }
@@ -321,27 +431,37 @@ impl BlobRelay {
             }
             self.remove_relay(pit, relay_id, CloseReason::Stalled, out);
         }
-        let extension = pit.get_mut(id).ensure_extension();
+        let relay = Relay {
+            entry: id,
+            digest,
+            upstream,
+            source,
+            credit_bytes: 0,
+            next_offset: request.offset,
+            requested_end: request.offset,
+            reported_at: now,
+            is_stalled: false,
+            has_moved: false,
+        };
+        Some(self.insert_relay(now, pit, relay))
+    }
+
+    fn insert_relay(&mut self, now: Time, pit: &mut Pit, relay: Relay) -> u64 {
+        let relay_id = self.allocate_id();
+        let inputs = &mut pit.get_mut(relay.entry).ensure_extension().inputs;
+        inputs.relay_ids.push(relay_id);
+        (inputs.sampler)
+            .get_or_insert_with(|| SourceSampler::new(now, relay.source).into())
+            .record_source(now, relay.source);
+        self.relays.insert(relay_id, relay);
+        self.by_upstream.insert(relay.upstream, relay_id);
+        self.by_source.insert((relay.source.0, relay_id));
+        relay_id
+    }
+
+    fn allocate_id(&mut self) -> u64 {
         self.created_count += 1;
-        let relay_id = RELAY_ID_FLAG | self.created_count;
-        extension.inputs.relay_ids.push(relay_id);
-        self.relays.insert(
-            relay_id,
-            Relay {
-                entry: id,
-                digest,
-                upstream,
-                source,
-                credit_bytes: 0,
-                next_offset: request.offset,
-                requested_end: request.offset,
-                reported_at: now,
-                is_stalled: false,
-            },
-        );
-        self.by_upstream.insert(upstream, relay_id);
-        self.by_source.insert((source.0, relay_id));
-        Some(relay_id)
+        RELAY_ID_FLAG | self.created_count
     }
 
     /// Binds a stalled relay to the transfer `upstream`, if `request` asks for all that its device owes.

@@ -254,6 +254,9 @@ impl<O: Observer> Forwarder<O> {
             for relay_id in extension.inputs.relay_ids {
                 (self.blob_relay).interrupt_relay(&mut self.pit, relay_id, out);
             }
+            if let Some(mut sampler) = extension.inputs.sampler {
+                self.blob_relay.close_sample(&mut sampler, out);
+            }
             for (digest, upload) in extension.inputs.uploads {
                 self.faces.release_usage(&upload.owner, upload.get_usage());
                 uploads.push((digest, upload.content));

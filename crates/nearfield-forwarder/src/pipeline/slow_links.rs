@@ -27,7 +27,7 @@ impl<O: Observer> Forwarder<O> {
             return;
         }
         let has_queued_upload =
-            (self.blob_relay).report_queued_transfers(now, &self.faces, id, out);
+            (self.blob_relay).report_queued_transfers(now, &mut self.pit, &self.faces, id, out);
         if activity == LinkActivity::Segment && !has_queued_upload {
             return;
         }

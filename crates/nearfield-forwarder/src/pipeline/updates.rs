@@ -21,6 +21,11 @@ impl<O: Observer> Forwarder<O> {
         update: InterestUpdate,
         out: &mut impl Outbox,
     ) {
+        if let Some(id) = face.id.filter(|_| face.is_device())
+            && update.flags.contains(InterestFlags::ABANDONED)
+        {
+            self.replier.offers.remove_offers(id, update.token);
+        }
         let Some(id) = face.find_request(update.token) else {
             return;
         };

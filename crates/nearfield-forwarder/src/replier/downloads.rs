@@ -112,6 +112,10 @@ impl<O: Observer> Replier<O> {
         (sha256, content, trace): (&Sha256Digest, &Bytes, Trace<'_>),
         out: &mut impl Outbox,
     ) {
+        if !waiter.is_interested() {
+            let reply = Reply::Result(ResultContent::Large(sha256, content), trace);
+            return self.write_reply(now, waiter, request, reply, out);
+        }
         let table = &mut self.downloads;
         table.schedule_sweep(now + SWEEP_INTERVAL);
         let group = table.groups.entry(*sha256).or_insert_with(|| Group {

@@ -401,7 +401,10 @@ impl Entry {
             (get_penalty(link), stall_count)
         };
         let links = || self.iter_waiters().filter_map(Waiter::get_link);
-        links()
+        let fastest_link = inputs.and_then(|inputs| inputs.sampler.as_ref()?.get_fastest_source());
+        (fastest_link.filter(|&fastest| links().any(|link| link == fastest)))
+            .into_iter()
+            .chain(links())
             .find(|link| get_rank(link) == (None, None))
             .or_else(|| {
                 links()

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use bytes::Bytes;
+use nearfield_wire::transfer::SourceSampler;
 use nearfield_wire::{FaceId, Sha256Digest};
 
 use super::face::{Face, Usage};
@@ -24,6 +25,8 @@ pub struct InputState {
     /// How often each waiter's link has stalled, on any blob.
     pub stall_counts: BTreeMap<(FaceId, u64), u32>,
     pub relay_ids: Vec<u64>,
+    /// Present from the first relay.
+    pub sampler: Option<Box<SourceSampler<FaceId>>>,
 }
 
 #[derive(Debug)]

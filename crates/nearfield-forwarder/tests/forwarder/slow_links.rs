@@ -1,7 +1,11 @@
 //! Transfers of a device whose link is slow.
 
-use nearfield_wire::link::LinkMessage;
-use nearfield_wire::{Endpoint, ErrorCode};
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use nearfield_wire::link::{InterestUpdate, LinkMessage};
+use nearfield_wire::transfer::{SEGMENT_BYTES, send_to, serve_range};
+use nearfield_wire::{Endpoint, ErrorCode, FaceId, InterestFlags, MemoryOutbox, Priority};
 
 use crate::blobs::{create_content, start_upload};
 use crate::large_results::send_large_result;
@@ -26,7 +30,8 @@ fn upload_stays_with_a_slow_device_and_moves_1_s_into_its_silence() {
         report_slow_frame(&mut network, devices[0]);
         assert!(download.poll_result(&mut network).is_none());
     }
-    assert_eq!(network.take_range_requests(devices[1]), []);
+    let (_, sample) = expect_one(network.take_range_requests(devices[1]));
+    assert_eq!(sample.length as usize, SEGMENT_BYTES);
 
     let silence_start = network.now;
     let result = download.wait_for_result(&mut network, |network| {
@@ -122,4 +127,142 @@ fn results_of_a_slow_stock_client_leave_memory_for_another() {
         [Ok(_), Err(ErrorCode::Busy), Ok(_), Ok(_)]
     ));
     network.assert_tables_empty();
+}
+
+/// A device that sends one segment in every `segment_ms`.
+struct Uplink {
+    device: NodeId,
+    segment_ms: u64,
+    frames: VecDeque<(FaceId, Vec<u8>)>,
+    elapsed_ms: u64,
+    requested_bytes: usize,
+}
+
+impl Uplink {
+    fn new(device: NodeId, segment_ms: u64) -> Self {
+        Self {
+            device,
+            segment_ms,
+            frames: VecDeque::new(),
+            elapsed_ms: 0,
+            requested_bytes: 0,
+        }
+    }
+
+    /// Sends what the link carries in the 5 ms between two polls of a download.
+    fn send_segments(&mut self, network: &mut Network, blob: &Bytes) {
+        for (face, request) in network.take_range_requests(self.device) {
+            let mut out = MemoryOutbox::default();
+            serve_range(face, &request, Some(blob), &mut send_to(&mut out));
+            self.frames.extend(out.frames);
+            self.requested_bytes += request.length as usize;
+        }
+        if self.frames.is_empty() {
+            return;
+        }
+        self.elapsed_ms = (self.elapsed_ms + 5) % self.segment_ms;
+        if let Some((face, frame)) = self.frames.pop_front_if(|_| self.elapsed_ms == 0) {
+            network.send_frame(face, |buffer| buffer.extend(frame));
+        } else {
+            report_slow_frame(network, self.device);
+        }
+    }
+}
+
+/// Returns the duration of an upload in milliseconds, and the bytes that each device was asked for.
+/// Devices with even indexes share one edge router, and the rest another.
+fn run_upload(blob: &Bytes, segment_times_ms: &[u64]) -> (u128, Vec<usize>) {
+    let (mut network, devices, job, mut download) = start_upload(segment_times_ms.len(), blob);
+    let uplinks = devices.iter().zip(segment_times_ms);
+    let mut uplinks = Vec::from_iter(uplinks.map(|(&device, &time)| Uplink::new(device, time)));
+    let start = network.now;
+    let result = download.wait_for_result(&mut network, |network| {
+        network.send_progress(&job, 0);
+        (uplinks.iter_mut()).for_each(|uplink| uplink.send_segments(network, blob));
+    });
+    assert!(result.as_ref() == Ok(blob));
+    let duration_ms = (network.now - start).as_millis();
+    network.send_result(&job);
+    network.assert_tables_empty();
+    let byte_counts = uplinks.iter().map(|uplink| uplink.requested_bytes);
+    (duration_ms, byte_counts.collect())
+}
+
+#[test]
+fn upload_moves_from_a_slow_device_to_a_fast_one_at_either_edge_router() {
+    let blob = create_content(3_000_000);
+    for slow_ms in [200, 2000] {
+        for segment_times_ms in [&[slow_ms, 5][..], &[slow_ms, slow_ms, 5]] {
+            let (duration_ms, _) = run_upload(&blob, segment_times_ms);
+            assert!(duration_ms < 1600, "{segment_times_ms:?}: {duration_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn slow_upload_costs_devices_that_are_no_faster_one_segment_each() {
+    let blob = create_content(1_000_000);
+    let (_, byte_counts) = run_upload(&blob, &[500, 500, 5000]);
+    assert_eq!(byte_counts, [blob.len(), SEGMENT_BYTES, SEGMENT_BYTES]);
+}
+
+#[test]
+fn slow_upload_ends_when_an_http_call_brings_its_blob() {
+    let blob = create_content(3_000_000);
+    let (mut network, devices, job, mut download) = start_upload(1, &blob);
+    let mut uplink = Uplink::new(devices[0], 200);
+    for _ in 0..100 {
+        uplink.send_segments(&mut network, &blob);
+        assert!(download.poll_result(&mut network).is_none());
+    }
+    let edge = network.out.get_peer(network.list_faces(devices[0])[0]);
+    network.submit_local(edge, &encode_params(1), std::slice::from_ref(&blob));
+    let start = network.now;
+    let result = download.wait_for_result(&mut network, |network| {
+        network.send_progress(&job, 0);
+        uplink.send_segments(network, &blob)
+    });
+    assert!(result == Ok(blob));
+    assert!((network.now - start).as_millis() < 400);
+}
+
+#[test]
+fn valid_copy_of_a_fast_device_survives_the_corrupt_start_of_a_slow_one() {
+    let blob = create_content(1_000_000);
+    let corrupt_blob = Bytes::from(vec![0; blob.len()]);
+    let (mut network, devices, job, mut download) = start_upload(3, &blob);
+    let mut slow_uplink = Uplink::new(devices[0], 200);
+    let result = download.wait_for_result(&mut network, |network| {
+        network.send_progress(&job, 0);
+        slow_uplink.send_segments(network, &corrupt_blob);
+        network.serve_content(devices[1], None);
+        network.serve_content(devices[2], Some(&blob));
+    });
+    assert!(result == Ok(blob));
+}
+
+#[test]
+fn result_of_a_dropped_call_is_not_held() {
+    for is_dropped_before_result in [false, true] {
+        let (mut network, zone) = create_zone(1, 1);
+        let job = network.start_job(&zone, &Call::new(1));
+        let drop_call = |network: &mut Network| {
+            let update = InterestUpdate {
+                token: 1,
+                lifetime_ms: 0,
+                priority: Priority::Low,
+                flags: InterestFlags::ABANDONED,
+            };
+            let face = network.list_faces(zone.devices[0])[0];
+            network.send_frame(face, |frame| LinkMessage::Update(update).encode(frame));
+        };
+        if is_dropped_before_result {
+            drop_call(&mut network);
+        }
+        send_large_result(&mut network, &job, &create_content(100_000));
+        if !is_dropped_before_result {
+            drop_call(&mut network);
+        }
+        assert_eq!(network.get_statistics(zone.edges[0]).transfer_bytes, 0);
+    }
 }

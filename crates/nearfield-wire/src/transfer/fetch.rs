@@ -46,8 +46,10 @@ pub(crate) struct Transfer<L> {
     /// The buffer's length when the transfer began. Earlier bytes came from other transfers.
     pub start_offset: u64,
     pub last_activity: Time,
-    /// It requests nothing until an earlier transfer on `link` ends.
-    pub is_deferred: bool,
+    /// It waits for its turn to request bytes on `link`.
+    pub is_queued: bool,
+    /// The outstanding bytes that count against the limit of `link`.
+    pub charged_bytes: u64,
 }
 
 #[derive(Debug)]
@@ -71,7 +73,7 @@ pub(crate) struct Fetch<L> {
     assembly: Option<Assembly>,
 }
 
-impl<L: Copy> Fetch<L> {
+impl<L: Copy + Eq> Fetch<L> {
     pub fn new(now: Time, max_length: u64, sources: VecDeque<(L, u64)>) -> Self {
         Self {
             max_length,
@@ -119,7 +121,6 @@ impl<L: Copy> Fetch<L> {
             .clamp(REFILL_BYTES, self.window_bytes);
         let length = (self.total_length).unwrap_or(self.max_length.max(WINDOW_BYTES.into()));
         if let Some(transfer) = self.transfer
-            && !transfer.is_deferred
             && let Some(range) =
                 (self.window).poll_range(window_bytes.into(), REFILL_BYTES.into(), length)
         {
@@ -134,6 +135,22 @@ impl<L: Copy> Fetch<L> {
                 send(transfer.link, TransferMessage::Request(request));
             }
         }
+    }
+
+    /// Replaces the transfer's part of `link_bytes` with the bytes that its source still owes.
+    pub fn update_charge(&mut self, link_bytes: &mut u64) {
+        let remaining_bytes = self.max_length - self.get_received_length();
+        let owed_bytes = self.window.get_outstanding_length().min(remaining_bytes);
+        if let Some(transfer) = &mut self.transfer {
+            *link_bytes += owed_bytes;
+            *link_bytes -= std::mem::replace(&mut transfer.charged_bytes, owed_bytes);
+        }
+    }
+
+    /// Makes `source` the next one to try. Returns false if it is not among the candidates.
+    pub fn try_prefer_source(&mut self, source: (L, u64)) -> bool {
+        let index = self.sources.iter().position(|other| *other == source);
+        (index.inspect(|&index| self.sources.swap(0, index))).is_some()
     }
 
     /// Whether `segment` was requested and continues the buffer.

@@ -51,8 +51,8 @@ pub fn serve_range<L: Copy>(
 /// Large results that requesters have been told about and have not finished pulling.
 ///
 /// An offer is made to one Interest on one link, so a peer can pull only the results that it was
-/// sent. It ends when its last byte has been served, when its link closes, or after a few seconds
-/// without a request or a [renewal](Offers::renew_offers).
+/// sent. It ends when its last byte has been served, when its call is dropped or its link closes, or
+/// after a few seconds without a request or a [renewal](Offers::renew_offers).
 #[derive(Debug)]
 pub struct Offers<L> {
     offers: BTreeMap<OfferKey<L>, Offer>,
@@ -185,6 +185,14 @@ impl<L: Copy + Ord> Offers<L> {
             if now < offer.reader.deadline {
                 offer.expiry = now + IDLE_TIMEOUT;
             }
+        }
+    }
+
+    /// Ends the offers to the Interest with `token` on `link`, whose sender has withdrawn from it.
+    pub fn remove_offers(&mut self, link: L, token: u64) {
+        let keys = (link, token, [0; 32])..=(link, token, [u8::MAX; 32]);
+        while let Some((&key, _)) = self.offers.range(keys.clone()).next() {
+            self.remove(key);
         }
     }
 

@@ -133,3 +133,26 @@ async fn single_upload_finishes_at_300_kilobits_per_second() {
 async fn single_download_finishes_at_100_kilobits_per_second() {
     assert_downloads_finish(100_000, 1).await;
 }
+
+/// The slow device alone would need 670 s, far beyond the calls' deadline.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn fast_device_takes_over_the_upload_of_a_slow_one() -> Result<()> {
+    for (zone_count, fast_edge) in [(1, "edge-0"), (1, "edge-1"), (3, "edge-1")] {
+        let cluster = start_cluster(zone_count)?;
+        let byte_count = Arc::<AtomicUsize>::default();
+        let edge_address = cluster.get_node("edge-0")?.ndn_address;
+        let slow_address = start_proxy(edge_address, 400_000, byte_count.clone())?;
+        let slow_client = Client::new(ClientConfig::from_addresses([slow_address]))?;
+        let fast_address = cluster.get_node(fast_edge)?.ndn_address;
+        let fast_client = Client::new(ClientConfig::from_addresses([fast_address]))?;
+        let request = create_upload([0], 32 << 20).with_deadline(SETUP_TIMEOUT);
+        let slow_request = request.clone();
+        let slow_call = tokio::spawn(async move { slow_client.call(slow_request).await });
+        wait_until("the slow device uploads", SETUP_TIMEOUT, || {
+            Ok(byte_count.load(Ordering::Relaxed) > BUFFER_BYTES)
+        })?;
+        let result = fast_client.call(request).await?;
+        assert_eq!(slow_call.await??.content, result.content);
+    }
+    Ok(())
+}

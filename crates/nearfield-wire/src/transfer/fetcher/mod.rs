@@ -1,5 +1,6 @@
 //! The pulling side of a transfer.
 
+mod samples;
 mod segments;
 mod transfers;
 
@@ -9,10 +10,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use self::transfers::RequestQueue;
 use crate::limits::{MAX_BLOB_BYTES, PROGRESS_INTERVAL};
 use crate::link::{CloseReason, TransferMessage};
 use crate::transfer::fetch::{Fetch, FetchError};
-use crate::transfer::{IDLE_TIMEOUT, MemoryShares, STALL_TIMEOUT, WorkSpawner};
+use crate::transfer::{IDLE_TIMEOUT, MemoryShares, STALL_TIMEOUT, SourceSampler, WorkSpawner};
 use crate::{Sha256Digest, Time};
 
 /// How often fetches are checked for a stall.
@@ -59,7 +61,13 @@ pub struct Fetcher<L, K> {
     spawner: Option<WorkSpawner>,
     restarts_stalled_transfers: bool,
     max_discard_count: u32,
-    max_link_transfer_count: Option<usize>,
+    max_link_bytes: Option<u64>,
+    /// Only with `max_link_bytes`, and for links that have requests.
+    request_queues: BTreeMap<L, RequestQueue>,
+    samples_sources: bool,
+    samplers: BTreeMap<K, SourceSampler<L>>,
+    /// The owner of each pending sample, by link and transfer identifier.
+    samples: BTreeMap<(L, u64), K>,
 }
 
 impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
@@ -78,7 +86,11 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
             spawner,
             restarts_stalled_transfers: true,
             max_discard_count: DEFAULT_MAX_DISCARD_COUNT,
-            max_link_transfer_count: None,
+            max_link_bytes: None,
+            request_queues: BTreeMap::new(),
+            samples_sources: false,
+            samplers: BTreeMap::new(),
+            samples: BTreeMap::new(),
         }
     }
 
@@ -95,10 +107,10 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
         self
     }
 
-    /// Lets only the `count` oldest transfers on each link request bytes, which bounds the source's
-    /// send queue. The others stall unless the owner calls [`Fetcher::record_link_activity`].
-    pub fn with_max_link_transfer_count(mut self, count: usize) -> Self {
-        self.max_link_transfer_count = Some(count);
+    /// Makes a link's transfers request in turn once `byte_count` bytes are outstanding on it, which bounds
+    /// the source's send queue. Waiting ones stall unless the owner calls [`Fetcher::record_link_activity`].
+    pub fn with_max_link_bytes(mut self, byte_count: u64) -> Self {
+        self.max_link_bytes = Some(byte_count);
         self
     }
 
@@ -123,11 +135,15 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
         if self.fetches.contains_key(&id) {
             return;
         }
-        let fetch = Fetch::new(
+        let mut fetch = Fetch::new(
             now,
             max_length.min(MAX_BLOB_BYTES as u64),
             sources.into_iter().collect(),
         );
+        if let Some(source) = (self.samplers.get(&id.0)).and_then(SourceSampler::get_fastest_source)
+        {
+            fetch.try_prefer_source(source);
+        }
         self.fetches.insert(id.clone(), fetch);
         self.schedule_sweep(now + STALL_TIMEOUT);
         self.open_transfer(now, &id, send);
@@ -149,9 +165,8 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
         send: &mut impl FnMut(L, TransferMessage<'_>),
     ) {
         for id in self.list_fetches(key) {
-            let fetch = self.get_fetch(&id);
-            fetch.window_bytes += extra_bytes;
-            fetch.send_requests(id.1, send);
+            self.get_fetch(&id).window_bytes += extra_bytes;
+            self.request_ranges(&id, send);
         }
     }
 
@@ -196,18 +211,22 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
         send: &mut impl FnMut(L, TransferMessage<'_>),
     ) {
         let Some(id) = self.transfers.get(&(link, message.get_transfer())).cloned() else {
-            return;
+            return self.handle_sample_response(now, link, message, send);
         };
         match message {
             _ if self.get_fetch(&id).is_fully_received() => {}
-            TransferMessage::Segment(segment) => self.handle_segment(now, id, segment, send),
+            TransferMessage::Segment(segment) => {
+                self.sample_source(now, &id, segment.bytes.len(), send);
+                self.handle_segment(now, id, segment, send)
+            }
             TransferMessage::Queued { .. } => {
+                self.sample_source(now, &id, 0, send);
                 self.get_fetch(&id).record_activity(now);
                 self.events.push_back(FetchEvent::Advanced { key: id.0 });
             }
             TransferMessage::Missing { .. } => {
                 self.take_transfer(&id);
-                self.start_deferred_transfer(link, send);
+                self.send_queued_requests(link, send);
                 let fetch = self.get_fetch(&id);
                 if fetch.sources.is_empty() {
                     let error = fetch.final_error;
@@ -258,6 +277,7 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
             self.take_transfer(&id);
             self.open_transfer(now, &id, send);
         }
+        self.request_queues.remove(&link);
     }
 
     /// Continues fetches that waited for their assembly, moves stalled transfers and fails idle
@@ -341,6 +361,9 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
         self.close_transfer(id, CloseReason::Finished, send);
         self.release_memory(id);
         self.fetches.remove(id);
+        if self.samples_sources && self.list_fetches(&id.0).is_empty() {
+            self.remove_sampler(&id.0, send);
+        }
     }
 
     fn get_fetch(&mut self, id: &(K, Sha256Digest)) -> &mut Fetch<L> {

@@ -92,7 +92,7 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
             None if fetch.is_waiting_for_assembly() => {
                 self.schedule_sweep(now + ASSEMBLY_POLL_INTERVAL)
             }
-            None => fetch.send_requests(id.1, send),
+            None => self.request_ranges(&id, send),
         }
     }
 

@@ -1,9 +1,19 @@
 //! Opens and closes a fetch's transfers, each to one source.
 
+use std::collections::VecDeque;
+
 use super::Fetcher;
 use crate::link::{CloseReason, TransferMessage};
 use crate::transfer::fetch::Transfer;
 use crate::{Sha256Digest, Time};
+
+/// The transfers that wait for their turn to request bytes on one link.
+#[derive(Debug, Default)]
+pub(super) struct RequestQueue {
+    /// The sum of the link's [`Transfer::charged_bytes`].
+    outstanding_bytes: u64,
+    transfer_ids: VecDeque<u64>,
+}
 
 impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
     /// Closes the current transfer and opens one to the next source, which may be the same link.
@@ -35,9 +45,6 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
         let Some((link, token)) = fetch.sources.pop_front() else {
             return;
         };
-        let mut link_transfers = self.transfers.range((link, 0)..=(link, u64::MAX));
-        let is_deferred = (self.max_link_transfer_count)
-            .is_some_and(|count| link_transfers.nth(count - 1).is_some());
         self.next_transfer_id += 1;
         self.transfers
             .insert((link, self.next_transfer_id), id.clone());
@@ -48,10 +55,12 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
             token,
             start_offset,
             last_activity: now,
-            is_deferred,
+            is_queued: false,
+            charged_bytes: 0,
         });
         fetch.window.reset_requests();
-        fetch.send_requests(id.1, send);
+        self.record_source(now, &id.0, (link, token));
+        self.request_ranges(id, send);
     }
 
     pub(super) fn close_transfer(
@@ -63,30 +72,63 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
         let closed = self.take_transfer(id)?;
         let transfer = closed.id;
         send(closed.link, TransferMessage::Close { transfer, reason });
-        self.start_deferred_transfer(closed.link, send);
+        self.send_queued_requests(closed.link, send);
         Some(closed)
     }
 
-    /// Starts the oldest deferred transfer on `link` after another has ended.
-    pub(super) fn start_deferred_transfer(
+    /// Refills the window of `id`, at once or in its turn.
+    pub(super) fn request_ranges(
+        &mut self,
+        id: &(K, Sha256Digest),
+        send: &mut impl FnMut(L, TransferMessage<'_>),
+    ) {
+        let fetch = self.fetches.get_mut(id).expect("the fetch is running");
+        if self.max_link_bytes.is_none() {
+            return fetch.send_requests(id.1, send);
+        }
+        let Some(transfer) = &mut fetch.transfer else {
+            return;
+        };
+        let link = transfer.link;
+        let queue = self.request_queues.entry(link).or_default();
+        if !std::mem::replace(&mut transfer.is_queued, true) {
+            queue.transfer_ids.push_back(transfer.id);
+        }
+        fetch.update_charge(&mut queue.outstanding_bytes);
+        self.send_queued_requests(link, send);
+    }
+
+    pub(super) fn send_queued_requests(
         &mut self,
         link: L,
         send: &mut impl FnMut(L, TransferMessage<'_>),
     ) {
-        let mut link_transfers = self.transfers.range((link, 0)..=(link, u64::MAX));
-        if let Some(count) = self.max_link_transfer_count
-            && let Some((_, id)) = link_transfers.nth(count - 1)
-            && let Some(fetch) = self.fetches.get_mut(id)
-            && let Some(transfer) = &mut fetch.transfer
-            && std::mem::take(&mut transfer.is_deferred)
+        let Some(queue) = self.request_queues.get_mut(&link) else {
+            return;
+        };
+        while Some(queue.outstanding_bytes) < self.max_link_bytes
+            && let Some(transfer_id) = queue.transfer_ids.pop_front()
         {
-            fetch.send_requests(id.1, send);
+            if let Some(id) = self.transfers.get(&(link, transfer_id))
+                && let Some(fetch) = self.fetches.get_mut(id)
+                && let Some(transfer) = &mut fetch.transfer
+            {
+                transfer.is_queued = false;
+                fetch.send_requests(id.1, send);
+                fetch.update_charge(&mut queue.outstanding_bytes);
+            }
+        }
+        if queue.outstanding_bytes == 0 {
+            self.request_queues.remove(&link);
         }
     }
 
     pub(super) fn take_transfer(&mut self, id: &(K, Sha256Digest)) -> Option<Transfer<L>> {
         let transfer = self.get_fetch(id).transfer.take()?;
         self.transfers.remove(&(transfer.link, transfer.id));
+        if let Some(queue) = self.request_queues.get_mut(&transfer.link) {
+            queue.outstanding_bytes -= transfer.charged_bytes;
+        }
         Some(transfer)
     }
 }

@@ -1,0 +1,150 @@
+//! Finds a faster source for a slow upload.
+//!
+//! A source that is left still sends its window, so another must first prove faster with one segment,
+//! its *sample*. See `journal/slow-uploader-delays-merged-call.md`.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use crate::link::{CloseReason, RangeRequest, TransferMessage};
+use crate::transfer::{SEGMENT_BYTES, STALL_TIMEOUT};
+use crate::{Sha256Digest, Time};
+
+/// No sample is requested while the mean time for a segment is below this, which is 20 Mbit/s.
+const MIN_SLOW_SEGMENT_TIME: Duration = Duration::from_millis(25);
+/// The segment times between two samples, which bounds their share of a link that devices share.
+const SAMPLE_SPACING_FACTOR: u32 = 4;
+/// A sample must arrive this many times faster than the upload's bytes.
+const MIN_SPEEDUP: u32 = 2;
+
+#[derive(Clone, Copy, Debug)]
+struct Sample<L> {
+    source: (L, u64),
+    transfer: u64,
+    requested_at: Time,
+}
+
+/// The rate of one request's upload, over all its blobs. A source is a link and a PIT token.
+#[derive(Debug)]
+pub struct SourceSampler<L> {
+    /// The source of the latest transfer. The rate is measured from `measurement_start`, when it changed.
+    current_source: (L, u64),
+    measurement_start: Time,
+    received_bytes: u64,
+    next_sample_time: Time,
+    /// The sources that have had a transfer or a sample.
+    known_sources: BTreeSet<(L, u64)>,
+    sample: Option<Sample<L>>,
+    fastest_source: Option<(L, u64)>,
+}
+
+impl<L: Copy + Ord> SourceSampler<L> {
+    /// Starts to measure an upload from `source`.
+    pub fn new(now: Time, source: (L, u64)) -> Self {
+        Self {
+            current_source: source,
+            measurement_start: now,
+            received_bytes: 0,
+            next_sample_time: now + STALL_TIMEOUT,
+            known_sources: BTreeSet::from([source]),
+            sample: None,
+            fastest_source: None,
+        }
+    }
+
+    /// Records that a transfer from `source` has begun.
+    pub fn record_source(&mut self, now: Time, source: (L, u64)) {
+        if std::mem::replace(&mut self.current_source, source) != source {
+            self.known_sources.insert(source);
+            self.fastest_source.take_if(|fastest| *fastest != source);
+            (self.measurement_start, self.received_bytes) = (now, 0);
+            self.next_sample_time = now + STALL_TIMEOUT;
+        }
+    }
+
+    /// Records a segment of the upload.
+    pub fn record_segment(&mut self, length: usize) {
+        self.received_bytes += length as u64;
+    }
+
+    /// Returns the source whose sample has won, until a transfer from another begins.
+    pub fn get_fastest_source(&self) -> Option<(L, u64)> {
+        self.fastest_source
+    }
+
+    /// Returns the time in which the upload delivers `length` bytes, or else its age if that is less.
+    pub fn estimate_duration(&self, now: Time, length: usize) -> Duration {
+        let share = length as f64 / self.received_bytes.max(length.max(1) as u64) as f64;
+        (now - self.measurement_start).mul_f64(share)
+    }
+
+    /// Returns the first of `sources` that has not been measured, if a sample is due.
+    pub fn select_candidate(
+        &self,
+        now: Time,
+        mut sources: impl Iterator<Item = (L, u64)>,
+    ) -> Option<(L, u64)> {
+        let is_due = self.next_sample_time <= now
+            && self.estimate_duration(now, SEGMENT_BYTES) >= MIN_SLOW_SEGMENT_TIME;
+        is_due.then(|| sources.find(|source| !self.known_sources.contains(source)))?
+    }
+
+    /// Asks `source` for the first segment of `digest`. Call [`Self::close_sample`] first.
+    pub fn request_sample(
+        &mut self,
+        now: Time,
+        source: (L, u64),
+        (transfer, digest): (u64, Sha256Digest),
+        send: &mut impl FnMut(L, TransferMessage<'_>),
+    ) {
+        let spacing = SAMPLE_SPACING_FACTOR * self.estimate_duration(now, SEGMENT_BYTES);
+        self.next_sample_time = now + spacing.max(STALL_TIMEOUT);
+        self.known_sources.insert(source);
+        self.sample = Some(Sample {
+            source,
+            transfer,
+            requested_at: now,
+        });
+        let request = RangeRequest {
+            transfer,
+            token: source.1,
+            digest,
+            offset: 0,
+            length: SEGMENT_BYTES as u32,
+        };
+        send(source.0, TransferMessage::Request(request));
+    }
+
+    /// Returns the source of the pending sample if `response` shows that the upload should move to it.
+    pub fn evaluate_sample(
+        &mut self,
+        now: Time,
+        response: &TransferMessage<'_>,
+    ) -> Option<(L, u64)> {
+        let (Some(sample), TransferMessage::Segment(segment)) = (self.sample, response) else {
+            return None;
+        };
+        let upload_duration = self.estimate_duration(now, segment.bytes.len());
+        if MIN_SPEEDUP * (now - sample.requested_at) >= upload_duration
+            || sample.source == self.current_source
+        {
+            return None;
+        }
+        self.record_source(now, sample.source);
+        self.fastest_source = Some(sample.source);
+        self.fastest_source
+    }
+
+    /// Ends the pending sample, and returns its link and transfer identifier.
+    pub fn close_sample(
+        &mut self,
+        send: &mut impl FnMut(L, TransferMessage<'_>),
+    ) -> Option<(L, u64)> {
+        let Sample {
+            source, transfer, ..
+        } = self.sample.take()?;
+        let reason = CloseReason::Finished;
+        send(source.0, TransferMessage::Close { transfer, reason });
+        Some((source.0, transfer))
+    }
+}
