@@ -212,6 +212,9 @@ impl<S: Storage> Executor<S> {
         self.inputs.fetcher.handle_timeout(now, &mut send_to(out));
         (self.submissions.fetcher).handle_timeout(now, &mut send_to(out));
         self.replier.offers.handle_timeout(now);
+        if !self.announcer.is_draining() {
+            self.queries.prolong_confirmations(now, out);
+        }
         self.queries.handle_timeout(now);
         if self.next_sweep.is_some_and(|time| time <= now) {
             self.sweep_jobs(now, out);

@@ -10,7 +10,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use nearfield_replication::{Engine, Storage, SyncId};
-use nearfield_wire::{Capabilities, FaceId, Identity, Key, Outbox, Time};
+use nearfield_wire::link::{LinkMessage, ProgressReport};
+use nearfield_wire::{Capabilities, FaceId, Identity, InterestFlags, Key, Outbox, Time};
 
 pub(crate) use self::message::{Answer, JobQuery, QueryKind, QueryResult};
 pub(crate) use self::rounds::{
@@ -32,6 +33,10 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A device confirms its cancellation over its own link. Routers wait 3 s for the whole cancellation.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(2500);
+
+/// Progress reports at this interval prolong that wait, since the device's link may be queued.
+const CONFIRMATION_REPORT_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_CONFIRMATION_WAIT: Duration = Duration::from_secs(30);
 
 /// Further lookups and cancellations are refused.
 const MAX_QUERY_COUNT: usize = 256;
@@ -266,6 +271,32 @@ impl Queries {
         let affected = queries.filter(|(_, query)| query.pending_faces.contains(&Some(face)));
         for id in Vec::from_iter(affected.map(|(id, _)| *id)) {
             self.record_answer(id, Some(face), Answer::Silent.into());
+        }
+    }
+
+    /// Keeps waiting for devices' overdue confirmations, unless their queries could crowd out others.
+    /// An edge router that confirms for its device is late only after a pause, and may then be wrong.
+    pub fn prolong_confirmations(&mut self, now: Time, out: &mut impl Outbox) {
+        if self.pending.len() > MAX_QUERY_COUNT / 2 {
+            return;
+        }
+        for query in (self.pending.values_mut()).filter(|query| query.deadline <= now) {
+            if let Purpose::Cancellation(request, Round::Confirmation) = &query.purpose
+                && let Some(waiter) = &request.waiter
+                && waiter.flags.contains(InterestFlags::CONFIRMS_CALL)
+                && now
+                    < waiter
+                        .deadline
+                        .min(waiter.received_at + MAX_CONFIRMATION_WAIT)
+            {
+                query.deadline = now + CONFIRMATION_REPORT_INTERVAL;
+                let report = ProgressReport {
+                    token: waiter.token,
+                    age_ms: 0,
+                    fraction: None,
+                };
+                LinkMessage::Progress(vec![report]).send(waiter.face, out);
+            }
         }
     }
 

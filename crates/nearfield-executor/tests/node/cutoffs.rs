@@ -40,6 +40,16 @@ fn cancel_request() -> (Cluster, Time, Time) {
 
 #[test]
 fn device_with_a_round_trip_of_two_seconds_can_cancel() {
+    cancel_with_round_trip(2000, InterestFlags::empty());
+}
+
+#[test]
+fn device_whose_link_is_queued_for_eight_seconds_can_cancel() {
+    assert!(cancel_with_round_trip(8000, InterestFlags::CONFIRMS_CALL) >= 5);
+}
+
+/// Returns the number of progress reports that kept the cancellation pending at its routers.
+fn cancel_with_round_trip(round_trip_ms: u64, flags: InterestFlags) -> usize {
     let mut cluster = Cluster::with_slots(1);
     for number in 0..4 {
         cluster.send_interest(number as usize % 3, &create_plain_identity(number));
@@ -47,10 +57,10 @@ fn device_with_a_round_trip_of_two_seconds_can_cancel() {
     cluster.hosts[2].confirms_cancellations = false;
     let call = Call {
         method: Method::Cancel,
-        ..Call::new()
+        ..Call::new().with_flags(flags)
     };
     let cancel = cluster.send_call(2, &create_plain_identity(3), call);
-    cluster.advance_time(2000);
+    cluster.advance_time(round_trip_ms);
     cluster.hosts[2].push_frame(ROUTER, |buffer| {
         LinkMessage::ConfirmWaiter(cancel).encode(buffer)
     });
@@ -59,6 +69,8 @@ fn device_with_a_round_trip_of_two_seconds_can_cancel() {
         cluster.get_reply(cancel),
         Some(Reply::Status(RequestState::Cancelled, None))
     );
+    let reports = cluster.hosts[2].progress.iter();
+    reports.filter(|report| report.token == cancel).count()
 }
 
 fn send_detached_call(cluster: &mut Cluster, node_index: usize) -> u64 {

@@ -214,6 +214,7 @@ impl<O: Observer> Forwarder<O> {
                 | (interest.flags
                     & (SCHEDULING_FLAGS
                         | InterestFlags::SUSPECTED
+                        | InterestFlags::CONFIRMS_CALL
                         | InterestFlags::NO_CONTENT
                         | InterestFlags::PRIVATE_INPUTS)),
             interest.token,

@@ -125,6 +125,11 @@ impl<O: Observer> Forwarder<O> {
             InterestFlags::NO_CONTENT,
             entry.omits_content() && hop.capabilities.contains(Capabilities::REFERENCES),
         );
+        if entry.get_method() == Method::Cancel {
+            flags.extend(
+                (entry.iter_waiters()).map(|waiter| waiter.flags & InterestFlags::CONFIRMS_CALL),
+            );
+        }
         if hop.capabilities.contains(Capabilities::READMISSION) {
             flags.extend(
                 entry

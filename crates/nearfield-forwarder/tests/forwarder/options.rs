@@ -241,6 +241,17 @@ fn cancellation_is_confirmed_once_and_only_while_its_device_waits() {
 }
 
 #[test]
+fn compute_node_learns_whether_the_device_itself_confirms_a_cancellation() {
+    for flag in [InterestFlags::CONFIRMS_CALL, InterestFlags::empty()] {
+        let (mut network, zone) = create_zone(1, 1);
+        let mut cancel = create_query(Method::Cancel);
+        cancel.flags |= flag;
+        let job = network.start_job(&zone, &cancel);
+        assert_eq!(job.flags & InterestFlags::CONFIRMS_CALL, flag);
+    }
+}
+
+#[test]
 fn confirmed_cancellation_moves_to_no_other_node() {
     let faults: [fn(&mut Network, &Job); 3] = [
         |network, job| network.send_failure(job, ErrorCode::Unavailable),

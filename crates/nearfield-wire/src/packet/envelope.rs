@@ -36,6 +36,7 @@ bitflags::bitflags! {
         /// of a saved result, and otherwise with busy, without asking any other node.
         const NO_NEW_WORK = 1 << 11;
         /// The device answers [`CheckWaiter`](crate::link::LinkMessage::CheckWaiter) for this call.
+        /// Routers pass it on for a cancellation.
         const CONFIRMS_CALL = 1 << 12;
         /// The sender needs only the result's SHA-256 and length. The Data has a
         /// [`Content::Reference`](crate::Content::Reference), which cannot be pulled.
