@@ -75,7 +75,7 @@ packets as a request, and a handshake more CPU time than one. With all nodes on 
 
 One handshake per device remains, because a paused edge router and an overloaded one look alike after 200 ms. It costs that
 processor about 4 s. A standby connection that is opened in calm times would remove it, for twice the connections; it was not tried.
-The price of 4 s is that a call fails if its first two edge routers hang at once while their hosts still acknowledge.
+A silence of 2 s [shortens that interval](hung-edges-and-dead-connections.md).
 
 On a network limited to 26,000 packets/s, the first version held five connections per device and sent six times its steady packets.
 A cut now loses no request there, but the heal still loses 35% to 64% of the next 9 s. It also did so with dials disabled from a few

@@ -7,10 +7,10 @@ use std::hash::BuildHasher;
 use std::time::Duration;
 
 use foldhash::quality::FixedState;
-use nearfield_wire::limits::MAX_ATTACHED_BYTES;
+use nearfield_wire::limits::{MAX_ATTACHED_BYTES, PROGRESS_TIMEOUT};
 use nearfield_wire::{FaceId, Outbox, RetryBudget, Time};
 
-use super::connection::{Connection, is_slower};
+use super::connection::{Connection, HANG_TIMEOUT, is_slower};
 use super::pool::Pool;
 use super::prober::{Prober, RETENTION_PERIOD};
 use crate::Edge;
@@ -21,6 +21,8 @@ const DIAL_INTERVAL: Duration = Duration::from_millis(50);
 /// The interval while the edge router is reachable. It may be overloaded, and the others with it. For
 /// the same reason, slowness causes no dial for this long after a busy reply.
 const OVERLOAD_DIAL_INTERVAL: Duration = Duration::from_secs(4);
+/// The interval from `HANG_TIMEOUT` into the edge router's silence until its calls would fail.
+const HANG_DIAL_INTERVAL: Duration = Duration::from_millis(300);
 /// A device returns to an edge router that has been healthy for one to four times this long.
 const RETURN_DELAY: Duration = Duration::from_secs(2);
 /// The same for an edge router that it has left for slowness. One that is short of CPU looks healthy
@@ -62,7 +64,7 @@ impl Links {
         else {
             return out.close(face);
         };
-        let mut open = Connection::new(face, self.prober.probe_timeout);
+        let mut open = Connection::new(face, self.prober.probe_timeout, self.pool.edges.len() == 1);
         open.silence.start_waiting(now);
         open.send_probe(now, out);
         self.pool.connections[edge] = Some(open);
@@ -228,6 +230,15 @@ impl Links {
         {
             return Time::MAX;
         }
-        self.last_dial.map_or(Time::ZERO, |time| time + interval)
+        let Some(last_dial) = self.last_dial else {
+            return Time::ZERO;
+        };
+        let suspected = (self.pool.get_active()).filter(|open| open.silence.is_suspected());
+        let hang_dial_time = suspected.and_then(|open| {
+            let silence_start = open.silence.get_silence_start();
+            let time = (silence_start + HANG_TIMEOUT).max(last_dial + HANG_DIAL_INTERVAL);
+            (time < silence_start + PROGRESS_TIMEOUT).then_some(time)
+        });
+        (last_dial + interval).min(hang_dial_time.unwrap_or(Time::MAX))
     }
 }

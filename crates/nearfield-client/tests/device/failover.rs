@@ -244,7 +244,10 @@ fn keeps_its_only_edge_during_a_slow_upload_that_follows_an_answered_idle_probe(
     let frames = harness.out.take_frames(face);
     assert!(matches!(Packet::parse(&frames[0]), Ok(Packet::Message(..))));
     harness.send_message(face, LinkMessage::ProbeReply(harness.now.as_nanos()));
-    harness.advance_to(5_900);
+    for millis in (3_050..=5_900).step_by(50) {
+        harness.advance_to(millis);
+        harness.send_message(face, LinkMessage::Receiving);
+    }
     assert_eq!(harness.out.closed, []);
     harness.send_data(face, build_data(&frames[1]));
     assert_eq!(harness.take_content(), b"answer");
@@ -303,40 +306,52 @@ fn confirms_a_moved_call_with_its_original_start_time() {
     assert_eq!(harness.out.take_frames(second), [expected]);
 }
 
-mod known_issues {
-    use super::*;
-
-    /// Advances while the edge routers' hosts acknowledge every frame and nothing answers.
-    fn advance_silently_to(harness: &mut Harness, millis: u64) {
-        for step in harness.now.as_millis()..=millis {
-            harness.out.frames.clear();
-            harness.advance_to(step);
-        }
+/// Advances while the edge routers' hosts acknowledge every frame and nothing answers.
+fn advance_silently_to(harness: &mut Harness, millis: u64) {
+    for step in harness.now.as_millis()..=millis {
+        harness.out.frames.clear();
+        harness.advance_to(step);
     }
+}
 
-    #[test]
-    #[should_panic(expected = "the third edge router was not dialed")]
-    fn leaves_two_hung_edges_whose_hosts_acknowledge() {
-        let (mut harness, _) = Harness::start();
-        harness.submit(1, build_request());
-        advance_silently_to(&mut harness, 200);
-        harness.open_face("b");
-        advance_silently_to(&mut harness, 2_999);
-        let is_dialed = harness.out.dials.contains(&("c".into(), Some("c".into())));
-        assert!(is_dialed, "the third edge router was not dialed");
-    }
+#[test]
+fn leaves_two_hung_edges_whose_hosts_acknowledge() {
+    let (mut harness, _) = Harness::start();
+    harness.submit(1, build_request());
+    advance_silently_to(&mut harness, 200);
+    harness.open_face("b");
+    advance_silently_to(&mut harness, 2_999);
+    let is_dialed = harness.out.dials.contains(&("c".into(), Some("c".into())));
+    assert!(is_dialed, "the third edge router was not dialed");
+}
 
-    #[test]
-    #[should_panic(expected = "the dead connection is still open")]
-    fn redials_its_only_edge_if_the_connection_dies_just_after_a_reply() {
-        let (mut harness, face) = Harness::start_with_edges(&["a"]);
-        harness.complete_call();
-        harness.submit(1, build_request());
-        advance_silently_to(&mut harness, 2_999);
-        assert_eq!(
-            harness.out.closed,
-            [face],
-            "the dead connection is still open"
-        );
+#[test]
+fn redials_its_only_edge_if_the_connection_dies_just_after_a_reply() {
+    let (mut harness, face) = Harness::start_with_edges(&["a"]);
+    harness.complete_call();
+    harness.submit(1, build_request());
+    advance_silently_to(&mut harness, 2_999);
+    assert_eq!(
+        harness.out.closed,
+        [face],
+        "the dead connection is still open"
+    );
+}
+
+#[test]
+fn keeps_its_only_connection_while_progress_arrives_and_probes_are_queued() {
+    let (mut harness, face) = Harness::start_with_edges(&["a"]);
+    harness.complete_call();
+    harness.submit(1, build_request());
+    for millis in (250..5_000).step_by(250) {
+        advance_silently_to(&mut harness, millis);
+        let report = ProgressReport {
+            token: 1,
+            age_ms: 0,
+            fraction: None,
+        };
+        harness.send_message(face, LinkMessage::Progress(vec![report]));
     }
+    assert_eq!(harness.out.closed, []);
+    assert_eq!(harness.take_reply(), None);
 }

@@ -73,8 +73,10 @@ fn overloaded_edges_get_one_more_dial_and_few_probes() {
         // The host acknowledges each probe, but the edge router does not read it.
         probe_count += harness.take_probes(face).len();
         harness.out.frames.clear();
+        assert!(now_ms >= 2_000 || harness.out.dials.len() <= 2);
     }
-    assert_eq!((harness.out.dials.len(), probe_count), (2, 7));
+    // After 2 s without any reply, both count as hung.
+    assert_eq!((harness.out.dials.len(), probe_count), (3, 7));
 }
 
 /// Returns the milliseconds from the first ready probe reply of the preferred edge to its first call.
