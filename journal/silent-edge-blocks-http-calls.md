@@ -15,3 +15,5 @@ bodies' memory and could restart work that was cancelled meanwhile.
 
 **Tests.** `a_call_leaves_a_silent_edge_router` and `a_call_fails_if_every_edge_router_is_silent` in `crates/nearfield-worker/tests/gateway`.
 The tester's case gives 60 results, the slowest after 0.35 s.
+
+Older calls [now move too](old-http-call-fails-at-silent-edge.md).

@@ -20,6 +20,8 @@ impl Lineage {
     pub const HEADER_NAME: &str = "nearfield-lineage";
     /// The HTTP header whose presence stands for `has_private_inputs`.
     pub const PRIVATE_INPUTS_HEADER_NAME: &str = "nearfield-private-inputs";
+    /// The HTTP header with the milliseconds since the function made the call.
+    pub const AGE_HEADER_NAME: &str = "nearfield-call-age-ms";
 
     pub fn to_header(self) -> String {
         format!("{} {}", self.caller, self.depth)

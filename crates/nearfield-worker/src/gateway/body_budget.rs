@@ -1,7 +1,7 @@
 //! Bounds the memory of the HTTP request bodies that a node's functions send.
 //!
-//! A body holds its reservation only while it may still be sent, which does not depend on a reply. So a
-//! parent that waits for a child cannot block that child's calls.
+//! A body that is kept only for a failover is dropped when another waits for the memory. So a parent
+//! that waits for a child cannot block that child's calls.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use nearfield_transport::grow_buffer;
 use nearfield_transport::http::{MAX_MULTIPART_BYTES, check_size};
 use nearfield_wire::limits::{MAX_ATTACHED_BYTES, PROGRESS_TIMEOUT};
 use nearfield_wire::{ErrorCode, Failure};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 const CAPACITY_BYTES: usize = 2 * MAX_MULTIPART_BYTES;
@@ -22,12 +22,17 @@ const CAPACITY_BYTES: usize = 2 * MAX_MULTIPART_BYTES;
 /// and a body that is piped from a child's result reserves nothing while that child runs.
 const UNCOUNTED_BYTES: usize = MAX_ATTACHED_BYTES;
 
-pub(crate) struct BodyBudget(Arc<Semaphore>);
+pub(crate) struct BodyBudget {
+    permits: Arc<Semaphore>,
+    /// Each body that waits for its reservation holds a reference.
+    waiter_counter: Arc<()>,
+    contention: Notify,
+}
 
 /// Returns its bytes to the budget when its last clone is dropped.
 #[derive(Clone)]
 pub(crate) struct Reservation {
-    _permit: Option<Arc<OwnedSemaphorePermit>>,
+    permit: Option<Arc<OwnedSemaphorePermit>>,
 }
 
 struct ReservedBytes {
@@ -42,6 +47,10 @@ impl AsRef<[u8]> for ReservedBytes {
 }
 
 impl Reservation {
+    pub fn is_empty(&self) -> bool {
+        self.permit.is_none()
+    }
+
     /// Makes the reservation last until `bytes` have been sent and dropped.
     pub fn attach_to(&self, bytes: Bytes) -> Bytes {
         let _reservation = self.clone();
@@ -54,7 +63,18 @@ impl Reservation {
 
 impl BodyBudget {
     pub fn new() -> Self {
-        Self(Arc::new(Semaphore::new(CAPACITY_BYTES)))
+        Self {
+            permits: Arc::new(Semaphore::new(CAPACITY_BYTES)),
+            waiter_counter: Arc::default(),
+            contention: Notify::new(),
+        }
+    }
+
+    /// Returns once a body waits for its reservation.
+    pub async fn wait_for_contention(&self) {
+        if Arc::strong_count(&self.waiter_counter) == 1 {
+            self.contention.notified().await;
+        }
     }
 
     /// Reads `body`. A large one waits for its reservation in order of arrival, for up to `max_wait`.
@@ -79,8 +99,8 @@ impl BodyBudget {
                 // A body of unknown length has reserved the maximum.
                 buffer.shrink_to_fit();
                 let permit = permit.and_then(|mut permit| permit.split(buffer.len()));
-                let _permit = permit.map(Arc::new);
-                return Ok((buffer.into(), Reservation { _permit }));
+                let permit = permit.map(Arc::new);
+                return Ok((buffer.into(), Reservation { permit }));
             };
             let chunk = frame.map_err(refuse_body)?.into_data().unwrap_or_default();
             let length = buffer.len() + chunk.len();
@@ -99,7 +119,11 @@ impl BodyBudget {
         byte_count: usize,
         max_wait: Duration,
     ) -> Result<OwnedSemaphorePermit, Failure> {
-        let permit = self.0.clone().acquire_many_owned(byte_count as u32);
+        let _waiter_counter = self.waiter_counter.clone();
+        if self.permits.available_permits() < byte_count {
+            self.contention.notify_waiters();
+        }
+        let permit = self.permits.clone().acquire_many_owned(byte_count as u32);
         let permit = timeout(max_wait, permit).await.map_err(|_| {
             let message = format!(
                 "other calls' bodies filled the node's {CAPACITY_BYTES} bytes until the deadline"
@@ -119,7 +143,7 @@ fn refuse_body(error: impl std::fmt::Display) -> Failure {
 mod tests {
     use std::convert::Infallible;
 
-    use futures_util::{StreamExt, stream};
+    use futures_util::{FutureExt, StreamExt, stream};
     use http_body_util::{Full, StreamBody};
     use hyper::body::Frame;
 
@@ -157,12 +181,28 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn only_a_body_that_waits_causes_contention() {
+        let budget = BodyBudget::new();
+        let read_body = || budget.read_body(create_chunked_body(1 << 20, true), MAX_WAIT);
+        let mut contention = pin!(budget.wait_for_contention());
+        assert!(contention.as_mut().now_or_never().is_none());
+        read_body().await.unwrap();
+        assert!(contention.as_mut().now_or_never().is_none());
+
+        let _permit = budget.reserve_bytes(CAPACITY_BYTES, MAX_WAIT).await;
+        let mut reading = pin!(read_body());
+        assert!(reading.as_mut().now_or_never().is_none());
+        assert!(contention.now_or_never().is_some());
+        assert!(budget.wait_for_contention().now_or_never().is_some());
+    }
+
+    #[tokio::test]
     async fn complete_body_keeps_only_its_own_length_reserved() {
         let (budget, length) = (BodyBudget::new(), UNCOUNTED_BYTES + 1);
         let _body = budget
             .read_body(create_chunked_body(length, true), MAX_WAIT)
             .await;
-        assert_eq!(budget.0.available_permits(), CAPACITY_BYTES - length);
+        assert_eq!(budget.permits.available_permits(), CAPACITY_BYTES - length);
     }
 
     #[tokio::test]
@@ -174,6 +214,6 @@ mod tests {
             _ = read_body(UNCOUNTED_BYTES) => panic!("a small body has timed out"),
         };
         assert_eq!(result.err().unwrap().code, ErrorCode::Unavailable);
-        assert_eq!(budget.0.available_permits(), CAPACITY_BYTES);
+        assert_eq!(budget.permits.available_permits(), CAPACITY_BYTES);
     }
 }

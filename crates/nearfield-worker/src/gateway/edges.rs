@@ -1,6 +1,6 @@
 //! The edge routers to which the gateway relays.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::io;
 use std::rc::Rc;
 use std::time::Duration;
@@ -9,34 +9,13 @@ use nearfield_transport::{BoxedStream, DeviceCredentials, connect_device, connec
 use nearfield_wire::config::{Listener, NodeConfig};
 use tokio::time::timeout;
 
+use crate::gateway::http_pool::HttpPool;
 use crate::gateway::websocket::open_websocket;
 
 /// The time for one edge router's TCP and TLS handshakes, before the next is tried.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A node uses at most this many edge routers.
 pub const MAX_EDGE_COUNT: usize = 8;
-
-/// The current edge routers. After a replacement, an earlier index may name another router or none.
-pub(crate) struct SharedEdges(RefCell<Rc<Edges>>);
-
-impl SharedEdges {
-    pub fn new(edges: Edges) -> Rc<Self> {
-        Rc::new(Self(RefCell::new(Rc::new(edges))))
-    }
-
-    pub fn get_current(&self) -> Rc<Edges> {
-        self.0.borrow().clone()
-    }
-
-    pub fn count_nodes(&self) -> usize {
-        self.0.borrow().nodes.len().min(MAX_EDGE_COUNT)
-    }
-
-    pub fn replace_nodes(&self, nodes: Vec<NodeConfig>) {
-        let credentials = self.get_current().credentials.clone();
-        self.0.replace(Rc::new(Edges { nodes, credentials }));
-    }
-}
 
 pub struct Edges {
     /// In order of preference.
@@ -45,40 +24,84 @@ pub struct Edges {
     pub credentials: Option<DeviceCredentials>,
 }
 
-impl Edges {
-    pub(crate) fn get_node(&self, index: usize) -> io::Result<&NodeConfig> {
-        (self.nodes.get(index))
-            .ok_or_else(|| io::Error::other("the cluster file no longer has the edge router"))
+/// The edge routers that new connections use, in order of preference.
+pub(crate) struct EdgeList {
+    edges: RefCell<Vec<Rc<Edge>>>,
+    credentials: Option<DeviceCredentials>,
+}
+
+/// One edge router, with its connections and its health. Pending calls keep it after it has left the list.
+pub(crate) struct Edge {
+    pub node: NodeConfig,
+    pub credentials: Option<DeviceCredentials>,
+    pub call_pool: Rc<HttpPool>,
+    /// Apart from that of calls: an edge router soon closes a connection that has made none.
+    pub probe_pool: Rc<HttpPool>,
+    /// For how long its probe has had no reply, while it has a probe.
+    pub silence: Cell<Option<Duration>>,
+}
+
+impl EdgeList {
+    pub fn new(Edges { nodes, credentials }: Edges) -> Self {
+        let edges = RefCell::default();
+        let list = Self { edges, credentials };
+        list.replace_nodes(nodes);
+        list
     }
 
-    /// Opens an NDN connection to the first edge router of `indexes` that accepts.
-    pub(crate) async fn connect_ndn(&self, indexes: Vec<usize>) -> Option<BoxedStream> {
-        for index in indexes {
-            let connecting = self.connect_face(index);
-            if let Ok(Ok(stream)) = timeout(CONNECT_TIMEOUT, connecting).await {
+    pub fn list_edges(&self) -> Vec<Rc<Edge>> {
+        self.edges.borrow().clone()
+    }
+
+    /// An unchanged edge router keeps its state.
+    pub fn replace_nodes(&self, nodes: Vec<NodeConfig>) {
+        let previous_edges = self.edges.take();
+        let edges = nodes.into_iter().take(MAX_EDGE_COUNT).map(|node| {
+            let previous_edge = previous_edges.iter().find(|edge| edge.node == node);
+            previous_edge.cloned().unwrap_or_else(|| {
+                Rc::new(Edge {
+                    node,
+                    credentials: self.credentials.clone(),
+                    call_pool: Rc::default(),
+                    probe_pool: Rc::default(),
+                    silence: Cell::default(),
+                })
+            })
+        });
+        self.edges.replace(edges.collect());
+    }
+
+    /// Opens an NDN connection to the first edge router that accepts, starting at `first_index`, with
+    /// suspected ones last.
+    pub async fn connect_ndn(&self, first_index: usize) -> Option<BoxedStream> {
+        let mut edges = self.list_edges();
+        let first_index = first_index.checked_rem(edges.len())?;
+        edges.rotate_left(first_index);
+        edges.sort_by_key(|edge| edge.is_suspected());
+        for edge in edges {
+            if let Ok(Ok(stream)) = timeout(CONNECT_TIMEOUT, edge.connect_face()).await {
                 return Some(stream);
             }
         }
         None
     }
+}
 
-    async fn connect_face(&self, index: usize) -> io::Result<BoxedStream> {
-        let node = self.get_node(index)?;
+impl Edge {
+    async fn connect_face(&self) -> io::Result<BoxedStream> {
+        let node = &self.node;
         match &self.credentials {
             // An open listener has no TLS and takes no token.
             Some(credentials) if node.open_listeners.contains(&Listener::Ndn) => {
-                let stream = self.connect_http(index).await?;
+                let stream = self.connect_http().await?;
                 open_websocket(stream, &node.http_address, credentials.get_token()).await
             }
             credentials => connect_device(&node.ndn_address, credentials.as_ref()).await,
         }
     }
 
-    pub(crate) async fn connect_http(&self, index: usize) -> io::Result<BoxedStream> {
-        let connecting = connect_device_http(
-            &self.get_node(index)?.http_address,
-            self.credentials.as_ref(),
-        );
+    pub async fn connect_http(&self) -> io::Result<BoxedStream> {
+        let connecting = connect_device_http(&self.node.http_address, self.credentials.as_ref());
         timeout(CONNECT_TIMEOUT, connecting).await?
     }
 }

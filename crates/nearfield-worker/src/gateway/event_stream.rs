@@ -27,6 +27,12 @@ impl EventFilter {
         }
     }
 
+    /// Prepares for a new stream of the same call. Returns false if the reply has begun.
+    pub fn try_restart(&mut self) -> bool {
+        self.partial_event.clear();
+        self.call.is_some() && self.last_result_byte.is_none()
+    }
+
     /// Returns the bytes to send to the function.
     pub fn filter_chunk(&mut self, chunk: Bytes) -> Option<Bytes> {
         if self.last_result_byte.is_some() {

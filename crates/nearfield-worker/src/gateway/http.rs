@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
 use std::io;
 use std::rc::{Rc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::stream;
@@ -28,7 +28,7 @@ use tokio::sync::Notify;
 use super::session::Session;
 use crate::gateway::event_stream::EventFilter;
 use crate::gateway::http_body::{BufferedRequest, attach_parent_blobs, build_request};
-use crate::gateway::http_failover::send_with_failover;
+use crate::gateway::http_failover::Failover;
 use crate::gateway::http_pool::{EdgeBody, EdgeResponse};
 use crate::gateway::parent::{CallRequest, ChildCall, ParentRun};
 use crate::gateway::reply_receipt::ReplyReceipt;
@@ -112,8 +112,9 @@ impl Connection {
     async fn relay_request(self: &Rc<Self>, mut request: Request) -> Result<Response, Failure> {
         if matches!(request.uri().path(), "/healthz" | "/readyz") {
             let request = build_request(request.into_parts().0, Vec::new());
-            let response = send_with_failover(&self.session.gateway, || Ok(request.clone()));
-            return Ok(self.relay_body(response.await?, Some));
+            let mut failover =
+                Failover::new(self.session.gateway.clone(), move || Ok(request.clone()));
+            return Ok(self.relay_body(failover.send_request().await?, Filter::None));
         }
         let call = match self.begin_call(&mut request) {
             Ok(call) => call,
@@ -124,19 +125,18 @@ impl Connection {
         };
         self.latest_call.replace(Rc::downgrade(&call.parent));
         self.receipt.expect_reply(&call);
-        let response = match self.send_call(&call, request).await {
-            Ok(response) => response,
+        let (response, failover) = match self.send_call(&call, request).await {
+            Ok(outcome) => outcome,
             Err(failure) => return Err(call.fail(failure)),
         };
         Ok(match response.status() {
             StatusCode::OK if is_event_stream(&response) => {
-                let mut filter = EventFilter::new(call);
-                self.relay_body(response, move |chunk| filter.filter_chunk(chunk))
+                self.relay_body(response, Filter::Events(EventFilter::new(call), failover))
             }
             StatusCode::OK => self.relay_result(response, call),
             // The state of pending work is no outcome, so the call stays unsettled.
-            status if status.is_success() => self.relay_body(response, Some),
-            _ => return Err(call.fail(self.read_failure(response.into_body()).await)),
+            status if status.is_success() => self.relay_body(response, Filter::None),
+            _ => return Err(call.fail(read_failure(response.into_body()).await)),
         })
     }
 
@@ -200,80 +200,59 @@ impl Connection {
         Ok(call)
     }
 
-    async fn send_call(&self, call: &ChildCall, request: Request) -> Result<EdgeResponse, Failure> {
+    async fn send_call(
+        &self,
+        call: &ChildCall,
+        request: Request,
+    ) -> Result<(EdgeResponse, Failover), Failure> {
         let (head, mut body) = request.into_parts();
         let budget = &self.session.gateway.body_budget;
         let content = budget.read_body(&mut body, call.timeout).await;
         discard_body(body);
+        let content = content?;
+        let has_reservation = !content.1.is_empty();
         let blobs = call.get_parent().map(|parent| parent.blobs.clone());
         let (request, params) =
-            attach_parent_blobs(head, content?, blobs.unwrap_or_default()).await?;
+            attach_parent_blobs(head, content, blobs.unwrap_or_default()).await?;
         if let Some(params) = params.filter(|_| request.uri().path().starts_with("/v1/call/")) {
             call.record_work(params.into());
         }
-        let create_request = move || add_deadline(request.clone(), call.get_remaining_time());
-        let sending = send_with_failover(&self.session.gateway, create_request);
-        let outcome = tokio::time::timeout(call.get_remaining_time() + DEADLINE_GRACE, sending);
-        outcome.await.map_err(|_| {
-            let message = format!("no edge router has answered within {:?}", call.timeout);
-            Failure::new(ErrorCode::DeadlineExceeded, message)
-        })?
-    }
-
-    async fn read_chunk(&self, body: &mut EdgeBody) -> Result<Option<Bytes>, Failure> {
-        let health = &self.session.gateway.edge_health;
-        (health.fail_on_silence(body.edge_index, body.read_chunk())).await
-    }
-
-    /// Reads the rest of `body` in the background, which returns its connection to the pool.
-    fn drain_body(&self, mut body: EdgeBody) {
-        let health = self.session.gateway.edge_health.clone();
-        spawn_task(async move {
-            while let Ok(Some(_)) = health
-                .fail_on_silence(body.edge_index, body.read_chunk())
-                .await
-            {}
-        });
-    }
-
-    async fn read_failure(&self, mut body: EdgeBody) -> Failure {
-        let mut content = Vec::new();
-        loop {
-            match self.read_chunk(&mut body).await {
-                Ok(Some(chunk)) => content.extend(chunk),
-                Ok(None) => return Failure::from_json(&content),
-                Err(failure) => return failure,
-            }
+        let is_cancellation = request.uri().path().starts_with("/v1/cancel/");
+        let (gateway, started_at, timeout) =
+            (self.session.gateway.clone(), call.started_at, call.timeout);
+        let create_request = move || add_times(request.clone(), started_at, timeout);
+        let mut failover = Failover::new(gateway.clone(), create_request);
+        if is_cancellation {
+            // A late second copy could end the work of a later call.
+            failover = failover.with_expiry(async {});
+        } else if has_reservation {
+            failover = failover
+                .with_expiry(async move { gateway.body_budget.wait_for_contention().await });
         }
+        let outcome = tokio::time::timeout(
+            call.get_remaining_time() + DEADLINE_GRACE,
+            failover.send_request(),
+        );
+        let response = outcome.await.map_err(|_| {
+            let message = format!("no edge router has answered within {timeout:?}");
+            Failure::new(ErrorCode::DeadlineExceeded, message)
+        })??;
+        Ok((response, failover))
     }
 
     /// Settles `call` with the last byte, since the edge router may fail in the middle of a result.
     fn relay_result(self: &Rc<Self>, response: EdgeResponse, call: ChildCall) -> Response {
         let length = response.body().get_length();
-        let (mut remaining_bytes, mut call) = (length.unwrap_or(u64::MAX), Some(call));
-        let mut count_chunk = move |chunk: Bytes| {
-            remaining_bytes -= chunk.len() as u64;
-            if let Some(call) = call.take_if(|_| remaining_bytes == 0) {
-                call.settle();
-            }
-            Some(chunk)
-        };
-        count_chunk(Bytes::new());
-        self.relay_body(response, count_chunk)
+        let mut filter = Filter::Result(Some(call), length.unwrap_or(u64::MAX));
+        filter.filter_chunk(Bytes::new());
+        self.relay_body(response, filter)
     }
 
-    /// Passes each chunk of the body through `filter`, which may hold it back.
-    fn relay_body(
-        self: &Rc<Self>,
-        response: EdgeResponse,
-        filter: impl FnMut(Bytes) -> Option<Bytes> + 'static,
-    ) -> Response {
-        let is_event_stream = is_event_stream(&response);
+    fn relay_body(self: &Rc<Self>, response: EdgeResponse, filter: Filter) -> Response {
         response.map(|body| {
             let relay = BodyRelay {
                 connection: self.clone(),
                 body: Some(body),
-                is_event_stream,
                 filter,
                 last_part: None,
             };
@@ -285,18 +264,52 @@ impl Connection {
     }
 }
 
-struct BodyRelay<F> {
+/// What the gateway observes in a response's body.
+enum Filter {
+    None,
+    /// The call until it is settled, and the remaining bytes of its result.
+    Result(Option<ChildCall>, u64),
+    Events(EventFilter, Failover),
+}
+
+impl Filter {
+    /// Returns `None` if `chunk` is held back.
+    fn filter_chunk(&mut self, chunk: Bytes) -> Option<Bytes> {
+        match self {
+            Self::None => {}
+            Self::Result(call, remaining_bytes) => {
+                *remaining_bytes -= chunk.len() as u64;
+                if let Some(call) = call.take_if(|_| *remaining_bytes == 0) {
+                    call.settle();
+                }
+            }
+            Self::Events(filter, _) => return filter.filter_chunk(chunk),
+        }
+        Some(chunk)
+    }
+
+    /// Continues an interrupted event stream at another edge router, unless its reply has begun.
+    async fn resume_body(&mut self) -> Option<EdgeBody> {
+        let Self::Events(filter, failover) = self else {
+            return None;
+        };
+        let response = filter.try_restart().then(|| failover.send_request())?;
+        let response = response.await.ok().filter(is_event_stream)?;
+        Some(response.into_body())
+    }
+}
+
+struct BodyRelay {
     connection: Rc<Connection>,
     /// `None` after an event stream's last event.
     body: Option<EdgeBody>,
-    is_event_stream: bool,
-    filter: F,
+    filter: Filter,
     /// The end of a reply, which gets a TLS record of its own. A client that has timed out reads one
     /// record while it closes the connection, and must not seem to have read the reply.
     last_part: Option<Bytes>,
 }
 
-impl<F: FnMut(Bytes) -> Option<Bytes>> BodyRelay<F> {
+impl BodyRelay {
     async fn read_chunk(&mut self) -> Option<Bytes> {
         if let Some(chunk) = self.last_part.take() {
             // The server flushes while the body is pending.
@@ -305,18 +318,23 @@ impl<F: FnMut(Bytes) -> Option<Bytes>> BodyRelay<F> {
         }
         let connection = &self.connection;
         loop {
-            let Ok(chunk) = connection.read_chunk(self.body.as_mut()?).await else {
+            let Ok(chunk) = self.body.as_mut()?.read_chunk_unless_silent().await else {
+                if let Some(body) = self.filter.resume_body().await {
+                    self.body = Some(body);
+                    continue;
+                }
                 connection.truncation.notify_one();
                 return std::future::pending().await;
             };
-            if let Some(mut chunk) = (self.filter)(chunk?) {
+            if let Some(mut chunk) = self.filter.filter_chunk(chunk?) {
                 let is_last = connection.latest_call.borrow().strong_count() == 0;
                 if is_last && connection.session.get_credentials().is_some() {
                     self.last_part = Some(chunk.split_off(chunk.len() / 2));
                 }
                 // A client may stop at the last event, so the body's terminator shares its write.
-                if let Some(body) = self.body.take_if(|_| is_last && self.is_event_stream) {
-                    connection.drain_body(body);
+                let is_event_stream = matches!(self.filter, Filter::Events(..));
+                if let Some(body) = self.body.take_if(|_| is_last && is_event_stream) {
+                    drain_body(body);
                 }
                 return Some(chunk);
             }
@@ -328,11 +346,34 @@ fn is_event_stream(response: &EdgeResponse) -> bool {
     (response.headers().get(header::CONTENT_TYPE)).is_some_and(|value| value == "text/event-stream")
 }
 
-fn add_deadline(
+/// Reads the rest of `body` in the background, which returns its connection to the pool.
+fn drain_body(mut body: EdgeBody) {
+    spawn_task(async move { while let Ok(Some(_)) = body.read_chunk_unless_silent().await {} });
+}
+
+async fn read_failure(mut body: EdgeBody) -> Failure {
+    let mut content = Vec::new();
+    loop {
+        match body.read_chunk_unless_silent().await {
+            Ok(Some(chunk)) => content.extend(chunk),
+            Ok(None) => return Failure::from_json(&content),
+            Err(failure) => return failure,
+        }
+    }
+}
+
+/// Adds the call's remaining time, and its age, which subjects it to cancellations since `started_at`.
+fn add_times(
     mut request: BufferedRequest,
+    started_at: Instant,
     timeout: Duration,
 ) -> Result<BufferedRequest, Failure> {
-    let timeout_ms = timeout.as_millis().clamp(1, u32::MAX.into());
+    let age = started_at.elapsed();
+    (request.headers_mut()).insert(Lineage::AGE_HEADER_NAME, (age.as_millis() as u64).into());
+    let timeout_ms = timeout
+        .saturating_sub(age)
+        .as_millis()
+        .clamp(1, u32::MAX.into());
     let uri = format!("{}&deadline_ms={timeout_ms}", request.uri());
     *request.uri_mut() = uri.parse().map_err(|error| refuse_query(&error))?;
     Ok(request)

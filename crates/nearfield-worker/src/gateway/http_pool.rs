@@ -15,7 +15,7 @@ use nearfield_transport::{
 };
 use nearfield_wire::{ErrorCode, Failure};
 
-use crate::gateway::edges::{MAX_EDGE_COUNT, SharedEdges};
+use crate::gateway::edges::Edge;
 use crate::gateway::http_body::{BufferedBody, BufferedRequest, create_body};
 
 /// For each edge router. Idle connections count against the limit of the node's token.
@@ -27,12 +27,11 @@ const MAX_IDLE_DURATION: Duration = Duration::from_secs(5);
 
 pub(crate) type EdgeResponse = hyper::Response<EdgeBody>;
 
+/// Connections to one edge router. Each pending request holds a reference.
+#[derive(Default)]
 pub(crate) struct HttpPool {
-    edges: Rc<SharedEdges>,
-    /// By edge index. Each has the time at which it became idle, the latest last.
-    idle_connections: Vec<RefCell<Vec<(Upstream, Instant)>>>,
-    /// By edge index. Each pending request holds a reference.
-    request_counters: Vec<Rc<()>>,
+    /// Each has the time at which it became idle, the latest last.
+    idle_connections: RefCell<Vec<(Upstream, Instant)>>,
 }
 
 struct Upstream {
@@ -42,68 +41,50 @@ struct Upstream {
 
 /// Dropping it before its end closes the connection, which abandons the call.
 pub(crate) struct EdgeBody {
-    pub edge_index: usize,
+    pub edge: Rc<Edge>,
     body: Incoming,
     upstream: Option<Upstream>,
     pool: Rc<HttpPool>,
-    _request_counter: Rc<()>,
 }
 
 impl HttpPool {
-    pub fn new(edges: Rc<SharedEdges>) -> Rc<Self> {
-        let idle_connections = (0..MAX_EDGE_COUNT).map(|_| RefCell::default()).collect();
-        Rc::new(Self {
-            request_counters: (0..MAX_EDGE_COUNT).map(|_| Rc::default()).collect(),
-            edges,
-            idle_connections,
-        })
-    }
-
-    pub fn is_near_limit(&self, edge_index: usize) -> bool {
-        Rc::strong_count(&self.request_counters[edge_index]) > MAX_PREFERRED_CONNECTIONS
+    pub fn is_near_limit(self: &Rc<Self>) -> bool {
+        Rc::strong_count(self) > MAX_PREFERRED_CONNECTIONS
     }
 
     pub async fn send_request(
         self: &Rc<Self>,
-        edge_index: usize,
+        edge: &Rc<Edge>,
         mut request: BufferedRequest,
     ) -> Result<EdgeResponse, Failure> {
-        let edges = self.edges.get_current();
-        let (headers, address) = (
-            request.headers_mut(),
-            &edges
-                .get_node(edge_index)
-                .map_err(refuse_unreachable)?
-                .http_address,
-        );
+        let (headers, address) = (request.headers_mut(), &edge.node.http_address);
         headers.insert(header::HOST, address.parse().map_err(refuse_unreachable)?);
-        if let Some(credentials) = &edges.credentials {
+        if let Some(credentials) = &edge.credentials {
             let authorization = format!("Bearer {}", credentials.get_token()).parse();
             headers.insert(
                 header::AUTHORIZATION,
                 authorization.map_err(refuse_unreachable)?,
             );
         }
-        let _request_counter = self.request_counters[edge_index].clone();
-        let mut upstream = self.take_upstream(edge_index).await?;
+        let pool = self.clone();
+        let mut upstream = self.take_upstream(edge).await?;
         let response = upstream.sender.send_request(request.map(create_body)).await;
         Ok(response.map_err(refuse_unreachable)?.map(|body| EdgeBody {
-            edge_index,
+            edge: edge.clone(),
             body,
             upstream: Some(upstream),
-            pool: self.clone(),
-            _request_counter,
+            pool,
         }))
     }
 
-    async fn take_upstream(&self, edge_index: usize) -> Result<Upstream, Failure> {
-        let pop_connection = || self.idle_connections[edge_index].borrow_mut().pop();
+    async fn take_upstream(&self, edge: &Edge) -> Result<Upstream, Failure> {
+        let pop_connection = || self.idle_connections.borrow_mut().pop();
         while let Some((mut upstream, idle_since)) = pop_connection() {
             if idle_since.elapsed() < MAX_IDLE_DURATION && upstream.sender.ready().await.is_ok() {
                 return Ok(upstream);
             }
         }
-        let stream = self.edges.get_current().connect_http(edge_index).await;
+        let stream = edge.connect_http().await;
         let stream = TokioIo::new(YieldingStream::new(stream.map_err(refuse_unreachable)?));
         let (sender, connection) = handshake(stream).await.map_err(refuse_unreachable)?;
         let _task = spawn_scoped_task(connection);
@@ -126,8 +107,14 @@ impl EdgeBody {
         Ok(Some(frame.into_data().unwrap_or_default()))
     }
 
+    /// Like [`Self::read_chunk`], but fails if the edge router is silent.
+    pub async fn read_chunk_unless_silent(&mut self) -> Result<Option<Bytes>, Failure> {
+        let edge = self.edge.clone();
+        edge.fail_on_silence(self.read_chunk()).await
+    }
+
     fn release_upstream(&mut self) {
-        let mut connections = self.pool.idle_connections[self.edge_index].borrow_mut();
+        let mut connections = self.pool.idle_connections.borrow_mut();
         if connections.len() < MAX_IDLE_CONNECTIONS
             && let Some(upstream) = self.upstream.take()
         {

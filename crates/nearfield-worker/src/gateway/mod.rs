@@ -38,18 +38,14 @@ use nearfield_wire::config::NodeConfig;
 use crate::gateway::body_budget::BodyBudget;
 pub use crate::gateway::call_log::UnsettledCall;
 pub use crate::gateway::child_request::ChildRequest;
-use crate::gateway::edge_health::EdgeHealth;
-use crate::gateway::edges::SharedEdges;
+use crate::gateway::edges::EdgeList;
 pub use crate::gateway::edges::{Edges, MAX_EDGE_COUNT};
 pub use crate::gateway::endpoint::Endpoint;
-use crate::gateway::http_pool::HttpPool;
 pub use crate::gateway::parent::ParentRun;
 use crate::gateway::suspected_timeouts::SuspectedTimeouts;
 
 pub struct Gateway {
-    edges: Rc<SharedEdges>,
-    http_pool: Rc<HttpPool>,
-    edge_health: Rc<EdgeHealth>,
+    edges: EdgeList,
     body_budget: BodyBudget,
     /// In a cluster with credentials: the listeners' certificate, and the file of its authority.
     tls: Option<(LoopbackTls, PathBuf)>,
@@ -63,12 +59,8 @@ pub struct Gateway {
 impl Gateway {
     pub fn new(edges: Edges, tls: Option<(LoopbackTls, PathBuf)>) -> Rc<Self> {
         let runs = RefCell::default();
-        let edges = SharedEdges::new(edges);
-        let http_pool = HttpPool::new(edges.clone());
         Rc::new(Self {
-            edge_health: EdgeHealth::new(edges.clone()),
-            edges,
-            http_pool,
+            edges: EdgeList::new(edges),
             body_budget: BodyBudget::new(),
             tls,
             runs,

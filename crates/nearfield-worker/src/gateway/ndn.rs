@@ -84,14 +84,7 @@ pub(crate) async fn relay_connection(
     // The function's connection stays open meanwhile, so that its run records the calls that wait.
     let exchange_with_edge = async |edge_queue: &mut _| {
         let stream = loop {
-            let indexes = session.gateway.edge_health.rank_edges(edge_index);
-            match session
-                .gateway
-                .edges
-                .get_current()
-                .connect_ndn(indexes)
-                .await
-            {
+            match session.gateway.edges.connect_ndn(edge_index).await {
                 Some(stream) => break stream,
                 None => tokio::time::sleep(REDIAL_INTERVAL).await,
             }

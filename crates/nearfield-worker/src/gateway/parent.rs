@@ -79,7 +79,7 @@ pub(crate) struct ChildCall {
     id: CallId,
     pub function: String,
     encoded_function: Vec<u8>,
-    started_at: Instant,
+    pub started_at: Instant,
     /// The `Rc` lets a connection observe the call after it has moved into a response body.
     pub parent: Rc<Weak<ParentRun>>,
 }

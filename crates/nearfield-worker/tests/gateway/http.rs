@@ -269,26 +269,101 @@ fn an_error_is_not_saved_after_a_timeout_that_precedes_the_accept() {
     }
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "the call failed instead of moving")]
-    fn a_call_older_than_500_ms_leaves_a_silent_edge_router() {
-        // On a busy machine, a late probe may move a call before the edge router falls silent.
-        for _ in 0..10 {
-            run_test(async |fixture| {
-                let mut function = send_call(fixture, "").await;
-                let mut serving = std::pin::pin!(serve_edge(&fixture.edges[0], async |_| true));
-                let _ = tokio::time::timeout(Duration::from_millis(1500), &mut serving).await;
-                tokio::select! {
-                    _ = accept_call(&fixture.edges[1]) => {}
-                    reply = read_until(&mut function, "}}") => {
-                        assert!(reply.contains("unavailable"), "{reply}");
-                        panic!("the call failed instead of moving");
-                    }
-                }
-            });
+#[test]
+fn a_call_older_than_500_ms_leaves_a_silent_edge_router() {
+    run_test(async |fixture| {
+        let mut function = send_call(fixture, "").await;
+        let mut serving = std::pin::pin!(serve_edge(&fixture.edges[0], async |_| true));
+        let _ = tokio::time::timeout(Duration::from_millis(1500), &mut serving).await;
+        tokio::select! {
+            mut edge = accept_call(&fixture.edges[1]) => edge.write_all(RESULT).await.unwrap(),
+            reply = read_until(&mut function, "}}") => panic!("the call has failed: {reply}"),
         }
+        assert!(read_until(&mut function, "done").await.ends_with("done"));
+    });
+}
+
+#[test]
+fn a_call_that_moves_states_its_age() {
+    run_test(async |fixture| {
+        let _function = send_call(fixture, "").await;
+        let head = loop {
+            let mut stream = fixture.edges[1].accept().await.unwrap().0;
+            let head = read_until(&mut stream, "\r\n\r\n").await;
+            if head.starts_with("POST") {
+                break head;
+            }
+        };
+        let age_ms = (head.lines()).find_map(|line| line.strip_prefix("nearfield-call-age-ms: "));
+        assert!(age_ms.unwrap().parse::<u64>().unwrap() >= 200, "{head}");
+    });
+}
+
+#[test]
+fn an_event_stream_continues_at_another_edge_router() {
+    for is_closed in [true, false] {
+        run_test(async |fixture| {
+            fixture
+                .gateway
+                .replace_edges(vec![describe_edge(&fixture.edges[0])]);
+            let mut function = send_call(fixture, "").await;
+            let mut first_edge = accept_call(&fixture.edges[0]).await;
+            first_edge.write_all(EVENT_STREAM_START).await.unwrap();
+            first_edge.write_all(b"5\r\nevent\r\n").await.unwrap();
+            read_until(&mut function, "data: {}").await;
+            fixture
+                .gateway
+                .replace_edges(fixture.edges.iter().map(describe_edge).collect());
+            if is_closed {
+                drop(first_edge);
+            }
+            let serving = serve_edge(&fixture.edges[1], async |stream| {
+                let result = b"18\r\nevent: result\ndata: []\n\n\r\n0\r\n\r\n";
+                let response = [EVENT_STREAM_START, result].concat();
+                stream.write_all(&response).await.is_ok()
+            });
+            let text = tokio::select! {
+                _ = serving => panic!("the gateway has closed a pending call's connection"),
+                text = read_until(&mut function, LAST_CHUNK) => text,
+            };
+            assert!(
+                text.ends_with(LAST_CHUNK) && text.contains("event: result"),
+                "{text}"
+            );
+            assert!(!text.contains("eventevent"), "{text}");
+            fixture.assert_calls_settled();
+        });
     }
+}
+
+#[test]
+fn a_call_uses_no_connection_to_an_edge_router_that_has_been_replaced() {
+    run_test(async |fixture| {
+        let mut old_connections = Vec::new();
+        for listener in &fixture.edges {
+            fixture.gateway.replace_edges(vec![describe_edge(listener)]);
+            let mut function = send_call(fixture, "").await;
+            let mut edge = tokio::select! {
+                edge = accept_call(listener) => edge,
+                reply = read_until(&mut function, "}}") => panic!("the call has failed: {reply}"),
+            };
+            edge.write_all(RESULT).await.unwrap();
+            read_until(&mut function, "done").await;
+            old_connections.push(edge);
+        }
+    });
+}
+
+#[test]
+fn a_pending_call_leaves_its_silent_edge_router_after_the_list_is_reordered() {
+    run_test(async |fixture| {
+        fixture
+            .gateway
+            .replace_edges(vec![describe_edge(&fixture.edges[0])]);
+        let _function = send_call(fixture, "deadline_ms=20000").await;
+        let _silent_edge = accept_call(&fixture.edges[0]).await;
+        let nodes = fixture.edges.iter().rev().map(describe_edge);
+        fixture.gateway.replace_edges(nodes.collect());
+        accept_call(&fixture.edges[1]).await;
+    });
 }

@@ -22,21 +22,23 @@ pub struct Fixture {
     endpoint: Endpoint,
 }
 
+pub fn describe_edge(listener: &TcpListener) -> NodeConfig {
+    let address = listener.local_addr().unwrap().to_string();
+    NodeConfig::new(
+        "edge".into(),
+        Role::Edge,
+        "a".into(),
+        address.clone(),
+        address,
+    )
+}
+
 /// Runs `test` during a run that is bound to version 1 of the callee.
 pub fn run_test(test: impl AsyncFnOnce(&Fixture)) {
     create_runtime().unwrap().block_on(async {
         let bind_listener = async || TcpListener::bind("127.0.0.1:0").await.unwrap();
         let edges = [bind_listener().await, bind_listener().await];
-        let nodes = Vec::from_iter(edges.iter().map(|listener| {
-            let address = listener.local_addr().unwrap().to_string();
-            NodeConfig::new(
-                "edge".into(),
-                Role::Edge,
-                "a".into(),
-                address.clone(),
-                address,
-            )
-        }));
+        let nodes = edges.iter().map(describe_edge).collect();
         let gateway = Gateway::new(
             Edges {
                 nodes,

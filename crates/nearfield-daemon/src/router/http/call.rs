@@ -192,12 +192,18 @@ async fn start_call(
         function: &exchange.function,
         params: params.as_params(),
         blobs,
-        started_at: arrival,
+        started_at: arrival - find_call_age(&head.headers).unwrap_or_default(),
         timeout: deadline - read_clock(),
         reports_progress: is_streamed,
         options,
     };
     Ok(Call::start(&router.reactor, peer, request))
+}
+
+/// A function's call may have waited at another edge router.
+fn find_call_age(headers: &HeaderMap) -> Option<Duration> {
+    let text = headers.get(Lineage::AGE_HEADER_NAME)?.to_str().ok()?;
+    Some(Duration::from_millis(text.parse::<u32>().ok()?.into()))
 }
 
 fn accepts_event_stream(headers: &HeaderMap) -> bool {
