@@ -302,14 +302,16 @@ test("keeps a function's row without its nodes, and calls traffic unknown withou
     await runCommand("fault", "kill", name);
   await waitForText("#health.error", "version 1 of /port/weigh has no ready worker");
   await waitForText("#versions tr", /\/port\/weigh1 \(active\)unknown.*0 of 0/);
-  await waitForText("#failures", "Unknown for 3 of 3 edge routers");
+  await waitForText("#failure-note", "Unknown for 3 of 3 edge routers");
+  await waitForText("#failures tr", MARKUP);
   await waitForText("#health.error", "no edge router is ready");
 });
 
 test("lists an edge router's failures again after its restart", async () => {
   await runCommand("fault", "restart", "edge-0");
-  await waitForText("#failures tr", MARKUP);
+  // Until the edge router answers, the rows are those from before its restart.
   await waitForText("#failure-note", "Unknown for 2 of 3 edge routers");
+  await waitForText("#failures tr", MARKUP);
 });
 
 test("names the loss of the controllers' quorum in red", async () => {
