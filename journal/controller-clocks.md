@@ -13,7 +13,7 @@ precedes the reply to its registration. Commands use the same voters.
 **Still open.** A cluster whose compute nodes and controllers share two hosts has no third clock. If one of them starts
 with two replicas and most controllers while the other is down, it has no second. Refusing work then would turn the loss
 of one replica into an outage although every clock is right, and undated outcomes would never expire.
-`crates/nearfield-replication/tests/cluster/known_issues.rs` shows both cases, which `holdover-time.md` narrows.
+`holdover-time.md` narrows both cases, and `provisional-dates.md` corrects the dates afterwards.
 
 **Cost.** Two small messages per node and controller every 10 s, behind a capability. Speed was not measured.
 

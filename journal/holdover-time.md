@@ -12,15 +12,7 @@ clock reading. While the wall clocks disagree, these holdover times decide if th
 not do: a drifting wall clock takes the monotonic clock along, and would confirm itself. A disk also stores the cluster time
 every 10 s, and a node without a second clock dates nothing before that time plus its uptime.
 
-**Still open.** Both remaining cases have an expected failure in `crates/nearfield-replication/tests/cluster/known_issues.rs`.
-
-- If a clock drifts, or the two have not agreed since all compute nodes were last down, or one host has only controllers, a
-  node cannot tell "A is ahead" from "B is behind". The later date is the one that loses no result.
-- A lone slow clock still dates results early by the node's downtime, or by its whole error on a new disk. The node's state is
-  the same as with a correct clock, so refusing work would also stop a correct cluster that has lost one replica.
-
-Correcting the dates afterwards was considered, and not built. A replica that was down would choose another date than its
-peers, and serve the old result after they had let the request run again.
+**Later.** `provisional-dates.md` covers clocks that have never agreed, and the downtime of a lone slow clock.
 
 **Cost.** One field in the clock reading, which no release has yet, and one small write per disk every 10 s. Speed was not
 measured.

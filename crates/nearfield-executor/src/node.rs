@@ -260,7 +260,9 @@ impl<S: Storage> ComputeNode<S> {
         if let Some(executor) = self.get_executor_mut() {
             executor.set_lease(now, claim_deadline, is_draining, out);
             let latest_expiry = executor.engine.get_latest_expiry();
+            let time_report = executor.engine.create_time_report(now);
             self.agent.set_latest_expiry(latest_expiry);
+            self.agent.set_time_report(time_report);
         }
     }
 

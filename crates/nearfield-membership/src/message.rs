@@ -115,6 +115,35 @@ pub struct Heartbeat {
     /// to 0.5.0 omit this.
     #[serde(deserialize_with = "deserialize_appended_field")]
     pub latest_expiry: u64,
+    /// Releases up to 0.5.0 omit this.
+    #[serde(deserialize_with = "deserialize_appended_field")]
+    pub time_report: TimeReport,
+}
+
+/// What a node knows of the cluster time.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum TimeReport {
+    /// The node dates its outcomes by its own clock, for good, as releases up to 0.5.0 do.
+    #[default]
+    LocalClock,
+    /// The node's outcomes get provisional dates.
+    Unknown,
+    Known {
+        /// The last Unix second that may have begun.
+        unix_seconds: u64,
+        /// How far this incarnation's time was behind while no second clock confirmed it.
+        lag_seconds: u64,
+        provisional_outcomes: Option<ProvisionalOutcomes>,
+    },
+}
+
+/// Describes the outcomes on one disk that await a [`TimeMark`](crate::TimeMark).
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ProvisionalOutcomes {
+    /// The highest of their map versions.
+    pub map_version: u64,
+    /// The executors that knew no second clock.
+    pub unconfirmed_executors: Vec<Incarnation>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

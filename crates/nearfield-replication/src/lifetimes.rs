@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use nearfield_membership::{ClusterMap, Deletion, FormerRetention};
+use nearfield_membership::{ClusterMap, Deletion, FormerRetention, TimeMark};
 use nearfield_wire::binding::strip_binding;
 use nearfield_wire::{FunctionName, IdentityRef, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::EXPIRY_MARGIN;
-use crate::outcome::{OutcomeRecord, Stamp};
+use crate::outcome::{OutcomeRecord, ProvisionalDate, Stamp};
 use crate::rule::Rule;
 use crate::{OutcomeKind, TimeBounds};
 
@@ -26,8 +26,8 @@ pub(crate) type Retentions = BTreeMap<Vec<u8>, BTreeMap<Vec<u8>, Retention>>;
 pub(crate) struct Lifetimes {
     /// One instant on the monotonic clock and in cluster time.
     reference: Option<(Time, TimeBounds)>,
-    /// Whether `reference` comes from enough clocks to end an outcome.
-    is_time_confirmed: bool,
+    /// Set if `reference` leaves the time open.
+    provisional_date: Option<ProvisionalDate>,
     pub now: Time,
     map_version: u64,
     pub retentions: Retentions,
@@ -37,9 +37,14 @@ pub(crate) struct Lifetimes {
 }
 
 impl Lifetimes {
-    pub fn set_cluster_time(&mut self, now: Time, bounds: TimeBounds, is_confirmed: bool) {
+    pub fn set_cluster_time(
+        &mut self,
+        now: Time,
+        bounds: TimeBounds,
+        provisional_date: Option<ProvisionalDate>,
+    ) {
         (self.now, self.reference) = (now, Some((now, bounds)));
-        self.is_time_confirmed = is_confirmed;
+        self.provisional_date = provisional_date;
     }
 
     pub fn set_map(&mut self, map: &ClusterMap) {
@@ -68,7 +73,8 @@ impl Lifetimes {
 
     /// Returns a Unix second that has certainly begun. Outcomes expire by it.
     pub fn get_unix_seconds(&self) -> Option<u64> {
-        let bounds = self.get_time_bounds().filter(|_| self.is_time_confirmed)?;
+        let is_confirmed = !matches!(self.provisional_date, Some(ProvisionalDate::Unconfirmed(_)));
+        let bounds = self.get_time_bounds().filter(|_| is_confirmed)?;
         Some(bounds.earliest.as_secs())
     }
 
@@ -90,13 +96,27 @@ impl Lifetimes {
                 .zip(retention)
                 .map(|(saved_at, retention)| compute_expiry(saved_at, retention)),
             map_version: self.map_version,
+            provisional_date: self.provisional_date,
         }
+    }
+
+    /// Returns the stamp of `record` with its date corrected.
+    pub fn get_stamp(&self, record: &OutcomeRecord) -> Stamp {
+        record.header.stamp.apply_time_mark(&self.deletions)
+    }
+
+    /// Returns whether `stamp` has a provisional date that no time mark has corrected.
+    pub fn awaits_time_mark(&self, stamp: Stamp) -> bool {
+        stamp.provisional_date.is_some()
+            && TimeMark::find(&self.deletions, stamp.map_version).is_none()
     }
 
     /// Returns the Unix second at which `record` expires under its version's current retention.
     pub fn get_expiry(&self, record: &OutcomeRecord) -> Option<u64> {
-        let header = record.header;
-        self.get_stamp_expiry(record.identity.as_ref(), header.kind, header.stamp)
+        let stamp = self.get_stamp(record);
+        // An outcome with an unconfirmed date needs no entry in the expiry index yet.
+        self.get_stamp_expiry(record.identity.as_ref(), record.header.kind, stamp)
+            .filter(|expires_at| *expires_at < u64::MAX)
     }
 
     pub fn get_stamp_expiry(
@@ -120,7 +140,7 @@ impl Lifetimes {
     }
 
     pub fn has_ended(&self, record: &OutcomeRecord) -> bool {
-        let stamp = record.header.stamp;
+        let stamp = self.get_stamp(record);
         // An executor with a newer map may know of a longer retention.
         let is_retention_known =
             stamp.map_version <= self.map_version || self.is_due(stamp.expires_at);
@@ -134,12 +154,25 @@ impl Lifetimes {
         record.header.kind == OutcomeKind::Result
             && is_committed
             && !self.is_deleted(record)
-            && !self.may_be_due_elsewhere(self.find_earliest_expiry(record))
+            && !self.may_have_expired_elsewhere(record)
     }
 
-    /// Returns the expiry of the result `record` under the shortest retention that it has ever had.
-    fn find_earliest_expiry(&self, record: &OutcomeRecord) -> Option<u64> {
-        let (stamp, identity) = (record.header.stamp, record.identity.as_ref());
+    fn may_have_expired_elsewhere(&self, record: &OutcomeRecord) -> bool {
+        let (identity, stamp) = (record.identity.as_ref(), record.header.stamp);
+        if !self.awaits_time_mark(stamp) {
+            let expiry = self.find_earliest_expiry(identity, self.get_stamp(record));
+            return self.may_be_due_elsewhere(expiry);
+        }
+        // Other replicas may have a mark. The provisional date shows the outcome's age only as long as
+        // the clocks that gave it have not been corrected.
+        let expiry = self.find_earliest_expiry(identity, stamp);
+        let is_corrected =
+            self.provisional_date.is_none() || stamp.saved_at > self.get_latest_seconds();
+        self.may_be_due_elsewhere(expiry) || expiry.is_some() && is_corrected
+    }
+
+    /// Returns the expiry of a result under the shortest retention that it has ever had.
+    fn find_earliest_expiry(&self, identity: IdentityRef, stamp: Stamp) -> Option<u64> {
         let former_expiries = (self.former_retentions.iter().rev())
             .take_while(|(_, former)| former.number > stamp.map_version)
             .filter(|(function, former)| {
@@ -149,13 +182,13 @@ impl Lifetimes {
             .filter_map(|(_, former)| Some(compute_expiry(stamp.saved_at?, former.retention)));
         (former_expiries
             .chain(stamp.expires_at)
-            .chain(self.get_expiry(record)))
+            .chain(self.get_stamp_expiry(identity, OutcomeKind::Result, stamp)))
         .min()
     }
 
     /// Returns the highest age in seconds that `record` can have by any replica's clock.
     pub fn compute_age(&self, record: &OutcomeRecord) -> Option<u32> {
-        let stamp = record.header.stamp;
+        let stamp = self.get_stamp(record);
         let Some((saved_at, now)) = stamp.saved_at.zip(self.get_latest_seconds()) else {
             // An outcome of release 0.3.0 expires regardless of the current retention.
             return stamp.expires_at.map(|_| u32::MAX);

@@ -390,7 +390,7 @@ pub(crate) fn covers_range(shards: &ShardSet, range: &Range<Shard>) -> bool {
 mod tests {
     use super::*;
     use crate::OutcomeKind;
-    use crate::outcome::{OutcomeHeader, Stamp};
+    use crate::outcome::{OutcomeHeader, ProvisionalDate, Stamp};
 
     fn create_messages(header: OutcomeHeader) -> [Message; 5] {
         let identity = nearfield_wire::IdentityRef {
@@ -445,8 +445,12 @@ mod tests {
             tombstone_ballot: Some(Ballot::ZERO),
             ..header
         };
-        for (mut message, expected) in
-            std::iter::zip(create_messages(extended_header), create_messages(header))
+        let mut provisional_header = extended_header;
+        provisional_header.stamp.provisional_date =
+            Some(ProvisionalDate::Unconfirmed(Incarnation::default()));
+        for (mut message, expected) in [extended_header, provisional_header]
+            .into_iter()
+            .flat_map(|extended| std::iter::zip(create_messages(extended), create_messages(header)))
         {
             let bytes = postcard::to_stdvec(&message).unwrap();
             assert_eq!(postcard::from_bytes(&bytes), Ok(message.clone()));

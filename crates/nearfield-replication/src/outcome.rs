@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use nearfield_membership::Deletion;
+use nearfield_membership::{Deletion, Incarnation, TimeMark};
 use nearfield_wire::{Identity, OutcomeClass};
 use serde::{Deserialize, Serialize};
 
@@ -70,6 +70,44 @@ pub(crate) struct Stamp {
     pub expires_at: Option<u64>,
     /// The executor's map version, or its grantors' latest deletion. Only later deletions apply.
     pub map_version: u64,
+    /// Set if `saved_at` holds only until a [`TimeMark`] corrects it.
+    #[serde(skip)]
+    pub provisional_date: Option<ProvisionalDate>,
+}
+
+/// Why an executor did not know the cluster time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum ProvisionalDate {
+    /// The clocks disagreed. The date is the later one's, so it can only be too late.
+    UpperBound,
+    /// This executor knew no second clock, so the date can also be too early.
+    Unconfirmed(Incarnation),
+}
+
+impl Stamp {
+    /// Returns the stamp that retentions and deletions apply to, given the time marks in `deletions`.
+    /// An unconfirmed date without a mark is later than any time.
+    pub fn apply_time_mark(self, deletions: &[Deletion]) -> Self {
+        let Some((provisional_date, saved_at)) = self.provisional_date.zip(self.saved_at) else {
+            return self;
+        };
+        let mark = TimeMark::find(deletions, self.map_version);
+        let corrected = match (provisional_date, mark) {
+            (ProvisionalDate::UpperBound, None) => saved_at,
+            (ProvisionalDate::UpperBound, Some(mark)) => saved_at.min(mark.unix_seconds),
+            (ProvisionalDate::Unconfirmed(_), None) => u64::MAX - 1,
+            (ProvisionalDate::Unconfirmed(_), Some(mark)) => {
+                (saved_at.saturating_add(mark.max_lag_seconds)).min(mark.unix_seconds)
+            }
+        };
+        Self {
+            saved_at: Some(corrected),
+            expires_at: (self.expires_at)
+                .map(|expires_at| corrected.saturating_add(expires_at.saturating_sub(saved_at))),
+            map_version: self.map_version,
+            provisional_date: None,
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -85,11 +123,29 @@ enum StoredFields {
     CommittedResult(u8, Stamp),
     /// With `is_committed` and `tombstone_ballot`. Requires `Capabilities::CLUSTER_TIME`.
     ResultAfterFailure(u8, Stamp, bool, Ballot),
+    /// Likewise, for any outcome with a provisional date.
+    Provisional(
+        OutcomeKind,
+        u8,
+        Stamp,
+        bool,
+        Option<Ballot>,
+        ProvisionalDate,
+    ),
 }
 
 impl From<OutcomeHeader> for StoredHeader {
     fn from(header: OutcomeHeader) -> Self {
-        let fields = if let Some(ballot) = header.tombstone_ballot {
+        let fields = if let Some(provisional_date) = header.stamp.provisional_date {
+            StoredFields::Provisional(
+                header.kind,
+                header.attempt,
+                header.stamp,
+                header.is_committed,
+                header.tombstone_ballot,
+                provisional_date,
+            )
+        } else if let Some(ballot) = header.tombstone_ballot {
             StoredFields::ResultAfterFailure(
                 header.attempt,
                 header.stamp,
@@ -112,6 +168,7 @@ impl From<StoredHeader> for OutcomeHeader {
             StoredFields::ResultAfterFailure(.., is_committed, ballot) => {
                 (is_committed, Some(ballot))
             }
+            StoredFields::Provisional(.., is_committed, ballot, _) => (is_committed, ballot),
             _ => (false, None),
         };
         let create_stamp = |expires_at| Stamp {
@@ -129,6 +186,10 @@ impl From<StoredHeader> for OutcomeHeader {
                 (OutcomeKind::Tombstone, attempt, create_stamp(expiry))
             }
             StoredFields::Stamped(kind, attempt, stamp) => (kind, attempt, stamp),
+            StoredFields::Provisional(kind, attempt, mut stamp, .., provisional_date) => {
+                stamp.provisional_date = Some(provisional_date);
+                (kind, attempt, stamp)
+            }
             StoredFields::CommittedResult(attempt, stamp)
             | StoredFields::ResultAfterFailure(attempt, stamp, ..) => {
                 (OutcomeKind::Result, attempt, stamp)
@@ -158,11 +219,9 @@ impl OutcomeHeader {
     }
 
     /// Returns the header without the fields that require `Capabilities::CLUSTER_TIME`.
-    pub fn strip_extensions(self) -> Self {
-        Self {
-            tombstone_ballot: None,
-            ..self
-        }
+    pub fn strip_extensions(mut self) -> Self {
+        (self.tombstone_ballot, self.stamp.provisional_date) = (None, None);
+        self
     }
 
     /// Returns the `tombstone_ballot` of a result that replaces this outcome.
@@ -219,7 +278,7 @@ impl OutcomeRecord {
 
     /// Returns whether any of `deletions`, which are ordered by number, applies to this record.
     pub fn is_deleted_by(&self, deletions: &[Deletion]) -> bool {
-        let stamp = self.header.stamp;
+        let stamp = self.header.stamp.apply_time_mark(deletions);
         let (identity, params_sha256) = (self.identity.as_ref(), std::cell::OnceCell::new());
         let class = Some(match self.header.kind {
             OutcomeKind::Result => OutcomeClass::Results,

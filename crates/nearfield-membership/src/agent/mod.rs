@@ -79,6 +79,7 @@ pub struct Agent {
     has_work: bool,
     is_copy_stalled: bool,
     latest_expiry: u64,
+    time_report: TimeReport,
     is_drained: bool,
     has_exited: bool,
     /// The index of the controller that last acted as the leader, unless it has missed a heartbeat.
@@ -114,6 +115,7 @@ impl Agent {
             has_work: false,
             is_copy_stalled: false,
             latest_expiry: 0,
+            time_report: TimeReport::Unknown,
             is_drained: false,
             has_exited: false,
             leader_index: None,
@@ -218,6 +220,11 @@ impl Agent {
     /// Records the Unix second of the latest expiry that the node's disk has applied.
     pub fn set_latest_expiry(&mut self, unix_seconds: u64) {
         self.latest_expiry = unix_seconds;
+    }
+
+    /// Records what the node knows of the cluster time.
+    pub fn set_time_report(&mut self, report: TimeReport) {
+        self.time_report = report;
     }
 
     /// Asks the controllers to declare this incarnation dead. The node must hold no claim.

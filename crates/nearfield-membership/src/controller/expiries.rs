@@ -3,6 +3,8 @@
 //! A replica that was down may hold a result whose request has run again, and whose successor has
 //! expired too. So the map version that lengthens a retention also deletes what had expired by the
 //! latest time up to which a node has applied expiries. The leader reads no clock.
+//!
+//! It also adds the [`TimeMark`]s that correct provisional dates.
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
@@ -13,7 +15,7 @@ use nearfield_wire::{OutcomeClass, Selector, Time};
 
 use super::Operation;
 use crate::map::*;
-use crate::{HEARTBEAT_INTERVAL, Heartbeat};
+use crate::{HEARTBEAT_INTERVAL, Heartbeat, TimeReport};
 
 /// How long a new leader delays a longer retention while a member has not reported.
 const REPORT_TIMEOUT: Duration = HEARTBEAT_INTERVAL.saturating_mul(3);
@@ -21,12 +23,58 @@ const REPORT_TIMEOUT: Duration = HEARTBEAT_INTERVAL.saturating_mul(3);
 #[derive(Clone, Debug, Default)]
 pub(super) struct Expiries {
     latest_expiries: BTreeMap<NodeId, u64>,
+    time_reports: BTreeMap<NodeId, (Incarnation, TimeReport)>,
     report_deadline: Option<Time>,
 }
 
 impl Expiries {
     pub fn record_heartbeat(&mut self, heartbeat: &Heartbeat) {
         (self.latest_expiries).insert(heartbeat.request.holder.node, heartbeat.latest_expiry);
+        let holder = heartbeat.request.holder;
+        (self.time_reports).insert(holder.node, (holder, heartbeat.time_report.clone()));
+    }
+
+    /// Adds a time mark if a stored outcome needs one.
+    ///
+    /// It waits until every incarnation that is not dead knows the time. Each has then saved its last
+    /// outcome with a provisional date before its report, so no mark makes an outcome expire early.
+    fn plan_time_mark(&self, draft: &mut Draft) {
+        let mut mark = TimeMark {
+            unix_seconds: 0,
+            max_lag_seconds: 0,
+        };
+        let mut is_needed = false;
+        for record in draft.iter_records() {
+            let report = (self.time_reports.get(&record.incarnation.node))
+                .filter(|(sender, _)| *sender == record.incarnation);
+            let outcomes = match report.map(|(_, report)| report) {
+                None | Some(TimeReport::Unknown) => return,
+                Some(TimeReport::LocalClock) => continue,
+                Some(TimeReport::Known {
+                    unix_seconds,
+                    lag_seconds,
+                    provisional_outcomes,
+                }) => {
+                    mark.unix_seconds = mark.unix_seconds.max(*unix_seconds);
+                    mark.max_lag_seconds = mark.max_lag_seconds.max(*lag_seconds);
+                    provisional_outcomes
+                }
+            };
+            if let Some(outcomes) = outcomes
+                && outcomes.map_version < draft.get_version()
+                && TimeMark::find(draft.get_deletions(), outcomes.map_version).is_none()
+            {
+                is_needed = true;
+                // Only an executor's own monotonic clock can measure its lag.
+                let mut executors = outcomes.unconfirmed_executors.iter();
+                if executors.any(|executor| draft.get_record(*executor).is_none()) {
+                    mark.max_lag_seconds = u64::MAX;
+                }
+            }
+        }
+        if is_needed {
+            draft.add_deletion(mark.to_selector());
+        }
     }
 
     /// Returns whether a longer retention must wait. The first call starts `REPORT_TIMEOUT`.
@@ -37,8 +85,10 @@ impl Expiries {
             })
     }
 
-    /// Adds a deletion for each retention that `draft` lengthens, except in `restored_functions`.
+    /// Adds a deletion for each retention that `draft` lengthens, except in `restored_functions`,
+    /// and a time mark if one is due.
     pub fn plan_deletions(&self, draft: &mut Draft, restored_functions: &[String]) {
+        self.plan_time_mark(draft);
         for (name, previous) in draft.get_base().get_functions() {
             let current = Arc::clone(&draft.get_functions()[name]);
             if !Arc::ptr_eq(&current, previous) && !restored_functions.contains(name) {

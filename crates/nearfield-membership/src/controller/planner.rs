@@ -130,6 +130,7 @@ impl Planner {
             steps: Vec::new(),
             is_copy_stalled,
             latest_expiry: 0,
+            time_report: Default::default(),
         }
     }
 

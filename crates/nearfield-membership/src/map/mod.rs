@@ -14,6 +14,7 @@ mod record;
 mod replaced_disks;
 mod retention;
 mod size;
+mod time_marks;
 pub mod trailer;
 mod unconfirmed_settings;
 mod waits;
@@ -37,6 +38,7 @@ pub use record::MapRecord;
 pub use retention::FormerRetention;
 use serde::{Deserialize, Serialize};
 pub use size::count_encoded_bytes;
+pub use time_marks::TimeMark;
 
 use crate::rules::Rule;
 

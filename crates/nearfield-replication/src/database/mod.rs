@@ -48,6 +48,8 @@ pub(crate) enum MetadataTag {
     Expirations = 12,
     /// A Unix second up to which the disk has applied expiries.
     LatestExpiry = 13,
+    /// The outcomes that await a time mark.
+    ProvisionalOutcomes = 14,
 }
 
 #[derive(Clone, Debug)]

@@ -4,12 +4,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use nearfield_membership::{NodeId, NodeState};
+use nearfield_membership::{NodeId, NodeState, TimeReport};
 use nearfield_wire::{Capabilities, Time};
 
 use super::Engine;
 use crate::limits::{EXPIRY_MARGIN, MIN_CLOCK_STEP};
 use crate::message::{ClockMessage, Message};
+use crate::outcome::ProvisionalDate;
 use crate::{ClockReadings, Storage, TimeBounds};
 
 #[derive(Default)]
@@ -24,6 +25,8 @@ pub(super) struct Clocks {
     holdover_times: BTreeMap<NodeId, (Time, TimeBounds)>,
     /// The process's start, and a time that its disk shows to have passed by then.
     stored_time: Option<(Time, Duration)>,
+    /// The unconfirmed date that was furthest behind the monotonic clock, with its instant.
+    slowest_date: Option<(Time, Duration)>,
     /// The controllers' addresses in the cluster file, by name.
     configured_controllers: BTreeMap<String, String>,
     last_queried: Option<NodeId>,
@@ -34,6 +37,19 @@ pub(super) struct Clocks {
 }
 
 impl Clocks {
+    fn read_slowest_date(&self, now: Time) -> Option<Duration> {
+        let (time, date) = self.slowest_date?;
+        Some(date.saturating_add(now - time))
+    }
+
+    /// Returns how far the unconfirmed dates were behind, given the cluster time `bounds` at `now`.
+    fn compute_lag_seconds(&self, now: Time, bounds: TimeBounds) -> u64 {
+        self.read_slowest_date(now).map_or(0, |date| {
+            let lag = bounds.latest.saturating_sub(date);
+            lag.as_secs() + u64::from(lag.subsec_nanos() > 0)
+        })
+    }
+
     fn read_clock(&self, now: Time, node: NodeId) -> Option<TimeBounds> {
         let (time, bounds) = self.readings.get(&node)?;
         Some(bounds.advance_by(now - *time))
@@ -86,6 +102,19 @@ impl<S: Storage> Engine<S> {
             return 0;
         }
         self.acceptor.replica.get_latest_expiry()
+    }
+
+    /// Returns what the leader needs to date the outcomes with provisional dates.
+    pub fn create_time_report(&self, now: Time) -> TimeReport {
+        match self.get_cluster_time(now) {
+            Some(bounds) => TimeReport::Known {
+                unix_seconds: bounds.latest.as_secs(),
+                lag_seconds: self.clocks.compute_lag_seconds(now, bounds),
+                provisional_outcomes: self.acceptor.replica.get_provisional_outcomes().cloned(),
+            },
+            None if self.clocks.expires_by_local_clock => TimeReport::LocalClock,
+            None => TimeReport::Unknown,
+        }
     }
 
     pub(super) fn handle_clock_message(&mut self, sender: NodeId, message: ClockMessage) {
@@ -183,8 +212,14 @@ impl<S: Storage> Engine<S> {
         let (start, stored_time) = *self.clocks.stored_time.get_or_insert((now, stored_time));
         if !is_confirmed {
             bounds.latest = bounds.latest.max(stored_time.saturating_add(now - start));
+            let slowest_date = self.clocks.read_slowest_date(now).unwrap_or(Duration::MAX);
+            self.clocks.slowest_date = Some((now, slowest_date.min(bounds.latest)));
         }
-        (self.acceptor.replica.lifetimes).set_cluster_time(now, bounds, is_confirmed);
+        let provisional_date = match is_confirmed {
+            true => (!bounds.is_precise()).then_some(ProvisionalDate::UpperBound),
+            false => Some(ProvisionalDate::Unconfirmed(topology.local)),
+        };
+        (self.acceptor.replica.lifetimes).set_cluster_time(now, bounds, provisional_date);
 
         let offset = (local_clock.earliest.abs_diff(bounds.earliest))
             .max(local_clock.earliest.abs_diff(bounds.latest));

@@ -180,7 +180,8 @@ impl<S: Storage> Engine<S> {
     }
 
     fn match_outcome(&self, selector: &Selector, key: Key, record: OutcomeRecord) -> Option<Match> {
-        let (topology, saved_at) = (&self.shared.topology, record.header.stamp.saved_at);
+        let topology = &self.shared.topology;
+        let saved_at = self.acceptor.replica.lifetimes.get_stamp(&record).saved_at;
         if !selector.matches(record.identity.as_ref(), saved_at)
             || !topology.is_replica(key.get_shard())
             || self.acceptor.replica.lifetimes.has_ended(&record)

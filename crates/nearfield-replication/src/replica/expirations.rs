@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use nearfield_membership::{ProvisionalOutcomes, TimeMark};
 use nearfield_wire::binding::strip_binding;
 use nearfield_wire::{Identity, IdentityRef, Key};
 use serde::{Deserialize, Serialize};
@@ -13,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::Replica;
 use crate::database::{Database, MetadataTag, StorageResult};
 use crate::limits::{EXPIRY_MARGIN, TIME_STORE_INTERVAL};
-use crate::outcome::{OutcomeRecord, Stamp};
+use crate::outcome::{OutcomeRecord, ProvisionalDate, Stamp};
 use crate::{OutcomeKind, Storage, Table};
 
 const TAG: u8 = MetadataTag::Expirations as u8;
@@ -21,6 +22,7 @@ const TAG: u8 = MetadataTag::Expirations as u8;
 /// recorded none.
 const TRACKING_KEY: [u8; 1] = [TAG];
 const LATEST_EXPIRY_KEY: [u8; 1] = [MetadataTag::LatestExpiry as u8];
+const PROVISIONAL_OUTCOMES_KEY: [u8; 1] = [MetadataTag::ProvisionalOutcomes as u8];
 
 /// Stands for the discarded outcomes of one version and kind. It lives at least as long as each.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -54,6 +56,8 @@ pub(super) struct Expirations {
     latest_expiry: u64,
     /// The Unix second of this process's latest expiry pass. It is not stored.
     latest_pass: u64,
+    /// It stays after a time mark has covered it.
+    provisional_outcomes: Option<ProvisionalOutcomes>,
 }
 
 impl Expirations {
@@ -66,6 +70,7 @@ impl Expirations {
                 .read(Table::Metadata, &LATEST_EXPIRY_KEY)?
                 .unwrap_or(0),
             latest_pass: 0,
+            provisional_outcomes: database.read(Table::Metadata, &PROVISIONAL_OUTCOMES_KEY)?,
         })
     }
 }
@@ -90,7 +95,7 @@ impl<S: Storage> Replica<S> {
             kind: record.header.kind,
             stamp: Stamp {
                 map_version: 0,
-                ..record.header.stamp
+                ..self.lifetimes.get_stamp(record)
             },
             expired_at,
         };
@@ -127,6 +132,33 @@ impl<S: Storage> Replica<S> {
             return Ok(());
         }
         self.advance_latest_expiry(unix_seconds)
+    }
+
+    /// Records that an outcome with `stamp` is stored. It must precede the write of that outcome.
+    pub(super) fn record_provisional_date(&mut self, stamp: Stamp) -> StorageResult {
+        if !self.lifetimes.awaits_time_mark(stamp) {
+            return Ok(());
+        }
+        let previous = self.get_provisional_outcomes();
+        let mut outcomes = previous.cloned().unwrap_or_default();
+        outcomes.map_version = outcomes.map_version.max(stamp.map_version);
+        if let Some(ProvisionalDate::Unconfirmed(executor)) = stamp.provisional_date
+            && !outcomes.unconfirmed_executors.contains(&executor)
+        {
+            outcomes.unconfirmed_executors.push(executor);
+        }
+        if previous != Some(&outcomes) {
+            (self.database).write(Table::Metadata, &PROVISIONAL_OUTCOMES_KEY, &outcomes)?;
+            self.expirations.provisional_outcomes = Some(outcomes);
+        }
+        Ok(())
+    }
+
+    /// Describes the stored outcomes that await a time mark, if there are any.
+    pub fn get_provisional_outcomes(&self) -> Option<&ProvisionalOutcomes> {
+        (self.expirations.provisional_outcomes.as_ref()).filter(|outcomes| {
+            TimeMark::find(&self.lifetimes.deletions, outcomes.map_version).is_none()
+        })
     }
 
     /// Returns the latest cluster time that this disk has recorded.

@@ -77,6 +77,7 @@ impl<S: Storage> Replica<S> {
     }
 
     pub(super) fn index_expiry(&mut self, key: Key, record: &OutcomeRecord) -> StorageResult {
+        self.record_provisional_date(record.header.stamp)?;
         let Some(expires_at) = self.lifetimes.get_expiry(record) else {
             return Ok(());
         };
@@ -124,7 +125,8 @@ impl<S: Storage> Replica<S> {
         let (ballot, stamp) = (ended.header.ballot, ended.header.stamp);
         let header = OutcomeHeader::new(ballot, OutcomeKind::Tombstone, 0, stamp);
         let mut tombstone = OutcomeRecord::new(header, ended.identity.clone(), &Bytes::new());
-        tombstone.header.stamp.expires_at = self.lifetimes.get_expiry(&tombstone);
+        tombstone.header.stamp.expires_at =
+            (self.lifetimes).get_stamp_expiry(ended.identity.as_ref(), header.kind, stamp);
         if self.lifetimes.has_ended(&tombstone) {
             return Ok(None);
         }

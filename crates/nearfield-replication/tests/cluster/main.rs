@@ -12,6 +12,7 @@ mod known_issues;
 mod lagging_maps;
 mod large_outcomes;
 mod node;
+mod provisional_dates;
 mod random_faults;
 mod removed_rules;
 mod replaced_disks;

@@ -10,7 +10,7 @@ use nearfield_daemon::config::{ClusterArguments, ClusterConfig};
 use nearfield_daemon::controller::{
     Catalog, ControllerClient, DatedDeletion, LogEntry, PackageDownloader, RestoreLog,
 };
-use nearfield_membership::ClusterMap;
+use nearfield_membership::{ClusterMap, TimeMark};
 use nearfield_transport::security::{CredentialsDirectory, merge_recorded_revocations};
 
 use super::archive::{ArchiveWriter, Files, Index, is_inside_directory};
@@ -87,6 +87,7 @@ fn list_unlogged_deletions(
     let cluster_id = map.get_cluster_id();
     let logged = Vec::from_iter(log_entries.iter().filter_map(LogEntry::as_deletion));
     (map.get_deletions().iter())
+        .filter(|entry| TimeMark::from_deletion(entry).is_none())
         .filter(|entry| !(logged.iter()).any(|logged| logged.matches_entry(cluster_id, entry)))
         .map(|deletion| {
             LogEntry::Deletion(DatedDeletion {

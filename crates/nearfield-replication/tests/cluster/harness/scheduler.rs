@@ -211,6 +211,9 @@ impl Cluster {
         }
         process.agent.set_copy_stalled(engine.is_copy_stalled());
         process.agent.set_latest_expiry(engine.get_latest_expiry());
+        process
+            .agent
+            .set_time_report(engine.create_time_report(now));
         while let Some(event) = engine.poll_event() {
             if let Event::Step(step) = event {
                 process.agent.report_step(step);

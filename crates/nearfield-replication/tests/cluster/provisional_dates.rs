@@ -1,0 +1,185 @@
+//! Results that are saved while the clocks leave the cluster time open.
+
+use std::time::Duration;
+
+use nearfield_replication::{Event, Settings, Table};
+
+use crate::harness::{Call, Cluster};
+use crate::node::Node;
+
+const RETENTION_SECONDS: u64 = 60;
+const DAY_SECONDS: i64 = 86_400;
+
+fn run_for_seconds(cluster: &mut Cluster, seconds: u64) {
+    cluster.run_for_millis(1000 * seconds);
+}
+
+fn is_saved(cluster: &mut Cluster, node: usize) -> bool {
+    match cluster.run_call(Call::Lookup, node, 0) {
+        Event::Saved { .. } => true,
+        Event::NotFound { .. } => false,
+        event => panic!("the lookup ended with {event:?}"),
+    }
+}
+
+/// Expects request 0 to stay saved for `seconds`, and to be on no running node's disk 6 s later.
+#[track_caller]
+fn expect_expiry_after(cluster: &mut Cluster, seconds: u64) {
+    run_for_seconds(cluster, seconds - 1);
+    assert!(is_saved(cluster, 0), "the result has expired early");
+    run_for_seconds(cluster, 7);
+    for engine in cluster.nodes.iter_mut().filter_map(Node::get_engine) {
+        let outcome_count = engine.get_storage().get_entry_count(Table::Outcomes);
+        assert_eq!(outcome_count, 0, "the result has outlived its retention");
+    }
+}
+
+fn set_clock_offsets(cluster: &mut Cluster, offset_seconds: i64) {
+    (0..2).for_each(|node| cluster.nodes[node].clock_offset_seconds = offset_seconds);
+}
+
+/// Nodes 0 and 1 share a host, and save request 0 before the only other host has started.
+fn save_on_only_host(offset_seconds: i64) -> Cluster {
+    let mut cluster = Cluster::bootstrap(3, Settings::default(), 0);
+    cluster.set_retention(Some(Duration::from_secs(RETENTION_SECONDS)));
+    for node in 0..2 {
+        cluster.nodes.push(Node {
+            clock_offset_seconds: offset_seconds,
+            shared_host_index: Some(0),
+            ..Node::default()
+        });
+        cluster.start_node(node);
+    }
+    run_for_seconds(&mut cluster, 20);
+    cluster.expect_outcome(Call::Claim, 0, 0);
+    cluster
+}
+
+#[test]
+fn correct_or_slow_only_clock_does_not_shift_retention() {
+    for offset_seconds in [0, -DAY_SECONDS] {
+        let mut cluster = save_on_only_host(offset_seconds);
+        run_for_seconds(&mut cluster, 30);
+        set_clock_offsets(&mut cluster, 0);
+        cluster.start_node(2);
+        expect_expiry_after(&mut cluster, RETENTION_SECONDS - 30);
+        assert_eq!(cluster.get_map().get_deletions().len(), 1);
+    }
+}
+
+#[test]
+fn slow_only_clock_ends_no_result_early_after_a_restart_of_the_executor() {
+    let mut cluster = save_on_only_host(-DAY_SECONDS);
+    run_for_seconds(&mut cluster, 1);
+    set_clock_offsets(&mut cluster, 0);
+    (0..2).for_each(|node| cluster.kill_node(node));
+    (0..3).for_each(|node| cluster.start_node(node));
+    expect_expiry_after(&mut cluster, RETENTION_SECONDS);
+}
+
+#[test]
+fn slow_only_clock_ends_no_result_while_it_disagrees_with_the_other_host() {
+    let mut cluster = save_on_only_host(-DAY_SECONDS);
+    cluster.start_node(2);
+    run_for_seconds(&mut cluster, 20);
+    assert!(is_saved(&mut cluster, 2));
+    set_clock_offsets(&mut cluster, 0);
+    expect_expiry_after(&mut cluster, RETENTION_SECONDS - 20);
+}
+
+#[test]
+fn fast_only_clock_does_not_postdate_a_result_beyond_its_correction() {
+    let mut cluster = save_on_only_host(DAY_SECONDS);
+    set_clock_offsets(&mut cluster, 0);
+    cluster.start_node(2);
+    expect_expiry_after(&mut cluster, RETENTION_SECONDS);
+}
+
+/// The disks store a time that is a day ahead, which is the floor of the only host's later dates.
+#[test]
+fn stored_time_of_a_forward_step_does_not_postdate_a_result() {
+    let mut cluster = Cluster::bootstrap(5, Settings::default(), 0);
+    cluster.set_retention(Some(Duration::from_secs(RETENTION_SECONDS)));
+    for node in 0..5 {
+        cluster.nodes.push(Node {
+            shared_host_index: (node < 4).then_some(0),
+            ..Node::default()
+        });
+        cluster.start_node(node);
+    }
+    for offset_seconds in [DAY_SECONDS, 0] {
+        (0..5).for_each(|node| cluster.nodes[node].clock_offset_seconds = offset_seconds);
+        run_for_seconds(&mut cluster, 20);
+    }
+    cluster.kill_node(4);
+    run_for_seconds(&mut cluster, 20);
+    cluster.wait_until_replicated();
+    for node in 0..4 {
+        cluster.restart_node(node);
+        run_for_seconds(&mut cluster, 5);
+    }
+    cluster.expect_outcome(Call::Claim, 0, 0);
+    cluster.start_node(4);
+    expect_expiry_after(&mut cluster, RETENTION_SECONDS);
+}
+
+/// Saves request 0 on two hosts whose clocks have never agreed since their nodes started.
+fn save_with_disagreeing_clocks(offset_seconds: i64) -> Cluster {
+    let mut cluster = Cluster::start(2);
+    cluster.set_retention(Some(Duration::from_secs(RETENTION_SECONDS)));
+    cluster.nodes[0].clock_offset_seconds = offset_seconds;
+    (0..2).for_each(|node| cluster.restart_node(node));
+    cluster.wait_until_replicated();
+    cluster.expect_outcome(Call::Claim, 0, 0);
+    cluster
+}
+
+#[test]
+fn wrong_clock_of_one_of_two_hosts_does_not_postdate_a_result_beyond_its_correction() {
+    for offset_seconds in [DAY_SECONDS, -DAY_SECONDS] {
+        let mut cluster = save_with_disagreeing_clocks(offset_seconds);
+        set_clock_offsets(&mut cluster, 0);
+        expect_expiry_after(&mut cluster, RETENTION_SECONDS);
+    }
+}
+
+#[test]
+fn replica_that_missed_the_time_mark_does_not_revive_the_result() {
+    let mut cluster = save_on_only_host(-DAY_SECONDS);
+    cluster.start_node(2);
+    cluster.wait_until_replicated();
+    run_for_seconds(&mut cluster, 3);
+    cluster.kill_node(2);
+    run_for_seconds(&mut cluster, 15);
+    set_clock_offsets(&mut cluster, 0);
+    run_for_seconds(&mut cluster, RETENTION_SECONDS);
+    assert!(!is_saved(&mut cluster, 0));
+    cluster.start_node(2);
+    cluster.wait_until_replicated();
+    assert!(!is_saved(&mut cluster, 2));
+}
+
+#[test]
+fn cluster_whose_clocks_agree_adds_no_time_mark() {
+    let mut cluster = Cluster::start(3);
+    cluster.nodes[0].clock_offset_seconds = DAY_SECONDS;
+    for node in 0..3 {
+        cluster.restart_node(node);
+        cluster.wait_until_replicated();
+        cluster.expect_outcome(Call::Claim, node, node as u32);
+    }
+    run_for_seconds(&mut cluster, 5);
+    assert_eq!(cluster.get_map().get_deletions(), []);
+}
+
+mod known_issues {
+    use super::*;
+
+    /// No node can tell that the later clock is the wrong one until it is corrected.
+    #[test]
+    #[should_panic(expected = "the result has outlived its retention")]
+    fn retention_counts_while_one_of_two_clocks_is_fast() {
+        let mut cluster = save_with_disagreeing_clocks(DAY_SECONDS);
+        expect_expiry_after(&mut cluster, RETENTION_SECONDS);
+    }
+}
