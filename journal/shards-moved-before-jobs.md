@@ -21,7 +21,6 @@ Two existing rules would have deadlocked with that wait, and are lifted during i
 from the disk waited for a dead replica.
 
 **Cost.** A move or repair waits while two receivers lack a copy, for as long as they have no space and the job has not ended.
-The shard serves meanwhile. A shard without a quorum reopens after 10 s even without the second copy, so a job can then be on
-one of its disks until a receiver has space. Speed was not measured.
+The shard serves meanwhile. A shard without a quorum [stays closed](shard-reopened-with-one-copy.md). Speed was not measured.
 
 **Tests.** `shard_keeps_a_disk_until_two_next_replicas_have_its_job` and the six after it, in the executor's `redundancy.rs`.

@@ -1,5 +1,6 @@
 //! Keeps a job for each submission until it has an outcome, and its copies on the replicas.
 
+use nearfield_membership::Recovery;
 use nearfield_replication::Storage;
 use nearfield_wire::{Capabilities, ErrorCode, FaceId, Key, Outbox, Time};
 
@@ -116,11 +117,15 @@ impl<S: Storage> Executor<S> {
         }
         let storage = self.engine.get_storage();
         // A drain waits for the handovers to this node, and those wait for its copies.
-        let is_receiver = find_handover(&self.engine, key)
-            .is_some_and(|next| next.receivers.contains(&self.engine.get_incarnation()));
+        let handover = find_handover(&self.engine, key)
+            .filter(|next| next.receivers.contains(&self.engine.get_incarnation()));
         let accepts_copies =
             (announcement.description.as_ref()).is_some_and(|description| match is_repair {
-                _ if self.announcer.is_draining() && !is_receiver => false,
+                _ if self.announcer.is_draining() && handover.is_none() => false,
+                // The shard is closed until then, so none of its jobs can end and free memory.
+                true if handover.is_some_and(|next| next.recovery != Recovery::Quorum) => {
+                    description.byte_count < storage.get_free_bytes()
+                }
                 true => self.submissions.may_repair_copy(storage, description),
                 false => {
                     !self.is_retiring(now, &description.identity)

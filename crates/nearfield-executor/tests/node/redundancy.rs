@@ -100,6 +100,15 @@ impl Cluster {
     }
 
     pub fn start_next_incarnation(&mut self, index: usize, disk: MemoryStorage) {
+        self.start_with_settings(index, disk, create_settings());
+    }
+
+    fn start_with_settings(
+        &mut self,
+        index: usize,
+        disk: MemoryStorage,
+        settings: ComputeSettings,
+    ) {
         self.close_faces_to_node(index);
         let mut map = self.copy_map();
         let delta = create_restart_delta(&map, NodeId(index as u16));
@@ -114,7 +123,7 @@ impl Cluster {
             address: name.clone(),
             name,
         };
-        let (settings, network) = (create_settings(), &mut self.network);
+        let network = &mut self.network;
         self.hosts[index] = Host::new(self.now, index, descriptor, &map, settings, disk, network);
         for host in self.hosts.iter_mut().filter(|host| host.index != index) {
             let face = network.ensure_face(host.index, index);
@@ -505,15 +514,57 @@ fn assert_step_awaits_copies(cluster: &mut Cluster, phase: Phase, kind: StepKind
 }
 
 #[test]
-fn shard_without_a_quorum_waits_for_copies_only_until_a_timeout() {
+fn shard_without_a_quorum_reopens_only_with_two_copies_of_its_job() {
     let mut cluster = Cluster::with_settings(create_settings());
     cluster.move_shards([0, 1]);
     cluster.submit_job(1, 1, 0);
     cluster.delivers_executor_messages = false;
     cluster.start_handover(Phase::Copying, Recovery::Disks);
-    for expected in [false, true] {
-        cluster.advance_time(7000);
-        assert_eq!(cluster.has_reported_step(StepKind::Copied), expected);
+    cluster.advance_time(30_000);
+    assert!(!cluster.has_reported_step(StepKind::Copied));
+    cluster.delivers_executor_messages = true;
+    cluster.advance_time(5000);
+    assert!(cluster.has_reported_step(StepKind::Copied));
+    assert_eq!(cluster.count_job_copies(), [1; 3]);
+}
+
+#[test]
+fn shard_without_a_quorum_takes_its_job_from_a_source_that_leaves() {
+    let mut cluster = Cluster::with_settings(create_settings());
+    cluster.move_shards([0, 1]);
+    cluster.submit_job(0, 1, 0);
+    cluster.delivers_executor_messages = false;
+    cluster.start_next_incarnation(1, MemoryStorage::new());
+    cluster.advance_time(2500);
+    cluster.start_handover(Phase::Sealing, Recovery::Disks);
+    cluster.advance_time(15_000);
+    assert!(!cluster.has_reported_step(StepKind::Merged));
+    cluster.delivers_executor_messages = true;
+    cluster.advance_time(5000);
+    assert!(cluster.has_reported_step(StepKind::Merged));
+    assert_eq!(cluster.count_job_copies(), [1; 3]);
+}
+
+/// No job of a closed shard can end, so the receiver would never gain memory.
+#[test]
+fn receiver_exceeds_its_memory_limit_only_for_a_shard_without_a_quorum() {
+    for (recovery, expected_count) in [(Recovery::Quorum, 0), (Recovery::Disks, 1)] {
+        let mut cluster = Cluster::with_settings(create_settings());
+        cluster.move_shards([0, 1]);
+        cluster.submit_job(1, 1, 0);
+        let settings = ComputeSettings {
+            submission_memory_bytes: 1024,
+            ..create_settings()
+        };
+        cluster.start_with_settings(2, MemoryStorage::new(), settings);
+        cluster.advance_time(2500);
+        cluster.start_handover(Phase::Copying, recovery);
+        cluster.advance_time(3000);
+        assert_eq!(cluster.count_job_copies(), [1, 1, expected_count]);
+        assert_eq!(
+            cluster.has_reported_step(StepKind::Copied),
+            expected_count == 1
+        );
     }
 }
 
