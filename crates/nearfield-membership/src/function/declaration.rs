@@ -162,10 +162,15 @@ impl FunctionConfig {
 
     /// Returns whether the text of `command` or `environment` contains `directory`.
     fn has_path_in(&self, directory: &Path) -> bool {
-        // Paths are relocated by their components, so `/app/.` stands for `/app`.
-        let directory = PathBuf::from_iter(directory.components());
+        // Paths are relocated by their components, so `/srv//app/.` stands for `/srv/app`.
+        let normalize = |text: &Path| {
+            PathBuf::from_iter(text.components())
+                .to_string_lossy()
+                .into_owned()
+        };
+        let directory = normalize(directory);
         (self.command.iter().chain(self.environment.values()))
-            .any(|text| text.contains(&*directory.to_string_lossy()))
+            .any(|text| normalize(Path::new(text)).contains(&directory))
     }
 
     /// A stand-in has no kind in a functions file, and runs only from a node's own declaration.

@@ -185,6 +185,20 @@ mod tests {
     }
 
     #[test]
+    fn a_retired_version_keeps_a_directory_that_it_spells_with_other_separators() {
+        for separator in ["//", "/./"] {
+            let (directory, mut config) = declare_program("/src");
+            config.command[2] = config.command[2].replace('/', separator);
+            config.command[2] = config.command[2].replacen(separator, "/", 1);
+            let version =
+                LocalDeclaration::scan(config, &FileScanner::default()).to_package_version();
+            let map = retire_version(version.unwrap(), false);
+            let retired = map.find_version("/f", "1").unwrap();
+            assert_eq!(retired.find_directory().as_deref(), Some(directory.path()));
+        }
+    }
+
+    #[test]
     fn a_version_that_was_retired_without_its_directory_is_refused_from_another_one() {
         let ((directory, mut config), scanner) = (declare_program("/src"), FileScanner::default());
         let model_path = directory.path().join("src/model");
