@@ -62,16 +62,23 @@ _HOST_FAULT_ERRNOS = {
 }
 # Matches the built-in classes, and those that libraries define without deriving from them.
 _TRANSIENT_CLASS_NAME = re.compile("Connect(ion)?Error|Timeout")
-# BUSY, IOERR, FULL and PROTOCOL. An error has its code only from Python 3.11 on.
-_SQLITE_OUTAGE_MESSAGES = {
-    "database is locked",
-    "disk I/O error",
-    "database or disk is full",
-    "locking protocol",
-}
+# BUSY, LOCKED, IOERR, FULL and PROTOCOL. An error has its code only from Python 3.11 on.
+_SQLITE_OUTAGE_MESSAGE = re.compile(
+    "database (table |schema )?is locked|disk I/O error|database or disk is full|locking protocol"
+)
 # A lost connection, a serialization failure or deadlock, a lack of resources, an unavailable lock,
-# a server's shutdown or startup, an I/O error, and ODBC's timeouts.
-_OUTAGE_SQLSTATE = re.compile("08...|40001|40P01|53[0-3]00|55P03|57P0[1-3]|58030|HYT0[01]")
+# a server's shutdown or startup, an I/O error, and timeouts.
+_OUTAGE_SQLSTATE = re.compile(
+    "08...|25P03|40001|40P01|53[0-3]00|55P03|57014|57P0[1235]|58030|HYT0[01]"
+)
+# The errors of libpq's connections have no SQLSTATE. Those with one have subclasses.
+_LIBPQ_CONNECTION_CLASSES = {("psycopg", "OperationalError"), ("psycopg2", "OperationalError")}
+_CLOSED_CONNECTION_MESSAGE = re.compile("(the )?(connection|cursor) (is|already) (closed|lost)")
+# After one of these, CUDA fails every call of the process.
+_STICKY_CUDA_MESSAGE = re.compile(
+    "device-side assert triggered|an illegal (memory access|instruction) was encountered|"
+    "misaligned address|unspecified launch failure|uncorrectable ECC error"
+)
 _SCALAR_TYPES = (str, bytes, int, bool, float, Decimal, type(None))
 # A compute node sets this variable for its functions.
 _IS_ON_NODE = "NEARFIELD_FUNCTION" in os.environ
@@ -403,7 +410,7 @@ def _is_transient(error: BaseException) -> bool:
     return any(
         isinstance(cause, (TransientError, socket.gaierror))
         or (isinstance(cause, OSError) and cause.errno in _UNREACHABLE_ERRNOS)
-        or _is_host_fault(cause)
+        or _is_local_fault(cause)
         or _is_database_outage(cause)
         or (replies is not None and isinstance(cause, replies.CallError) and cause.retryable)
         or any(_TRANSIENT_CLASS_NAME.search(base.__name__) for base in type(cause).__mro__)
@@ -411,15 +418,33 @@ def _is_transient(error: BaseException) -> bool:
     )
 
 
-def _is_host_fault(error: BaseException) -> bool:
+def _is_local_fault(error: BaseException) -> bool:
+    """Whether another process may succeed, such as one with a new database connection."""
+    if type(error).__name__ in ("InterfaceError", "OperationalError"):
+        return _CLOSED_CONNECTION_MESSAGE.match(str(error)) is not None
     return isinstance(error, OSError) and error.errno in _HOST_FAULT_ERRNOS
+
+
+def _is_process_corrupt(error: BaseException) -> bool:
+    """Whether `error` shows that this process would fail all later requests."""
+    futures = sys.modules.get("concurrent.futures")
+    if futures is not None and isinstance(error, futures.BrokenExecutor):
+        return True
+    # Any other class may only quote a parameter, or another process's error.
+    may_be_cuda_error = isinstance(error, RuntimeError) or type(error).__module__.startswith(
+        ("onnxruntime.", "tensorflow.")
+    )
+    text = "".join(traceback.format_exception_only(error)) if may_be_cuda_error else ""
+    return "cuda" in text.lower() and _STICKY_CUDA_MESSAGE.search(text) is not None
 
 
 def _is_database_outage(error: BaseException) -> bool:
     """A driver's `OperationalError` also covers invalid statements, so its class does not tell."""
     sqlite3 = sys.modules.get("sqlite3")
     if sqlite3 is not None and isinstance(error, sqlite3.OperationalError):
-        return str(error) in _SQLITE_OUTAGE_MESSAGES
+        return _SQLITE_OUTAGE_MESSAGE.match(str(error)) is not None
+    if (type(error).__module__, type(error).__name__) in _LIBPQ_CONNECTION_CLASSES:
+        return True
     try:
         states = [getattr(error, name, None) for name in ("sqlstate", "pgcode")]
     except Exception:
@@ -448,6 +473,11 @@ def _encode_outcome(outcome: object) -> bytes | Exception:
         except Exception as error:
             outcome = error
     traceback.print_exception(outcome)
+    if any(_is_process_corrupt(cause) for cause in _list_causes(outcome)):
+        # As after any crash, the node replaces the worker and runs the request once more.
+        sys.stdout.flush()
+        print("exiting, because later requests would fail too", file=sys.stderr, flush=True)
+        os._exit(1)
     # A traceback retains the handler's variables, which would count as buffers that it reuses.
     for cause in _list_causes(outcome):
         BaseException.with_traceback(cause, None)
@@ -694,7 +724,7 @@ def _encode_error(request_id: int, error: Exception) -> bytes:
     # A message may quote a file name with lone surrogates, which the node's parser refuses.
     text = f"{type(error).__name__}: {error}"[:_MAX_MESSAGE_LENGTH]
     message = {"type": "error", "id": request_id, "message": text.encode(errors="replace").decode()}
-    if any(_is_host_fault(cause) for cause in _list_causes(error)):
+    if any(_is_local_fault(cause) for cause in _list_causes(error)):
         message["local_fault"] = True
     return _encode_line(message | {"transient": True} if _is_transient(error) else message)
 

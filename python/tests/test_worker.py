@@ -101,8 +101,13 @@ class Node:
         assert reply_id == request_id
         return reply
 
+    def _read_message(self) -> dict[str, Any]:
+        if not (line := self._reader.readline()):
+            raise EOFError("the worker has closed its socket")
+        return dict(json.loads(line))
+
     def read_next_reply(self) -> tuple[int, bytes | str]:
-        while (message := json.loads(self._reader.readline()))["type"] == "progress":
+        while (message := self._read_message())["type"] == "progress":
             self.progress_messages.append(message)
         if message["type"] == "error":
             prefix = "transient " if message.get("transient") else ""
@@ -112,7 +117,7 @@ class Node:
 
 
 @contextmanager
-def start_worker(script: str) -> Iterator[Node]:
+def start_worker(script: str, exit_code: int = 0) -> Iterator[Node]:
     node_socket, worker_socket = socket.socketpair()
     node_socket.settimeout(60)
     with worker_socket:
@@ -121,7 +126,7 @@ def start_worker(script: str) -> Iterator[Node]:
     with node_socket:
         yield Node(node_socket)
         node_socket.shutdown(socket.SHUT_RDWR)
-    assert process.wait(60) == 0
+    assert process.wait(60) == exit_code
 
 
 @pytest.fixture
@@ -245,6 +250,61 @@ def test_a_database_outage_is_transient_and_an_invalid_statement_is_not(node: No
     }.items():
         message = str(node.run_request(action="evaluate", code=code))
         assert message.startswith("transient ") == is_transient, message
+
+
+def test_a_driver_error_without_a_code_is_an_outage_or_a_stale_connection(node: Node) -> None:
+    # psycopg 3 and psycopg2 raise these classes and messages, with no cause and no SQLSTATE.
+    for module, name, text, prefix in [
+        ("psycopg", "OperationalError", "connection failed: Connection refused", "transient O"),
+        ("psycopg2", "OperationalError", "server closed the connection", "transient O"),
+        ("psycopg", "OperationalError", "the connection is closed", "transient local O"),
+        ("psycopg2", "InterfaceError", "connection already closed", "transient local I"),
+        ("psycopg", "ProgrammingError", "cannot adapt type 'dict'", "ProgrammingError"),
+        ("cranes", "OperationalError", "the crane is too short", "OperationalError"),
+    ]:
+        code = f"type({name!r}, (Exception,), {{'__module__': {module!r}}})({text!r})"
+        assert str(node.run_request(action="evaluate", code=code)).startswith(prefix), text
+
+
+def test_a_table_that_another_sqlite_connection_has_locked_is_transient(node: Node) -> None:
+    connect = "__import__('sqlite3').connect('file:port?mode=memory&cache=shared', uri=True)"
+    for statement in ["INSERT INTO cranes VALUES (1)", "CREATE TABLE ships (id)"]:
+        code = f"""[
+            (writer := {connect}).execute("CREATE TABLE IF NOT EXISTS cranes (id)"),
+            writer.execute("BEGIN").execute({statement!r}),
+            {connect}.execute("SELECT * FROM cranes"),
+        ]""".replace("file:port", f"file:{statement[:6]}")
+        message = str(node.run_request(action="evaluate", code=code))
+        assert message.startswith("transient OperationalError: database "), message
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "ProcessPoolExecutor(1).submit(os._exit, 1).result()",
+        "raise RuntimeError('CUDA error: device-side assert triggered')",
+    ],
+)
+def test_a_worker_exits_after_an_exception_that_every_later_request_would_get(
+    statement: str,
+) -> None:
+    script = f"""
+import os
+from concurrent.futures import ProcessPoolExecutor
+from nearfield import worker
+
+@worker.function
+def handle_request(request):
+    if "text" in request.params:
+        raise ValueError(request.params["text"])
+    {statement}
+
+handle_request.serve()
+"""
+    with start_worker(script, exit_code=1) as node:
+        assert str(node.run_request(text=statement)).startswith("ValueError")
+        with pytest.raises(EOFError):
+            node.run_request()
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="unknown exception class")
