@@ -1,11 +1,13 @@
-//! Reads the stand-in functions' execution logs, `NODE.jsonl` for each compute node.
+//! Reads the stand-in functions' execution logs, `NODE.jsonl` and its predecessor `NODE.jsonl.1` for each
+//! compute node.
 
 use std::collections::HashMap;
 use std::fs::File;
 use std::io::{BufRead, BufReader, Seek, SeekFrom};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use nearfield_checker::{ExecutionRecord, IdentityId, ProcessId, hash_bytes};
 use rayon::prelude::*;
 use serde::Deserialize;
@@ -14,8 +16,9 @@ use super::run_conditions::Run;
 
 pub struct ExecutionLogs {
     directory: PathBuf,
-    /// Where to start reading each file, if not at its beginning.
-    offsets: HashMap<PathBuf, u64>,
+    /// Where to start reading each file, if not at its beginning. The key is its inode, which a
+    /// rotation keeps, and which no other file gets while this one is open.
+    offsets: HashMap<u64, (File, u64)>,
 }
 
 #[derive(Deserialize)]
@@ -41,8 +44,9 @@ impl ExecutionLogs {
     /// Skips the lines written so far. A run with a fresh seed shares no identity with them.
     pub fn skip_existing_lines(&mut self) -> Result<()> {
         for path in self.list_files()? {
-            let length = path.metadata()?.len();
-            self.offsets.insert(path, length);
+            let file = File::open(path)?;
+            let metadata = file.metadata()?;
+            self.offsets.insert(metadata.ino(), (file, metadata.len()));
         }
         Ok(())
     }
@@ -50,6 +54,13 @@ impl ExecutionLogs {
     /// Numbers the nodes as the run's topology does. Any other node, such as one that joined during
     /// the run, gets a higher number.
     pub fn read_executions(&self, run: &Run) -> Result<Vec<ExecutionRecord>> {
+        for (file, offset) in self.offsets.values() {
+            let metadata = file.metadata()?;
+            ensure!(
+                metadata.nlink() > 0 || metadata.len() == *offset,
+                "a node has discarded part of the run's execution log; use a shorter run"
+            );
+        }
         let nodes = &run.topology.compute_nodes;
         let per_node = self
             .list_files()?
@@ -58,9 +69,10 @@ impl ExecutionLogs {
             .map(|(index, path)| {
                 let node = nodes
                     .iter()
-                    .position(|node| path.file_stem() == Some(node.name.as_ref()));
+                    .position(|node| get_node_name(&path) == Some(&node.name));
                 let node = node.unwrap_or(nodes.len() + index) as u32;
-                let offset = self.offsets.get(&path).copied().unwrap_or(0);
+                let offset =
+                    (self.offsets.get(&path.metadata()?.ino())).map_or(0, |(_, offset)| *offset);
                 read_log(&path, offset, node, &run.functions)
                     .with_context(|| format!("cannot read {}", path.display()))
             });
@@ -77,9 +89,16 @@ impl ExecutionLogs {
         let mut paths = entries
             .map(|entry| Ok(entry?.path()))
             .collect::<Result<Vec<_>>>()?;
-        paths.retain(|path| path.extension() == Some("jsonl".as_ref()));
+        paths.retain(|path| get_node_name(path).is_some());
         Ok(paths)
     }
+}
+
+fn get_node_name(path: &Path) -> Option<&str> {
+    let name = path.file_name()?.to_str()?;
+    name.strip_suffix(".1")
+        .unwrap_or(name)
+        .strip_suffix(".jsonl")
 }
 
 fn read_log(

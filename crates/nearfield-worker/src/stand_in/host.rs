@@ -1,18 +1,19 @@
-//! The execution log, and the result fields that every stand-in shares.
+//! The execution log's lines, and the result fields that every stand-in shares.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io;
 use std::path::Path;
+use std::sync::Mutex;
 use std::time::{Duration, UNIX_EPOCH};
 
 use nearfield_membership::function::FunctionConfig;
 use serde_json::json;
 use sha2::{Digest, Sha256};
 
+use super::execution_log::ExecutionLog;
 use super::{ExecutionPlan, Planner};
 
 pub(crate) struct StandInHost {
-    execution_log: File,
+    execution_log: Mutex<ExecutionLog>,
     function_json: String,
     node_json: String,
     pid: u32,
@@ -21,11 +22,8 @@ pub(crate) struct StandInHost {
 
 impl StandInHost {
     pub fn open(node_name: &str, config: &FunctionConfig, log_path: &Path) -> io::Result<Self> {
-        if let Some(directory) = log_path.parent() {
-            fs::create_dir_all(directory)?;
-        }
         Ok(Self {
-            execution_log: File::options().append(true).create(true).open(log_path)?,
+            execution_log: ExecutionLog::open(log_path)?.into(),
             function_json: json!(config.name).to_string(),
             node_json: json!(node_name).to_string(),
             pid: std::process::id(),
@@ -52,11 +50,12 @@ impl StandInHost {
             max_runtime,
             ..
         } = self;
-        // One write per line: appends are atomic, and the line survives a crash of the process.
         let line = format!(
             "{{\"function\":{function_json},{shared_members},\"pid\":{pid},\"unix_us\":{unix_us}}}\n"
         );
-        if let Err(error) = (&self.execution_log).write_all(line.as_bytes()) {
+        if let Err(error) =
+            (self.execution_log.lock().expect("no holder panics")).append_line(&line)
+        {
             tracing::warn!(%error, "cannot append to the execution log");
         }
 

@@ -1,5 +1,6 @@
 //! Built-in functions that take a set time, so that tests and benchmarks need no real workload.
 
+mod execution_log;
 pub(crate) mod fault;
 mod host;
 pub(crate) mod ocr;
