@@ -57,7 +57,10 @@ pub(super) fn build_command(function: &FunctionContext) -> Command {
         .arg(format!("--process-group={}", getpgrp()))
         .arg("--directory")
         .arg(&directory)
-        .args((config.kind == FunctionKind::Program).then_some("--wait-for-stdout"))
+        .args(match config.kind {
+            FunctionKind::Program => &["--wait-for-stdin", "--wait-for-stdout"][..],
+            _ => &[],
+        })
         .arg("--")
         .args(&config.command)
         // A relative entry in the node's `LD_LIBRARY_PATH` must not find the function's files.
@@ -171,6 +174,7 @@ impl ProcessTree {
         Ok(PreparedCommand(command))
     }
 
+    /// It may be cancelled only for a program, whose reaper starts nothing without its input.
     pub async fn spawn_prepared(
         function: &FunctionContext,
         PreparedCommand(mut command): PreparedCommand,

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{env, fs, io};
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use nearfield_membership::function::{FunctionConfig, ProgressMode};
 use nearfield_transport::{YieldingStream, grow_buffer, offload_if_large};
 use nearfield_wire::limits::{MAX_BLOB_BYTES, PROGRESS_TIMEOUT};
@@ -147,15 +147,16 @@ impl Program {
         if let Some(endpoint) = &endpoint {
             endpoint.set_execution(run.id);
         }
-        let startup = self.prepare_process(command, run, blob_directory);
-        let (command, input) = tokio::select! {
+        let startup = async {
+            let (command, input) = self.prepare_process(command, run, blob_directory).await?;
+            let process = ProcessTree::spawn_prepared(&self.function, command).await?;
+            Ok::<_, StartError>((process, input))
+        };
+        let (mut process, input) = tokio::select! {
             biased;
             outcome = run.report_during(startup) => outcome?,
             error = watch_startup(run, self.function.config.max_runtime) => return Err(error),
         };
-        // Spawning is never abandoned, because the process could then run beside the next attempt.
-        let spawning = ProcessTree::spawn_prepared(&self.function, command);
-        let mut process = run.report_during(spawning).await?;
         let (config, reaper_pid) = (&self.function.config, process.reaper_pid);
         let assignment = ProgramRun {
             run,
@@ -212,7 +213,8 @@ impl Program {
         diagnostics.set_requests([run]);
         let transfer = tokio::try_join!(
             async move {
-                match YieldingStream::new(stdin).write_all(input.as_bytes()).await {
+                let mut input = Buf::chain(&[reaper::START_BYTE][..], input.as_bytes());
+                match YieldingStream::new(stdin).write_all_buf(&mut input).await {
                     // A program may exit without reading its input.
                     Err(error) if error.kind() != io::ErrorKind::BrokenPipe => {
                         Err(convert_pipe_error("stdin", error))
@@ -257,7 +259,7 @@ async fn watch_startup(run: &Run, max_runtime: Duration) -> StartError {
         tokio::time::sleep(REPORT_INTERVAL).await;
         elapsed += REPORT_INTERVAL;
     }
-    format!("the node has not prepared the program's files after {elapsed:?}").into()
+    format!("the node has not prepared the program's files and process after {elapsed:?}").into()
 }
 
 fn is_crash_exit_code(code: i32) -> bool {

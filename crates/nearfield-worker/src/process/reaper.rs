@@ -33,6 +33,8 @@ pub(super) const KILL_REQUEST: Signal = Signal::SIGTERM;
 const NODE_DEATH_SIGNAL: Signal = Signal::SIGCONT;
 /// The node sends both, so that a stopped reaper obeys too.
 pub(super) const KILL_SIGNALS: [Signal; 2] = [KILL_REQUEST, NODE_DEATH_SIGNAL];
+/// Precedes a program's input, for `--wait-for-stdin`.
+pub(super) const START_BYTE: u8 = 0;
 const START_FAILURE_EXIT_CODE: u8 = 127;
 const START_FAILURE_PREFIX: &str = "the node cannot start ";
 
@@ -52,6 +54,9 @@ pub enum Command {
         /// After the command succeeds, wait until its descendants have closed stdout
         #[arg(long)]
         wait_for_stdout: bool,
+        /// Start the command only after reading one byte from stdin
+        #[arg(long)]
+        wait_for_stdin: bool,
         #[arg(last = true, required = true)]
         command: Vec<OsString>,
     },
@@ -68,6 +73,7 @@ impl Command {
             process_group,
             directory,
             wait_for_stdout,
+            wait_for_stdin,
             command,
         } = self
         else {
@@ -80,6 +86,10 @@ impl Command {
             print_error(&anyhow!("the reaper {panic}"));
             exit_by_signal()
         }));
+        // The node closes stdin if it has given up waiting for this process.
+        if wait_for_stdin && nix::unistd::read(io::stdin(), &mut [0]) != Ok(1) {
+            exit_by_signal()
+        }
         let startup = prepare_process(Pid::from_raw(node_pid), &directory).and_then(|signals| {
             Ok((
                 signals,

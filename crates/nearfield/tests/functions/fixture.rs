@@ -74,12 +74,23 @@ impl TestRunner {
         configure: impl FnOnce(&mut FunctionConfig),
         sandbox: Sandbox,
     ) -> Self {
+        Self::with_options(kind, script, configure, |options| {
+            options.sandbox = Some(sandbox)
+        })
+    }
+
+    pub fn with_options(
+        kind: FunctionKind,
+        script: &str,
+        configure: impl FnOnce(&mut FunctionConfig),
+        configure_runner: impl FnOnce(&mut RunnerOptions),
+    ) -> Self {
         let directory = TempDir::new().unwrap();
         let mut function = FunctionConfig::new("/test/script".parse().unwrap(), "1", kind);
         function.command = ["sh", "-c", script].map(String::from).into();
         function.directory = directory.path().into();
         configure(&mut function);
-        let options = RunnerOptions {
+        let mut options = RunnerOptions {
             gateway: None,
             node_name: "compute-0".into(),
             execution_log_path: directory.path().join("executions.jsonl"),
@@ -89,8 +100,9 @@ impl TestRunner {
             reaper_executable: env!("CARGO_BIN_EXE_nearfield").into(),
             slot_count: 1024,
             environment: Vec::new(),
-            sandbox: Some(sandbox),
+            sandbox: None,
         };
+        configure_runner(&mut options);
         let (sender, events) = unbounded_channel();
         let runtime = nearfield_transport::create_runtime().unwrap();
         let mut runner = Runner::new(options, move |event| _ = sender.send(event)).unwrap();

@@ -229,3 +229,52 @@ fn a_program_whose_start_hangs_on_the_disk_ends_after_max_runtime() {
         "not started: the node has not prepared",
     );
 }
+
+#[test]
+fn a_program_whose_reaper_cannot_be_loaded_ends_and_never_runs() -> anyhow::Result<()> {
+    use std::os::fd::AsRawFd;
+    use std::os::unix::fs::PermissionsExt;
+
+    use nix::libc;
+
+    const DIRECTORY_VARIABLE: &str = "HUNG_REAPER_DIRECTORY";
+    let Some(directory) = std::env::var_os(DIRECTORY_VARIABLE).map(std::path::PathBuf::from) else {
+        // A child that hangs in `exec` holds its parent's descriptors, so no other test may share them.
+        let directory = tempfile::TempDir::new()?;
+        let name = "programs::a_program_whose_reaper_cannot_be_loaded_ends_and_never_runs";
+        let output = std::process::Command::new(std::env::current_exe()?)
+            .args(["--exact", name])
+            .env(DIRECTORY_VARIABLE, directory.path())
+            .output()?;
+        let report = String::from_utf8_lossy(&output.stdout);
+        assert!(report.contains(" 1 passed"), "{report}");
+        return Ok(());
+    };
+    let reaper_path = directory.join("reaper");
+    let binary = env!("CARGO_BIN_EXE_nearfield");
+    let wrapper = format!("#!/bin/sh\nexec {binary:?} \"$@\"\n");
+    std::fs::write(&reaper_path, wrapper)?;
+    std::fs::set_permissions(&reaper_path, std::fs::Permissions::from_mode(0o755))?;
+    // As on a hung disk, `exec` blocks while another process has a lease on the file.
+    let lease = std::fs::File::open(&reaper_path)?;
+    // SAFETY: both commands take an integer, and the descriptor is open.
+    unsafe {
+        assert_eq!(
+            libc::fcntl(lease.as_raw_fd(), libc::F_SETLEASE, libc::F_WRLCK),
+            0
+        );
+        libc::fcntl(lease.as_raw_fd(), libc::F_SETOWN, 0);
+    }
+    let mut runner = TestRunner::with_options(
+        Program,
+        "echo run >> runs; cat runs",
+        |function| function.max_runtime = Duration::from_secs(5),
+        |options| options.reaper_executable = reaper_path,
+    );
+    assert_error_contains(runner.run_execution("{}"), "not started: ");
+    // SAFETY: as above.
+    unsafe { libc::fcntl(lease.as_raw_fd(), libc::F_SETLEASE, libc::F_UNLCK) };
+    runner.run_for(Duration::from_millis(500));
+    assert_eq!(runner.run_execution("{}").unwrap(), "run\n");
+    Ok(())
+}
