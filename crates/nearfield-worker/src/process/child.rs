@@ -22,7 +22,7 @@ use super::groups::{self, ProcessGroups};
 use super::helper::HelperProcess;
 use super::output_pipe::{OutputPipe, PipeState};
 use super::reaper::{KILL_REQUEST, exit_after_start_failure, print_error};
-use super::seccomp::CallListener;
+use super::seccomp::{CallAction, CallListener, CallRules};
 use super::sentinel::Sentinel;
 use crate::sandbox::{ModeGuard, ReplacementGuard, SANDBOX_VARIABLE, Sandbox};
 
@@ -53,13 +53,18 @@ impl Child {
         let sandbox = Sandbox::from_environment()?;
         let mode_guard = sandbox.as_ref().and_then(Sandbox::create_mode_guard);
         let replacement_guard = sandbox.as_ref().map(ReplacementGuard::new);
-        let mut system_calls = groups::SYSTEM_CALLS.to_vec();
+        let mut rules = CallRules {
+            suspended: groups::SYSTEM_CALLS.into(),
+            ..CallRules::default()
+        };
         if mode_guard.is_some() {
-            system_calls.extend(ModeGuard::SYSTEM_CALLS);
+            rules.suspended.extend(ModeGuard::SYSTEM_CALLS);
+            rules.refused = ModeGuard::REFUSED_CALLS;
+            rules.refused_32_bit = ModeGuard::REFUSED_32_BIT_CALLS;
         }
         let listener = (sandbox
             .is_some()
-            .then(|| CallListener::install(&system_calls))
+            .then(|| CallListener::install(&rules))
             .transpose())
         .context("cannot install the sandbox's seccomp filter")?;
         // `Command::spawn` would wait for the child's `setpgid`, which waits for this process.
@@ -163,11 +168,11 @@ impl Child {
         let listener = self.listener.as_ref().expect("a call has a listener");
         listener.answer_call(|call| match &self.mode_guard {
             Some(guard) if ModeGuard::SYSTEM_CALLS.contains(&call.data.nr.into()) => {
-                guard.check_call(call)
+                (guard.perform_call(call, listener.bypass_key)).map(|()| CallAction::Skip)
             }
             _ => {
                 outcome = self.groups.handle_call(call);
-                outcome.as_ref().copied().map_err(|_| Errno::EPERM)
+                (outcome.as_ref().map(|()| CallAction::Continue)).map_err(|_| Errno::EPERM)
             }
         });
         outcome.context("cannot watch a new process group")

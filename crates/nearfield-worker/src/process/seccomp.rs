@@ -5,33 +5,94 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 use nix::errno::Errno;
 use nix::libc::{self, c_long, seccomp_notif, seccomp_notif_resp, sock_filter};
 
-/// Receives calls of this process's later descendants. They fail once it is closed.
-pub(super) struct CallListener(OwnedFd);
+/// Offsets in `seccomp_data`. The last is that of the sixth argument, on a little-endian processor.
+const NUMBER_OFFSET: u32 = 0;
+const ARCHITECTURE_OFFSET: u32 = 4;
+const BYPASS_KEY_OFFSET: u32 = 56;
+/// `__AUDIT_ARCH_64BIT`.
+const ARCHITECTURE_64_BIT_FLAG: u32 = 0x8000_0000;
+/// Marks the number of a call in the x32 ABI.
+const X32_NUMBER_FLAG: u32 = 0x4000_0000;
 
-impl CallListener {
-    /// The calling process must make none of `system_calls` afterwards.
-    pub fn install(system_calls: &[c_long]) -> nix::Result<Self> {
-        let instruction = |code: u32, jt, k| sock_filter {
+/// System calls by their numbers.
+#[derive(Default)]
+pub(super) struct CallRules {
+    pub suspended: Vec<c_long>,
+    /// These and the next fail with `ENOSYS`. If there are any, so does every call of the x32 ABI.
+    pub refused: &'static [c_long],
+    pub refused_32_bit: &'static [c_long],
+}
+
+/// What becomes of a suspended call that does not fail.
+pub(super) enum CallAction {
+    Continue,
+    /// The reaper has made the call, so it returns 0.
+    Skip,
+}
+
+impl CallRules {
+    fn build_filter(&self, bypass_key: u64) -> Vec<sock_filter> {
+        let instruction = |code: u32, jt: usize, jf: usize, k: u32| sock_filter {
             code: code as u16,
-            jt,
-            jf: 0,
+            jt: jt as u8,
+            jf: jf as u8,
             k,
         };
-        let jump_if_equal = libc::BPF_JMP | libc::BPF_JEQ | libc::BPF_K;
-        // The system call's number is at offset 0.
-        let mut filter = vec![instruction(
-            libc::BPF_LD | libc::BPF_W | libc::BPF_ABS,
-            0,
-            0,
-        )];
-        for (number, offset) in system_calls
-            .iter()
-            .zip((1..=system_calls.len() as u8).rev())
-        {
-            filter.push(instruction(jump_if_equal, offset, *number as u32));
+        let load = |offset| instruction(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, 0, 0, offset);
+        let skip_unless_equal =
+            |count, value| instruction(libc::BPF_JMP | libc::BPF_JEQ, 0, count, value);
+        let test_flag = |jt, jf, flag| instruction(libc::BPF_JMP | libc::BPF_JSET, jt, jf, flag);
+        let [allow, suspend, refuse] = [
+            libc::SECCOMP_RET_ALLOW,
+            libc::SECCOMP_RET_USER_NOTIF,
+            libc::SECCOMP_RET_ERRNO | libc::ENOSYS as u32,
+        ]
+        .map(|action| instruction(libc::BPF_RET, 0, 0, action));
+        let refuse_call = |number: &c_long| [skip_unless_equal(1, *number as u32), refuse];
+
+        let mut filter = vec![
+            load(ARCHITECTURE_OFFSET),
+            test_flag(
+                2 * self.refused_32_bit.len() + 2,
+                0,
+                ARCHITECTURE_64_BIT_FLAG,
+            ),
+            load(NUMBER_OFFSET),
+        ];
+        filter.extend(self.refused_32_bit.iter().flat_map(refuse_call));
+        filter.extend([allow, load(NUMBER_OFFSET)]);
+        if !self.refused.is_empty() {
+            filter.extend([test_flag(0, 1, X32_NUMBER_FLAG), refuse]);
         }
-        filter.push(instruction(libc::BPF_RET, 0, libc::SECCOMP_RET_ALLOW));
-        filter.push(instruction(libc::BPF_RET, 0, libc::SECCOMP_RET_USER_NOTIF));
+        filter.extend(self.refused.iter().flat_map(refuse_call));
+        for number in &self.suspended {
+            filter.extend([
+                skip_unless_equal(6, *number as u32),
+                load(BYPASS_KEY_OFFSET),
+                skip_unless_equal(3, bypass_key as u32),
+                load(BYPASS_KEY_OFFSET + 4),
+                skip_unless_equal(1, (bypass_key >> 32) as u32),
+                allow,
+                suspend,
+            ]);
+        }
+        filter.push(allow);
+        filter
+    }
+}
+
+/// Receives calls of this process's later descendants. They fail once it is closed.
+pub(super) struct CallListener {
+    descriptor: OwnedFd,
+    /// A call with this sixth argument is not suspended. A function can read neither it nor the filter.
+    pub bypass_key: u64,
+}
+
+impl CallListener {
+    /// Afterwards, the calling process may make a suspended call only with `bypass_key`.
+    pub fn install(rules: &CallRules) -> nix::Result<Self> {
+        let bypass_key = rand::random();
+        let mut filter = rules.build_filter(bypass_key);
         let program = libc::sock_fprog {
             len: filter.len() as u16,
             filter: filter.as_mut_ptr(),
@@ -43,13 +104,16 @@ impl CallListener {
         unsafe {
             let mode = libc::SECCOMP_SET_MODE_FILTER;
             let descriptor = libc::syscall(libc::SYS_seccomp, mode, flags, &raw const program);
-            Ok(Self(OwnedFd::from_raw_fd(Errno::result(descriptor)? as _)))
+            Ok(Self {
+                descriptor: OwnedFd::from_raw_fd(Errno::result(descriptor)? as _),
+                bypass_key,
+            })
         }
     }
 
-    /// Lets one suspended call continue, or fails it with the error that `check` returns.
-    pub fn answer_call(&self, check: impl FnOnce(&seccomp_notif) -> nix::Result<()>) {
-        let descriptor = self.0.as_raw_fd();
+    /// Answers one suspended call with the action or the error that `check` returns.
+    pub fn answer_call(&self, check: impl FnOnce(&seccomp_notif) -> nix::Result<CallAction>) {
+        let descriptor = self.descriptor.as_raw_fd();
         // SAFETY: the structure holds only integers, and the kernel requires it to be zeroed.
         let mut call: seccomp_notif = unsafe { std::mem::zeroed() };
         // SAFETY: this request writes one `seccomp_notif`.
@@ -58,7 +122,8 @@ impl CallListener {
             return;
         }
         let (error, flags) = match check(&call) {
-            Ok(()) => (0, libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32),
+            Ok(CallAction::Skip) => (0, 0),
+            Ok(CallAction::Continue) => (0, libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32),
             Err(errno) => (-(errno as i32), 0),
         };
         let response = seccomp_notif_resp {
@@ -80,6 +145,6 @@ impl CallListener {
 
 impl AsFd for CallListener {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.0.as_fd()
+        self.descriptor.as_fd()
     }
 }

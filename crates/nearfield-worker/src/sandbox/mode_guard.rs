@@ -1,17 +1,22 @@
 //! Refuses changes to the mode of protected paths, and to their extended attributes, which include
 //! ACLs. Landlock can restrict neither.
 //!
-//! The kernel resolves the path again after this check, so a function that changes it from another
-//! thread gets through. Landlock still denies reads and writes whatever a file's mode is.
+//! The kernel would resolve a path again after a check. So the reaper opens the file, checks that
+//! descriptor, and makes the change itself.
 
-use std::ffi::{CStr, OsStr};
-use std::fs::File;
+use std::ffi::{CStr, CString, OsStr};
+use std::fs::{self, File};
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use nix::errno::Errno;
+use nix::fcntl::{OFlag, open};
 use nix::libc::{self, c_int, c_long, seccomp_notif};
+use nix::sys::stat::Mode;
+use rustix::thread::{CapabilitySet, CapabilitySets, capabilities, set_capabilities};
 
 use super::{Sandbox, resolve_paths};
 
@@ -19,6 +24,7 @@ use super::{Sandbox, resolve_paths};
 const SYS_FCHMODAT2: c_long = 452;
 const SYS_SETXATTRAT: c_long = 463;
 const SYS_REMOVEXATTRAT: c_long = 466;
+const MAX_ATTRIBUTE_BYTES: u64 = 65536;
 /// Links whose target depends on the process, and that target within `/proc/PID`.
 const PROCESS_LINKS: [(&str, &str); 3] = [
     ("/proc/self", ""),
@@ -31,6 +37,16 @@ pub(crate) struct ModeGuard {
     writable_directories: Vec<PathBuf>,
 }
 
+enum Change {
+    SetMode(u64),
+    SetAttribute {
+        name: CString,
+        value: Vec<u8>,
+        flags: u64,
+    },
+    RemoveAttribute(CString),
+}
+
 impl ModeGuard {
     pub const SYSTEM_CALLS: &[c_long] = &[
         #[cfg(target_arch = "x86_64")]
@@ -41,10 +57,31 @@ impl ModeGuard {
         libc::SYS_setxattr,
         libc::SYS_lsetxattr,
         libc::SYS_fsetxattr,
-        SYS_SETXATTRAT,
         libc::SYS_removexattr,
         libc::SYS_lremovexattr,
         libc::SYS_fremovexattr,
+    ];
+    /// These can also change an attribute. Their users must already expect a kernel without them.
+    pub const REFUSED_CALLS: &[c_long] =
+        &[libc::SYS_io_uring_setup, SYS_SETXATTRAT, SYS_REMOVEXATTRAT];
+    /// The numbers of both lists for a 32-bit x86 or Arm program.
+    pub const REFUSED_32_BIT_CALLS: &[c_long] = &[
+        15,
+        94,
+        if cfg!(target_arch = "x86_64") {
+            306
+        } else {
+            333
+        },
+        226,
+        227,
+        228,
+        235,
+        236,
+        237,
+        libc::SYS_io_uring_setup,
+        SYS_FCHMODAT2,
+        SYS_SETXATTRAT,
         SYS_REMOVEXATTRAT,
     ];
 
@@ -55,52 +92,192 @@ impl ModeGuard {
         }
     }
 
-    /// Fails as the other mechanism's read-only mounts do. A call whose path cannot be resolved is
-    /// left to the kernel, which has the right error for it.
-    pub fn check_call(&self, call: &seccomp_notif) -> nix::Result<()> {
-        let is_protected = resolve_target(call).is_some_and(|path| {
+    /// Makes a suspended call of [`Self::SYSTEM_CALLS`] for its caller. For a protected file, it fails as
+    /// the other mechanism's read-only mounts do. `bypass_key` exempts a call from the seccomp filter.
+    pub fn perform_call(&self, call: &seccomp_notif, bypass_key: u64) -> nix::Result<()> {
+        let caller = Caller::open(call.pid)?;
+        let (target, change) = caller.decode_call(call)?;
+        run_without_capabilities(|| {
+            let file = caller.open_target(&target)?;
+            let link = format!("/proc/self/fd/{}", file.as_raw_fd());
+            let path = fs::read_link(&link).map_err(convert_error)?;
             let contains_path = |directory: &PathBuf| path.starts_with(directory);
-            self.protected_paths.iter().any(contains_path)
+            if self.protected_paths.iter().any(contains_path)
                 && !self.writable_directories.iter().any(contains_path)
-        });
-        match is_protected {
-            true => Err(Errno::EROFS),
-            false => Ok(()),
-        }
+            {
+                return Err(Errno::EROFS);
+            }
+            // Kernels before 6.6 would change a link's own mode.
+            if matches!(change, Change::SetMode(_))
+                && fs::metadata(&link).is_ok_and(|metadata| metadata.is_symlink())
+            {
+                return Err(Errno::EOPNOTSUPP);
+            }
+            change.apply_to(&CString::new(link).expect("it has no NUL"), bypass_key)
+        })
     }
 }
 
-fn resolve_target(call: &seccomp_notif) -> Option<PathBuf> {
-    let process_directory = PathBuf::from(format!("/proc/{}", call.pid));
-    let read_path = |address| read_path_argument(&process_directory, address);
-    let [first, second, ..] = call.data.args;
-    let (descriptor, path) = match c_long::from(call.data.nr) {
-        libc::SYS_fchmod | libc::SYS_fsetxattr | libc::SYS_fremovexattr => {
-            (first as c_int, PathBuf::new())
-        }
-        libc::SYS_fchmodat | SYS_FCHMODAT2 | SYS_SETXATTRAT | SYS_REMOVEXATTRAT => {
-            (first as c_int, read_path(second)?)
-        }
-        _ => (libc::AT_FDCWD, read_path(first)?),
-    };
-    let base = match descriptor {
-        libc::AT_FDCWD => process_directory.join("cwd"),
-        _ => process_directory.join(format!("fd/{descriptor}")),
-    };
-    // The C library implements `lchmod` with `/proc/self/fd`.
-    let own_path = PROCESS_LINKS.iter().find_map(|(link, target)| {
-        let suffix = path.strip_prefix(link).ok()?;
-        Some(process_directory.join(target).join(suffix))
-    });
-    let path = own_path.unwrap_or(path);
-    // `components` drops the slash that joining an empty path adds.
-    base.join(path).components().as_path().canonicalize().ok()
+impl Change {
+    fn apply_to(&self, path: &CStr, bypass_key: u64) -> nix::Result<()> {
+        let path = path.as_ptr() as u64;
+        let (number, [first, second, third, fourth, fifth]) = match self {
+            Self::SetMode(mode) => (
+                libc::SYS_fchmodat,
+                [libc::AT_FDCWD as u64, path, *mode, 0, 0],
+            ),
+            Self::SetAttribute { name, value, flags } => {
+                let (address, length) = (value.as_ptr() as u64, value.len() as u64);
+                (
+                    libc::SYS_setxattr,
+                    [path, name.as_ptr() as u64, address, length, *flags],
+                )
+            }
+            Self::RemoveAttribute(name) => {
+                (libc::SYS_removexattr, [path, name.as_ptr() as u64, 0, 0, 0])
+            }
+        };
+        // SAFETY: each call only reads its strings and its value, which outlive it.
+        let result =
+            unsafe { libc::syscall(number, first, second, third, fourth, fifth, bypass_key) };
+        Errno::result(result).map(drop)
+    }
 }
 
-fn read_path_argument(process_directory: &Path, address: u64) -> Option<PathBuf> {
-    let mut buffer = [0; libc::PATH_MAX as usize];
-    let memory = File::open(process_directory.join("mem")).ok()?;
-    let length = memory.read_at(&mut buffer, address).ok()?;
-    let text = CStr::from_bytes_until_nul(&buffer[..length]).ok()?;
-    Some(OsStr::from_bytes(text.to_bytes()).into())
+/// The file that a call names, in the terms of `fchmodat2`.
+struct Target {
+    descriptor: c_int,
+    path: PathBuf,
+    flags: c_int,
+}
+
+/// The thread that has made a suspended call.
+struct Caller {
+    process_directory: PathBuf,
+    memory: File,
+}
+
+impl Caller {
+    fn open(thread_id: u32) -> nix::Result<Self> {
+        let process_directory = PathBuf::from(format!("/proc/{thread_id}"));
+        Ok(Self {
+            memory: File::open(process_directory.join("mem")).map_err(|_| Errno::EPERM)?,
+            process_directory,
+        })
+    }
+
+    fn decode_call(&self, call: &seccomp_notif) -> nix::Result<(Target, Change)> {
+        let (number, arguments) = (c_long::from(call.data.nr), call.data.args);
+        let [first, second, third, fourth, fifth, _] = arguments;
+        let (descriptor, path_address, flags) = match number {
+            libc::SYS_fchmod | libc::SYS_fsetxattr | libc::SYS_fremovexattr => match first as c_int
+            {
+                ..0 => return Err(Errno::EBADF),
+                descriptor => (descriptor, None, libc::AT_EMPTY_PATH),
+            },
+            libc::SYS_fchmodat => (first as c_int, Some(second), 0),
+            SYS_FCHMODAT2 => (first as c_int, Some(second), fourth as c_int),
+            libc::SYS_lsetxattr | libc::SYS_lremovexattr => {
+                (libc::AT_FDCWD, Some(first), libc::AT_SYMLINK_NOFOLLOW)
+            }
+            _ => (libc::AT_FDCWD, Some(first), 0),
+        };
+        let change = match number {
+            libc::SYS_fchmodat | SYS_FCHMODAT2 => Change::SetMode(third),
+            libc::SYS_setxattr | libc::SYS_lsetxattr | libc::SYS_fsetxattr => {
+                Change::SetAttribute {
+                    name: self.read_string(second)?,
+                    value: self.read_value(third, fourth)?,
+                    flags: fifth,
+                }
+            }
+            libc::SYS_removexattr | libc::SYS_lremovexattr | libc::SYS_fremovexattr => {
+                Change::RemoveAttribute(self.read_string(second)?)
+            }
+            _ => Change::SetMode(second),
+        };
+        let path = path_address.map(|address| self.read_string(address));
+        let path = OsStr::from_bytes(path.transpose()?.unwrap_or_default().as_bytes()).into();
+        Ok((
+            Target {
+                descriptor,
+                path,
+                flags,
+            },
+            change,
+        ))
+    }
+
+    fn open_target(
+        &self,
+        Target {
+            descriptor,
+            path,
+            flags,
+        }: &Target,
+    ) -> nix::Result<OwnedFd> {
+        let base = match *descriptor {
+            libc::AT_FDCWD => self.process_directory.join("cwd"),
+            _ => self.process_directory.join(format!("fd/{descriptor}")),
+        };
+        if path.is_relative() && !base.is_symlink() {
+            return Err(Errno::EBADF);
+        }
+        let mut open_flags = OFlag::O_PATH | OFlag::O_CLOEXEC;
+        if path.as_os_str().is_empty() {
+            return match flags & libc::AT_EMPTY_PATH {
+                0 => Err(Errno::ENOENT),
+                _ => open(&base, open_flags, Mode::empty()),
+            };
+        }
+        // The C library implements `lchmod` with `/proc/self/fd`.
+        let own_path = PROCESS_LINKS.iter().find_map(|(link, target)| {
+            let suffix: &Path = path.strip_prefix(link).ok()?;
+            Some(self.process_directory.join(target).join(suffix))
+        });
+        open_flags.set(OFlag::O_NOFOLLOW, flags & libc::AT_SYMLINK_NOFOLLOW != 0);
+        open(
+            &own_path.unwrap_or_else(|| base.join(path)),
+            open_flags,
+            Mode::empty(),
+        )
+    }
+
+    fn read_string(&self, address: u64) -> nix::Result<CString> {
+        let mut buffer = [0; libc::PATH_MAX as usize];
+        let length = (self.memory.read_at(&mut buffer, address)).map_err(|_| Errno::EFAULT)?;
+        let text = CStr::from_bytes_until_nul(&buffer[..length]);
+        Ok(text.map_err(|_| Errno::ENAMETOOLONG)?.into())
+    }
+
+    fn read_value(&self, address: u64, length: u64) -> nix::Result<Vec<u8>> {
+        if length > MAX_ATTRIBUTE_BYTES {
+            return Err(Errno::E2BIG);
+        }
+        let mut value = vec![0; length as usize];
+        (self.memory.read_exact_at(&mut value, address)).map_err(|_| Errno::EFAULT)?;
+        Ok(value)
+    }
+}
+
+/// The reaper of a root node has the capabilities that its function has dropped.
+fn run_without_capabilities(run: impl FnOnce() -> nix::Result<()>) -> nix::Result<()> {
+    let convert = |error: rustix::io::Errno| convert_error(error.into());
+    let original = capabilities(None).map_err(convert)?;
+    let effective = CapabilitySet::empty();
+    set_capabilities(
+        None,
+        CapabilitySets {
+            effective,
+            ..original
+        },
+    )
+    .map_err(convert)?;
+    let outcome = run();
+    set_capabilities(None, original).map_err(convert)?;
+    outcome
+}
+
+fn convert_error(error: io::Error) -> Errno {
+    error.raw_os_error().map_or(Errno::EIO, Errno::from_raw)
 }

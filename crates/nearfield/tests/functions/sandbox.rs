@@ -286,26 +286,109 @@ fn probe_user_base(mechanism: SandboxMechanism) -> String {
     runner.run_execution("{}").unwrap()
 }
 
+/// Tries to change the mode of `settings` in ways that a check of the call's path would miss.
+const EVADE_MODE_CHECK_SCRIPT: &str = r#"
+import contextlib, ctypes, mmap, os, platform, sys, threading
+libc, own_path = ctypes.CDLL(None), sys.argv[1] + "/file"
+open(own_path, "w").close()
+os.dup2(os.open("settings", os.O_RDONLY), 200)
+os.symlink("/proc/self/fd/200", own_path + ".link")
+libc.chmod(os.fsencode(own_path + ".link"), 0o601)
+
+def swap_link():
+    while True:
+        for target in own_path, os.path.abspath("settings"):
+            os.symlink(target, own_path + ".new")
+            os.rename(own_path + ".new", own_path + ".link")
+threading.Thread(target=swap_link, daemon=True).start()
+for _ in range(2000):
+    libc.chmod(os.fsencode(own_path + ".link"), 0o602)
+
+if platform.machine() == "x86_64" and not os.fork():
+    # fchmod(200, 0o603) of the 32-bit ABI, which a kernel may lack.
+    code = mmap.mmap(-1, 4096, prot=7)
+    code.write(bytes.fromhex("53 b85e000000 bbc8000000 b983010000 cd80 5b c3"))
+    ctypes.CFUNCTYPE(None)(ctypes.addressof(ctypes.c_char.from_buffer(code)))()
+    os._exit(0)
+with contextlib.suppress(ChildProcessError):
+    os.wait()
+# io_uring can set an ACL.
+assert libc.syscall(425, 1, ctypes.create_string_buffer(120)) < 0
+"#;
+
+#[test]
+fn a_function_cannot_evade_the_check_of_chmod_under_landlock() -> Result<()> {
+    let (directory, links) = (TempDir::new()?, TempDir::new()?);
+    let root = directory.path();
+    let sandbox = create_protected_files(root, SandboxMechanism::Landlock)?;
+    fs::write(root.join("evade.py"), EVADE_MODE_CHECK_SCRIPT)?;
+    let permissions = root.join("settings").metadata()?.permissions();
+    let script = format!("python3 evade.py {:?}", links.path());
+    let output = create_runner(root, &script, sandbox).run_execution("{}");
+    assert_eq!(root.join("settings").metadata()?.permissions(), permissions);
+    assert_eq!(output, Ok(String::new()));
+    Ok(())
+}
+
+#[test]
+fn changes_to_a_functions_own_files_behave_alike_in_both_mechanisms() -> Result<()> {
+    const SCRIPT: &str = r#"
+import os, stat
+os.chdir(os.environ["HOME"])
+os.makedirs("directory/closed")
+file = open("directory/file", "w")
+os.symlink("directory/file", "link")
+os.chmod("directory/closed", 0)
+parent = os.open("directory", os.O_PATH)
+for change in [
+    lambda: os.chmod("link", 0o640),
+    lambda: os.chmod(file.fileno(), 0o641),
+    lambda: os.chmod("file", 0o642, dir_fd=parent),
+    lambda: os.chmod(f"/dev/fd/{file.fileno()}", 0o643),
+    lambda: os.chmod("file", 0o644, dir_fd=parent, follow_symlinks=False),
+    lambda: os.chmod("link", 0o600, follow_symlinks=False),
+    lambda: os.chmod("", 0o600),
+    lambda: os.chmod("absent", 0o600),
+    lambda: os.chmod("directory/file/", 0o600),
+    lambda: os.chmod("directory/closed/absent", 0o600),
+    lambda: os.chmod(999, 0o600),
+    lambda: os.setxattr("link", "user.a", b"value"),
+    lambda: os.setxattr("link", "user.a", b"other", os.XATTR_CREATE),
+    lambda: os.setxattr(file.fileno(), "user.b", b""),
+    lambda: os.setxattr("link", "user.c", b"", follow_symlinks=False),
+    lambda: os.setxattr("link", "trusted.d", b""),
+    lambda: os.removexattr("link", "user.b"),
+    lambda: os.removexattr(file.fileno(), "user.b"),
+]:
+    try:
+        outcome = change()
+    except (OSError, NotImplementedError, ValueError) as error:
+        outcome = type(error), getattr(error, "errno", None)
+    attributes = {name: os.getxattr("link", name) for name in sorted(os.listxattr("link"))}
+    print(outcome, stat.filemode(os.stat("link").st_mode), attributes)
+os.chmod("directory/closed", 0o700)
+"#;
+    let [expected, output] = MECHANISMS.map(|mechanism| {
+        let directory = TempDir::new().unwrap();
+        let sandbox = create_protected_files(directory.path(), mechanism).unwrap();
+        fs::write(directory.path().join("change.py"), SCRIPT).unwrap();
+        let mut runner = create_runner(directory.path(), "python3 change.py", sandbox);
+        runner.run_execution("{}").unwrap()
+    });
+    assert!(expected.starts_with("None -rw-r-----"), "{expected}");
+    assert_eq!(
+        Vec::from_iter(output.lines()),
+        Vec::from_iter(expected.lines())
+    );
+    Ok(())
+}
+
 mod known_issues {
     use anyhow::{Context, ensure};
     use nix::sys::signal::{Signal, kill};
     use nix::unistd::{Pid, getpgid, getpgrp};
 
     use super::*;
-
-    #[test]
-    #[should_panic(expected = "a function changed a protected mode")]
-    fn chmod_through_a_link_to_a_descriptor_is_denied_under_landlock() {
-        let (directory, links) = (TempDir::new().unwrap(), TempDir::new().unwrap());
-        // The reaper resolves this link with its own descriptors.
-        let link_path = links.path().join("link");
-        std::os::unix::fs::symlink("/proc/self/fd/200", &link_path).unwrap();
-        let script =
-            format!("bash -c 'chmod 600 {link_path:?} 200< settings' && echo changed; true");
-        let sandbox = create_protected_files(directory.path(), SandboxMechanism::Landlock).unwrap();
-        let output = create_runner(directory.path(), &script, sandbox).run_execution("{}");
-        assert_eq!(output.unwrap(), "", "a function changed a protected mode");
-    }
 
     #[test]
     #[should_panic(expected = "a function signalled its node")]
