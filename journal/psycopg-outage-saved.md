@@ -13,3 +13,8 @@ also a local fault, so that a worker that never reconnects is replaced.
 
 **Tests.** `test_a_driver_error_without_a_code_is_an_outage_or_a_stale_connection`, with the observed classes and messages, and
 `test_a_table_that_another_sqlite_connection_has_locked_is_transient`.
+
+An independent tester (a model) also found a lock behind "vtable constructor failed", and a lack of descriptors behind "unable to
+open database file". The worker now reads SQLite's error code from Python 3.11 on, and counts the second message as a local
+fault, although a wrong path gives it too. `test_a_lock_that_fails_a_virtual_table_is_transient` and
+`test_an_interrupted_call_and_an_unopened_database_are_transient` show them.

@@ -66,6 +66,7 @@ _TRANSIENT_CLASS_NAME = re.compile("Connect(ion)?Error|Timeout")
 _SQLITE_OUTAGE_MESSAGE = re.compile(
     "database (table |schema )?is locked|disk I/O error|database or disk is full|locking protocol"
 )
+_SQLITE_OUTAGE_CODES = {5, 6, 10, 13, 15}
 # A lost connection, a serialization failure or deadlock, a lack of resources, an unavailable lock,
 # a server's shutdown or startup, an I/O error, and timeouts.
 _OUTAGE_SQLSTATE = re.compile(
@@ -73,7 +74,10 @@ _OUTAGE_SQLSTATE = re.compile(
 )
 # The errors of libpq's connections have no SQLSTATE. Those with one have subclasses.
 _LIBPQ_CONNECTION_CLASSES = {("psycopg", "OperationalError"), ("psycopg2", "OperationalError")}
-_CLOSED_CONNECTION_MESSAGE = re.compile("(the )?(connection|cursor) (is|already) (closed|lost)")
+# SQLite reports a lack of descriptors as it does a missing file.
+_NO_CONNECTION_MESSAGE = re.compile(
+    "(the )?(connection|cursor) (is|already) (closed|lost)|unable to open database file"
+)
 # After one of these, CUDA fails every call of the process.
 _STICKY_CUDA_MESSAGE = re.compile(
     "device-side assert triggered|an illegal (memory access|instruction) was encountered|"
@@ -408,7 +412,7 @@ def _is_transient(error: BaseException) -> bool:
     # A handler that has not imported the client cannot have raised its error.
     replies = sys.modules.get("nearfield._replies")
     return any(
-        isinstance(cause, (TransientError, socket.gaierror))
+        isinstance(cause, (TransientError, InterruptedError, socket.gaierror))
         or (isinstance(cause, OSError) and cause.errno in _UNREACHABLE_ERRNOS)
         or _is_local_fault(cause)
         or _is_database_outage(cause)
@@ -421,7 +425,7 @@ def _is_transient(error: BaseException) -> bool:
 def _is_local_fault(error: BaseException) -> bool:
     """Whether another process may succeed, such as one with a new database connection."""
     if type(error).__name__ in ("InterfaceError", "OperationalError"):
-        return _CLOSED_CONNECTION_MESSAGE.match(str(error)) is not None
+        return _NO_CONNECTION_MESSAGE.match(str(error)) is not None
     return isinstance(error, OSError) and error.errno in _HOST_FAULT_ERRNOS
 
 
@@ -442,7 +446,8 @@ def _is_database_outage(error: BaseException) -> bool:
     """A driver's `OperationalError` also covers invalid statements, so its class does not tell."""
     sqlite3 = sys.modules.get("sqlite3")
     if sqlite3 is not None and isinstance(error, sqlite3.OperationalError):
-        return _SQLITE_OUTAGE_MESSAGE.match(str(error)) is not None
+        code = getattr(error, "sqlite_errorcode", 0) & 0xFF
+        return code in _SQLITE_OUTAGE_CODES or _SQLITE_OUTAGE_MESSAGE.match(str(error)) is not None
     if (type(error).__module__, type(error).__name__) in _LIBPQ_CONNECTION_CLASSES:
         return True
     try:

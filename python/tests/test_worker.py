@@ -6,6 +6,7 @@ import subprocess
 import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
+from pathlib import Path
 from typing import Any
 
 import pytest
@@ -276,6 +277,27 @@ def test_a_table_that_another_sqlite_connection_has_locked_is_transient(node: No
         ]""".replace("file:port", f"file:{statement[:6]}")
         message = str(node.run_request(action="evaluate", code=code))
         assert message.startswith("transient OperationalError: database "), message
+
+
+def test_an_interrupted_call_and_an_unopened_database_are_transient(node: Node) -> None:
+    for code, prefix in {
+        "OSError(errno.EINTR, 'Interrupted system call')": "transient InterruptedError",
+        "__import__('sqlite3').connect('/dev/null/database')": "transient local OperationalError",
+    }.items():
+        assert str(node.run_request(action="evaluate", code=code)).startswith(prefix), code
+
+
+@pytest.mark.skipif(sys.version_info < (3, 11), reason="errors have no `sqlite_errorcode`")
+def test_a_lock_that_fails_a_virtual_table_is_transient(node: Node, tmp_path: Path) -> None:
+    connect = f"__import__('sqlite3').connect('{tmp_path}/database', timeout=0)"
+    code = f"""[
+        (writer := {connect}).execute("CREATE VIRTUAL TABLE search USING fts5(text)"),
+        (reader := {connect}).execute("SELECT * FROM sqlite_master").fetchall(),
+        writer.execute("BEGIN EXCLUSIVE"),
+        reader.execute("SELECT * FROM search"),
+    ]"""
+    message = str(node.run_request(action="evaluate", code=code))
+    assert message.startswith("transient OperationalError"), message
 
 
 @pytest.mark.parametrize(
