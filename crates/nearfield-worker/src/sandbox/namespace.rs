@@ -1,10 +1,12 @@
 //! The sandbox as a user namespace and a mount namespace.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::os::fd::AsRawFd;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use nix::errno::Errno;
 use nix::mount::{MsFlags, mount};
 use nix::sched::{CloneFlags, setns, unshare};
 use nix::sys::statvfs::{FsFlags, statvfs};
@@ -33,10 +35,9 @@ pub(super) fn enter_namespace(sandbox: &Sandbox) -> Result<()> {
     for path in (sandbox.read_only_paths.iter()).chain(&sandbox.writable_directories) {
         exposed_paths.push((path, open_path(path)?));
     }
+    pin_ancestors(sandbox).context("cannot protect the directories above the node's files")?;
     for path in &sandbox.hidden_directories {
-        let tmpfs = Some("tmpfs");
-        mount(tmpfs, path, tmpfs, MsFlags::empty(), Some("mode=755"))
-            .with_context(|| format!("cannot hide {}", path.display()))?;
+        mount_empty_directory(path).with_context(|| format!("cannot hide {}", path.display()))?;
     }
     for (path, source) in exposed_paths {
         bind_path(&source, path).with_context(|| format!("cannot mount {}", path.display()))?;
@@ -48,6 +49,37 @@ pub(super) fn enter_namespace(sandbox: &Sandbox) -> Result<()> {
     // The working directory still refers to what is under the mounts.
     std::env::set_current_dir(&directory)
         .with_context(|| format!("the sandbox hides the directory {}", directory.display()))
+}
+
+/// Prevents renaming the ancestors of the protected paths, which would expose those to the next process.
+///
+/// A directory cannot be renamed while it is a mount point anywhere in the namespace. In place, such mounts
+/// would fail other renames and links with `EXDEV`. So they are in a second view of the file system,
+/// which the first hidden directory then covers.
+fn pin_ancestors(sandbox: &Sandbox) -> Result<()> {
+    let Some(view) = sandbox.hidden_directories.first() else {
+        return Ok(());
+    };
+    let protected_paths = sandbox.list_protected_paths();
+    let ancestors = protected_paths
+        .iter()
+        .flat_map(|path| path.ancestors().skip(1));
+    let ancestors = BTreeSet::from_iter(ancestors.filter(|path| path.parent().is_some()));
+    mount(Some("/"), view, NO_PATH, BIND_FLAGS, NO_PATH)?;
+    // Each mount hides the directories below it, so those come first.
+    for ancestor in ancestors.into_iter().rev() {
+        match mount_empty_directory(&view.join(ancestor.strip_prefix("/")?)) {
+            // The view lacks an unbindable mount.
+            Ok(()) | Err(Errno::ENOENT) => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(())
+}
+
+fn mount_empty_directory(path: &Path) -> nix::Result<()> {
+    let tmpfs = Some("tmpfs");
+    mount(tmpfs, path, tmpfs, MsFlags::empty(), Some("mode=755"))
 }
 
 /// The namespaces of a running function, for use from outside.

@@ -383,6 +383,33 @@ os.chmod("directory/closed", 0o700)
     Ok(())
 }
 
+/// Returns what `script` prints in `root`, whose subdirectory `outer/cluster` has the protected files.
+fn run_above_cluster(mechanism: SandboxMechanism, script: &str) -> Result<String> {
+    let directory = TempDir::new()?;
+    let cluster_directory = directory.path().join("outer/cluster");
+    fs::create_dir_all(&cluster_directory)?;
+    let sandbox = create_protected_files(&cluster_directory, mechanism)?;
+    let output = create_runner(directory.path(), script, sandbox).run_execution("{}");
+    output.map_err(anyhow::Error::msg)
+}
+
+#[test]
+fn a_function_cannot_rename_an_ancestor_of_a_protected_path() -> Result<()> {
+    let script = build_script(&[
+        "cat outer/cluster/settings",
+        "mv -T outer/cluster outer/moved",
+        "mv -T outer moved",
+        "ls outer/cluster/credentials/tmp",
+    ]);
+    for mechanism in MECHANISMS {
+        let output = run_above_cluster(mechanism, &script)?;
+        assert_eq!(output, "cat outer/cluster/settings\n", "{mechanism:?}");
+    }
+    // The ancestors are still on one mount.
+    let script = "touch file && ln file outer/cluster/file";
+    run_above_cluster(SandboxMechanism::Namespace, script).map(drop)
+}
+
 mod known_issues {
     use anyhow::{Context, ensure};
     use nix::sys::signal::{Signal, kill};
@@ -403,6 +430,46 @@ mod known_issues {
                 .unwrap()
         });
         assert_eq!(outputs, ["", ""], "a function signalled its node");
+    }
+
+    #[test]
+    #[should_panic(expected = "a function renamed the cluster's directory")]
+    fn a_nested_namespace_cannot_rename_an_ancestor_of_a_protected_path() {
+        // Only a mount in the caller's own namespace prevents a rename.
+        let script = r#"mkdir root; python3 -c '
+import ctypes, os, platform
+libc, directory = ctypes.CDLL(None), os.open(".", os.O_PATH)
+pivot_root = {"x86_64": 155, "aarch64": 41}[platform.machine()]
+if not (libc.unshare(0x10020000) or libc.mount(b"root", b"root", None, 4096, None)):
+    os.chdir("root")
+    if not (libc.syscall(pivot_root, b".", b".") or libc.umount2(b".", 2)):
+        os.rename("outer", "moved", src_dir_fd=directory, dst_dir_fd=directory)
+'; ls -d moved 2> /dev/null; true"#;
+        let output = run_above_cluster(SandboxMechanism::Namespace, script).unwrap();
+        assert_eq!(output, "", "a function renamed the cluster's directory");
+    }
+
+    #[test]
+    #[should_panic(expected = "the call was interrupted")]
+    fn a_signal_does_not_interrupt_chmod_under_landlock() {
+        // The timer fires while the reaper gets no CPU time.
+        let script = r#"python3 -c '
+import os, signal, time
+reaper = os.getppid()
+os.kill(reaper, signal.SIGSTOP)
+while open(f"/proc/{reaper}/stat").read().rsplit(")")[-1].split()[0] != "T":
+    time.sleep(0.01)
+signal.signal(signal.SIGALRM, lambda *_: None)
+signal.setitimer(signal.ITIMER_REAL, 0.1, 0.1)
+try:
+    os.chmod(os.environ["HOME"], 0o700)
+except InterruptedError:
+    print("interrupted")
+signal.setitimer(signal.ITIMER_REAL, 0)
+os.kill(reaper, signal.SIGCONT)
+'"#;
+        let output = run_above_cluster(SandboxMechanism::Landlock, &format!("exec {script}"));
+        assert_eq!(output.unwrap(), "", "the call was interrupted");
     }
 
     fn read_status_field(pid: Pid, prefix: &str) -> Result<String> {
