@@ -105,3 +105,42 @@ fn completed_move_stops_the_previous_workers() -> Result<()> {
     assert_eq!(wait_for_answer(&cluster, 1)?, "old");
     Ok(())
 }
+
+#[test]
+fn deployment_does_not_publish_the_settings_of_an_overlapping_one() -> Result<()> {
+    let (project, cluster) = (
+        Project::new(&format_worker_keys(NODES[0]))?,
+        start_cluster(&[])?,
+    );
+    let script = std::fs::read_to_string(project.get_path("worker.sh"))?;
+    let (hold_path, starts_path) = (project.get_path("hold"), project.get_path("starts"));
+    project.write_file(
+        "worker.sh",
+        format!(
+            "while [ -e {hold_path:?} ]; do echo >> {starts_path:?}; sleep 0.1; done\n{script}"
+        ),
+    )?;
+    project.write_file("hold", "")?;
+    let mut first = start_deployment(&project, &cluster)?;
+    wait_until("a worker starts", TIMEOUT, || Ok(starts_path.exists()))?;
+
+    // The second command stages a short retention, and dies before it has confirmed that.
+    project.write_declaration(&format!("{}retention = '4s'", format_worker_keys(NODES[1])))?;
+    let mut second = start_deployment(&project, &cluster)?;
+    let staging = wait_until("the second command has staged", TIMEOUT, || {
+        Ok(get_functions(&cluster, NODES[1])?
+            .find_version(FUNCTION, "1")
+            .is_some())
+    });
+    second.kill()?;
+    second.wait()?;
+    std::fs::remove_file(&hold_path)?;
+    let status = first.wait()?;
+    staging?;
+    assert!(
+        !status.success(),
+        "it published the other command's settings"
+    );
+    assert_eq!(list_versions(&cluster)?[0]["state"], "deploying");
+    Ok(())
+}

@@ -12,7 +12,7 @@ use anstream::eprintln;
 use anyhow::{Context, bail, ensure};
 use nearfield_membership::function::FunctionConfig;
 use nearfield_membership::{
-    ClusterMap, FunctionChange, FunctionVersion, QUORUM, Traffic, VersionState,
+    ClusterMap, FunctionChange, FunctionVersion, Precondition, QUORUM, Traffic, VersionState,
 };
 use nearfield_wire::FunctionName;
 use nearfield_wire::config::NodeConfig;
@@ -119,11 +119,41 @@ impl Deployment {
         FunctionChange::replace_version(Some(&expected), new)
     }
 
-    fn create_publication(&self) -> FunctionChange {
-        FunctionChange::Publish {
+    /// Returns whether `entry` is what this command leaves once it has succeeded.
+    fn is_completed_by(&self, entry: &FunctionVersion) -> bool {
+        *entry == self.confirmed
+            || (self.retention_change.iter()).any(|change| change.new == *entry)
+    }
+
+    /// Returns the precondition that the entry stays as in `map`, if it has this command's settings.
+    fn create_precondition(&self, map: &ClusterMap) -> anyhow::Result<Precondition> {
+        let entry = (map.find_version(&self.name, &self.version.version)).filter(|entry| {
+            let staged = FunctionVersion {
+                state: VersionState::Staged,
+                ..(*entry).clone()
+            };
+            self.is_installed() || staged == self.version || self.is_completed_by(entry)
+        });
+        let entry = entry.with_context(|| {
+            format!(
+                "another command has replaced or retired version {:?} of {}",
+                self.version.version, self.name
+            )
+        })?;
+        Ok(Precondition::Version {
+            version: entry.version.clone(),
+            expected: Some(entry.clone().into()),
+        })
+    }
+
+    /// Fails if another command has replaced or retired the version in `map`.
+    fn create_publication(&self, map: &ClusterMap) -> anyhow::Result<FunctionChange> {
+        let change = FunctionChange::Publish {
             version: self.version.version.clone(),
             digest: self.version.digest,
-        }
+        };
+        (change.apply_to(map, &self.name)).map_err(anyhow::Error::msg)?;
+        Ok(change.with_precondition(self.create_precondition(map)?))
     }
 
     fn describe(&self) -> String {
@@ -251,10 +281,17 @@ impl ControllerClient {
             chunks,
         );
         self.stage_or_revert_versions(&map, &[&deployment]).await?;
-        self.change_function(&deployment.name, deployment.create_publication())
-            .await?;
+        self.commit_publication(&deployment).await?;
         self.confirm_settings(&deployment).await?;
         self.wait_for_propagation(name).await
+    }
+
+    async fn commit_publication(&self, deployment: &Deployment) -> anyhow::Result<ClusterMap> {
+        let change = deployment.create_publication(&self.read_map().await?)?;
+        let map = self.change_function(&deployment.name, change).await?;
+        // The change also counts as applied if another command has published its own settings.
+        deployment.create_precondition(&map)?;
+        Ok(map)
     }
 
     async fn confirm_settings(&self, deployment: &Deployment) -> anyhow::Result<()> {
@@ -279,10 +316,7 @@ impl ControllerClient {
         };
         let map = self.read_map().await?;
         let current = map.find_version(&deployment.name, &deployment.version.version);
-        let is_complete = current.is_some_and(|current| {
-            *current == deployment.confirmed
-                || (deployment.retention_change.iter()).any(|change| change.new == *current)
-        });
+        let is_complete = current.is_some_and(|current| deployment.is_completed_by(current));
         is_complete.then_some(map).ok_or(error)
     }
 
@@ -307,21 +341,32 @@ impl ControllerClient {
             return Ok(());
         };
         for deployment in deployments {
-            let FunctionVersion {
-                version, digest, ..
-            } = deployment.version.clone();
-            let change = match deployment.find_published() {
-                Some(previous) if previous.declaration == deployment.version.declaration => {
-                    continue;
-                }
-                Some(previous) => deployment.create_replacement(previous),
-                None => FunctionChange::Discard { version, digest },
-            };
-            if let Err(error) = self.change_function(&deployment.name, change).await {
+            if let Err(error) = self.revert_version(deployment).await {
                 eprintln!("cannot take back {}: {error:#}", deployment.describe());
             }
         }
         Err(error)
+    }
+
+    async fn revert_version(&self, deployment: &Deployment) -> anyhow::Result<()> {
+        let FunctionVersion {
+            version, digest, ..
+        } = deployment.version.clone();
+        let change = match deployment.find_published() {
+            Some(previous) if previous.declaration == deployment.version.declaration => {
+                return Ok(());
+            }
+            Some(previous) => deployment.create_replacement(previous),
+            None => match deployment.create_precondition(&self.read_map().await?) {
+                Ok(precondition) => {
+                    FunctionChange::Discard { version, digest }.with_precondition(precondition)
+                }
+                // The entry is another command's, or was never staged.
+                Err(_) => return Ok(()),
+            },
+        };
+        self.change_function(&deployment.name, change).await?;
+        Ok(())
     }
 
     async fn stage_versions(
@@ -343,10 +388,7 @@ impl ControllerClient {
             let mut lines = Vec::new();
             for deployment in deployments {
                 // This fails if another command has replaced the version.
-                (deployment
-                    .create_publication()
-                    .apply_to(&map, &deployment.name))
-                .map_err(anyhow::Error::msg)?;
+                deployment.create_publication(&map)?;
                 self.start_stopped_workers(
                     &statuses,
                     &deployment.name,
@@ -372,9 +414,7 @@ impl ControllerClient {
         activate: bool,
     ) -> anyhow::Result<String> {
         let (name, version) = (&deployment.name, &deployment.version.version);
-        let map = self
-            .change_function(name, deployment.create_publication())
-            .await?;
+        let map = self.commit_publication(deployment).await?;
         let active = map.find_active_version(name).map(|active| &active.version);
         let state = if activate || active.is_none() {
             let expected = (!activate).then(|| Traffic::from_map(&map, name));
