@@ -6,7 +6,7 @@ use std::process::Command;
 
 use anyhow::Result;
 use nearfield_daemon::controller::{decode_checksummed_line, encode_checksummed_line};
-use nearfield_testkit::local::FaultAction::{Kill, RestartEmpty};
+use nearfield_testkit::local::FaultAction::{Kill, Restart, RestartEmpty};
 use nearfield_testkit::local::harness::{LocalCluster, OCR_FUNCTION, build_ocr_params, wait_until};
 use serde_json::{Value, json};
 
@@ -37,6 +37,48 @@ fn get_execution_id(cluster: &LocalCluster, index: u64) -> Result<Value> {
 fn delete_result(cluster: &LocalCluster, index: u64) -> Result<String> {
     let params = build_ocr_params(index, 1).to_string();
     cluster.run_command(&["delete", OCR_FUNCTION, "--params", &params, "--yes"])
+}
+
+#[test]
+fn a_router_that_outlives_the_disks_serves_no_result_of_a_lost_version() -> Result<()> {
+    let (project, cluster) = (Project::new("")?, start_cluster(&[])?);
+    project.deploy_model(&cluster, "1", "first")?;
+    let backup = create_backup(&project, &cluster)?;
+    let names = [NODES, ["controller-0", "controller-1", "controller-2"]].concat();
+    let apply_fault = |action, names: &[&str]| {
+        (names.iter()).try_for_each(|name| cluster.apply_fault(action, name))
+    };
+    let get_disk = |name: &str| cluster.get_directory().join("nodes").join(name);
+    apply_fault(Kill, &names)?;
+    for name in NODES {
+        let mut copy = Command::new("cp");
+        assert!(
+            copy.arg("-aT")
+                .args([get_disk(name), project.get_path(name)])
+                .status()?
+                .success()
+        );
+    }
+    apply_fault(Restart, &names)?;
+    cluster.run_command(&["status", "--wait", "60s"])?;
+    project.deploy_model(&cluster, "2", "lost")?;
+    cluster.run_command(&["function", "activate", FUNCTION, "2"])?;
+    assert_answers(&cluster, 0..3, "2", "lost");
+
+    apply_fault(Kill, &names)?;
+    for name in NODES {
+        fs::remove_dir_all(get_disk(name))?;
+        fs::rename(project.get_path(name), get_disk(name))?;
+    }
+    apply_fault(RestartEmpty, &names[3..])?;
+    apply_fault(Restart, &NODES)?;
+    cluster.run_command(&["bootstrap", "--recover"])?;
+    cluster.run_command(&["restore", &backup])?;
+    cluster.run_command(&["status", "--wait", "60s"])?;
+    project.deploy_model(&cluster, "2", "corrected")?;
+    cluster.run_command(&["function", "activate", FUNCTION, "2"])?;
+    assert_answers(&cluster, 0..3, "2", "corrected");
+    Ok(())
 }
 
 #[test]

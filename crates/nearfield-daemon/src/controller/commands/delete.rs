@@ -224,6 +224,22 @@ impl ControllerClient {
         names
     }
 
+    /// Empties every router's cache, which can hold results that older disks have lost.
+    pub async fn clear_router_caches(&self, offline_nodes: &[String]) -> anyhow::Result<()> {
+        // A router empties its whole cache for any function.
+        let mut names = self.clear_routers("/any", false).await;
+        names.retain(|name| !offline_nodes.contains(name));
+        names.sort();
+        names.dedup();
+        ensure!(
+            names.is_empty(),
+            "these routers have not emptied their caches, and may serve results that the disks have lost: {}\n\
+             Repeat the command when they are reachable, or name those whose machines are off with --offline",
+            names.join(", ")
+        );
+        Ok(())
+    }
+
     /// Ends the merging into the routers' pending entries of `function`, and unless `keeps_results`
     /// clears their caches. Returns the running routers that have not confirmed.
     ///

@@ -10,6 +10,7 @@ mod reset;
 mod restore_deletions;
 mod restore_log;
 
+use anyhow::Context;
 use std::process::ExitCode;
 
 use anstream::println;
@@ -42,7 +43,7 @@ pub enum Command {
         /// Rebuild a lost or outdated cluster map from the compute nodes, which must be running
         #[arg(long)]
         recover: bool,
-        /// With --recover, confirm that this compute node's machine is off (repeatable)
+        /// With --recover, confirm that this node's machine is off (repeatable)
         #[arg(long, value_name = "NODE", requires = "recover")]
         offline: Vec<String>,
         #[command(flatten)]
@@ -127,6 +128,10 @@ impl Command {
                 cluster,
             } => run_with_client(&cluster, async |client| {
                 let map = client.recover_cluster(&offline).await?;
+                client
+                    .clear_router_caches(&offline)
+                    .await
+                    .context("the map is recovered")?;
                 Ok(format!(
                     "cluster {} has map version {}, and no connected node has a newer one",
                     map.get_cluster_id(),
