@@ -125,7 +125,7 @@ async fn complete_startup(config: &ClusterConfig, data_directory: &Path) -> Resu
         }
     };
     tokio::select! {
-        outcome = wait_until_serving(config, &client) => outcome.map(|()| "ready"),
+        outcome = wait_until_serving(config, &client, data_directory) => outcome.map(|()| "ready"),
         waits = wait_for_replaced_disks(&client) => {
             waits.into_iter().for_each(print_warning);
             Ok("running without some shards")
@@ -148,8 +148,15 @@ async fn wait_for_replaced_disks(client: &ControllerClient) -> Vec<String> {
     }
 }
 
-async fn wait_until_serving(config: &ClusterConfig, client: &ControllerClient) -> Result<()> {
-    (client.apply_functions_file(READY_TIMEOUT).await?)
+async fn wait_until_serving(
+    config: &ClusterConfig,
+    client: &ControllerClient,
+    data_directory: &Path,
+) -> Result<()> {
+    let record_path = data_directory.join("declared-versions-v1.json");
+    (client
+        .apply_functions_file(&record_path, READY_TIMEOUT)
+        .await?)
         .into_iter()
         .for_each(print_warning);
     // Edge routers come last, since their routes depend on all other nodes.

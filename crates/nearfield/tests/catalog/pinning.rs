@@ -256,6 +256,19 @@ fn installed_script_outside_the_directory_is_pinned_with_its_modules() -> Result
 }
 
 #[test]
+fn up_keeps_a_deployed_version_after_the_installed_one_is_retired() -> Result<()> {
+    let project = Project::new(&format!("version = '1'\n{WORKER_KEYS}"))?;
+    let mut cluster = project.start_cluster()?;
+    Project::new("")?.deploy_model(&cluster, "2", "deployed")?;
+    cluster.run_command(&["function", "activate", FUNCTION, "2"])?;
+    cluster.run_command(&["function", "retire", FUNCTION, "1"])?;
+    cluster.stop()?;
+    cluster.resume(&[])?;
+    assert_eq!(wait_for_answer(&cluster, 0)?, "deployed");
+    Ok(())
+}
+
+#[test]
 fn up_replaces_a_deployed_version_only_with_edited_code() -> Result<()> {
     let project = Project::new(&format!("version = '1'\n{WORKER_KEYS}"))?;
     let mut cluster = project.start_cluster()?;
