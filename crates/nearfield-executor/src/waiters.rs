@@ -239,10 +239,15 @@ impl Waiters {
         }
     }
 
-    /// The work is charged to the first caller of the highest rank.
+    /// The work is charged to the first caller of the highest rank. It is a child if any caller is a
+    /// function, whose worker waits for it whatever the other callers' priority.
     pub fn compute_options(&self) -> SchedulingOptions {
         let flows = (self.detached_flow.into_iter()).chain(self.iter_calls().map(Waiter::get_flow));
-        let flow = flows.reduce(|best, flow| if flow.rank > best.rank { flow } else { best });
+        let flow = flows.reduce(|best, flow| {
+            let mut merged = if flow.rank > best.rank { flow } else { best };
+            merged.rank.is_child = best.rank.is_child || flow.rank.is_child;
+            merged
+        });
         SchedulingOptions {
             flow: flow.unwrap_or(Flow {
                 rank: DEFAULT_RANK,

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use nearfield_replication::Storage;
-use nearfield_wire::link::{LinkMessage, RangeRequest, TransferMessage, decode_token};
+use nearfield_wire::link::{
+    InterestUpdate, LinkMessage, RangeRequest, TransferMessage, decode_token,
+};
 use nearfield_wire::transfer::{send_to, serve_range};
 use nearfield_wire::{
     Attachments, Channel, Content, Data, ErrorCode, FaceId, InterestFlags, InterestOptions, Key,
@@ -20,6 +22,7 @@ use crate::peer_message::{PeerMessage, VersionName};
 use crate::queries::{JobQuery, QueryResult};
 use crate::reply::Reply;
 use crate::submissions::FIRST_COPY_TRANSFER_ID;
+use crate::waiters::Waiters;
 use crate::work_stealer::Offer;
 
 impl<S: Storage> Executor<S> {
@@ -63,6 +66,11 @@ impl<S: Storage> Executor<S> {
                 }
                 Ok(LinkMessage::ConfirmWaiter(token)) => {
                     self.handle_confirmation(now, face, token, out)
+                }
+                Ok(LinkMessage::Update(update)) => {
+                    if let Some(key) = self.jobs.apply_update(now, face, &update) {
+                        self.handle_options_change(now, key, out);
+                    }
                 }
                 Ok(LinkMessage::Transfer(message))
                     if message.get_transfer() >= FIRST_COPY_TRANSFER_ID =>
@@ -193,10 +201,7 @@ impl<S: Storage> Executor<S> {
             inputs.retain(|(digest, _)| params.is_some_and(|params| params.sha256 == *digest));
         }
         let mut flags = InterestFlags::NATIVE | InterestFlags::PROGRESS | InterestFlags::MAY_QUEUE;
-        flags.set(InterestFlags::DETACH, job.waiters.is_detached());
-        flags.set(InterestFlags::CHILD, options.flow.rank.is_child);
-        let is_shared = !job.waiters.is_requested_only_by(options.flow.caller);
-        flags.set(InterestFlags::SHARED, is_shared);
+        flags |= compute_scheduling_flags(&job.waiters);
         let lineage = job.waiters.compute_lineage(work.inputs.is_private);
         flags.set(InterestFlags::PRIVATE_INPUTS, lineage.has_private_inputs);
         let interest = OutgoingInterest {
@@ -217,6 +222,29 @@ impl<S: Storage> Executor<S> {
         out.send(face, |buffer| interest.encode(buffer));
         self.replier.counters.handoffs += 1;
         self.set_phase(key, Phase::HandedOff { work, face, token });
+    }
+
+    /// Passes the merged options of the waiters of `key` to the node that has the job.
+    pub(super) fn update_handoff(
+        &self,
+        now: Time,
+        key: Key,
+        face: FaceId,
+        token: u64,
+        out: &mut impl Outbox,
+    ) {
+        let waiters = &self.jobs.get_job(key).waiters;
+        // Without a caller, the other node keeps its last deadline.
+        if !waiters.is_abandoned(now) {
+            let options = waiters.compute_options();
+            let update = InterestUpdate {
+                token,
+                lifetime_ms: (options.deadline - now).as_millis() as u64,
+                priority: options.flow.rank.priority,
+                flags: compute_scheduling_flags(waiters),
+            };
+            LinkMessage::Update(update).send(face, out);
+        }
     }
 
     fn find_handoff(&self, face: FaceId, token: Option<u64>) -> Option<Key> {
@@ -311,4 +339,16 @@ impl<S: Storage> Executor<S> {
         let work = self.take_work(now, key, out);
         self.enter_lookup_phase(now, key, Some(work));
     }
+}
+
+fn compute_scheduling_flags(waiters: &Waiters) -> InterestFlags {
+    let flow = waiters.compute_options().flow;
+    let mut flags = InterestFlags::empty();
+    flags.set(InterestFlags::DETACH, waiters.is_detached());
+    flags.set(InterestFlags::CHILD, flow.rank.is_child);
+    flags.set(
+        InterestFlags::SHARED,
+        !waiters.is_requested_only_by(flow.caller),
+    );
+    flags
 }

@@ -21,7 +21,11 @@ impl<S: Storage> Executor<S> {
             Phase::Parked(_) => !job.waiters.is_abandoned(now),
             Phase::Queued(work) => {
                 let rank = job.waiters.compute_options().flow.rank;
-                work.ticket.is_some_and(|ticket| rank > ticket.flow.rank)
+                work.ticket
+                    .is_some_and(|ticket| !ticket.flow.rank.covers(rank))
+            }
+            Phase::HandedOff { face, token, .. } => {
+                return self.update_handoff(now, key, *face, *token, out);
             }
             _ => false,
         };

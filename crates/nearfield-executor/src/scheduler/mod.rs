@@ -219,7 +219,7 @@ impl Scheduler {
         ticket: Option<Ticket>,
     ) -> Ticket {
         self.waiting_count += 1;
-        let ticket = ticket.filter(|ticket| ticket.flow.rank >= options.flow.rank);
+        let ticket = ticket.filter(|ticket| ticket.flow.rank.covers(options.flow.rank));
         let ticket = ticket.unwrap_or_else(|| {
             let max_overtaken_count = match self.count_idle_capacity(now, index) {
                 0 => self

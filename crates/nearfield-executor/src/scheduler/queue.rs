@@ -27,6 +27,13 @@ pub(crate) struct Rank {
     pub is_child: bool,
 }
 
+impl Rank {
+    /// Returns whether a job that is queued at this rank has all the rights of `other`.
+    pub fn covers(self, other: Self) -> bool {
+        self >= other && (self.is_child || !other.is_child)
+    }
+}
+
 /// A job of greater precedence takes a worker even from one that has claimed before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Precedence {

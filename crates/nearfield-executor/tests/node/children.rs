@@ -54,3 +54,48 @@ fn child_runs_after_a_direct_call_of_higher_priority_that_has_no_slot() {
     finish_latest_execution(&mut cluster, &direct, direct_token);
     finish_latest_execution(&mut cluster, &child, child_token);
 }
+
+#[test]
+fn child_runs_although_it_merges_with_a_direct_call_of_higher_priority() {
+    let mut cluster = create_cluster_with_parent();
+    let child = create_plain_identity(1);
+    let call = Call {
+        priority: Priority::High,
+        ..Call::new()
+    };
+    cluster.send_call(0, &child, call);
+    let token = send_child_call(&mut cluster, &child);
+    finish_latest_execution(&mut cluster, &child, token);
+}
+
+#[test]
+fn child_runs_although_it_merges_with_a_job_that_another_node_has_queued() {
+    let mut cluster = Cluster::with_slots(1);
+    let parents =
+        ["{}", r#"{"n":1}"#, r#"{"n":2}"#].map(|params| create_json_identity(WITH_BLOBS, params));
+    cluster.send_call(0, &parents[0], Call::new());
+    cluster.send_call(2, &parents[2], Call::new());
+    let child = create_plain_identity(1);
+    cluster.send_call(0, &child, Call::new());
+    cluster.advance_time(25);
+    assert_eq!(cluster.hosts[1].executions[0].identity, child);
+    // Node 1 queues the job again, behind a parent.
+    cluster.send_call(
+        1,
+        &parents[1],
+        Call {
+            priority: Priority::High,
+            ..Call::new()
+        },
+    );
+    cluster.end_execution(1, &child, ExecutionResult::Crashed("killed".into()));
+    cluster.advance_time(10);
+    assert_eq!(
+        cluster.hosts[1].executions.last().unwrap().identity,
+        parents[1]
+    );
+
+    send_child_call(&mut cluster, &child);
+    cluster.advance_time(10);
+    assert_eq!(cluster.hosts[1].executions.last().unwrap().identity, child);
+}
