@@ -1,5 +1,6 @@
 import array
 import json
+from collections import OrderedDict
 from decimal import Decimal
 from types import MappingProxyType
 from typing import Any
@@ -31,6 +32,19 @@ from nearfield import Blob, CallError, canonicalize
 )
 def test_value_has_the_identity_of_its_json(value: object, json_text: str) -> None:
     assert canonicalize({"v": value}) == canonicalize(f'{{"v": {json_text}}}')
+
+
+def test_dict_subclass_that_keeps_its_entries_elsewhere_is_refused() -> None:
+    class View(dict[str, int]):
+        def __len__(self) -> int:
+            return 1
+
+        def __getitem__(self, key: str) -> int:
+            return 7
+
+    with pytest.raises(CallError, match=r"params\['v'\].*outside its dict"):
+        canonicalize({"v": View()})
+    assert canonicalize(OrderedDict(v=7)) == canonicalize({"v": 7})
 
 
 def test_different_types_have_different_identities() -> None:

@@ -175,6 +175,13 @@ impl Encoder {
         } else if value.is_none() {
             self.buffer.push(NULL);
         } else if let Ok(dictionary) = value.cast::<PyDict>() {
+            // A subclass's `items()` may be lossy, as that of a dictionary with repeated keys is.
+            if value.len()? != dictionary.len() {
+                return Err(EncodeError::new(format!(
+                    "{} keeps its entries outside its dict; convert it to a dict",
+                    value.get_type()
+                )));
+            }
             self.write_map(dictionary.iter().collect(), depth)?;
         } else if value.is_instance_of::<PyList>() || value.is_instance_of::<PyTuple>() {
             let elements = value.try_iter()?.collect::<PyResult<Vec<_>>>()?;
