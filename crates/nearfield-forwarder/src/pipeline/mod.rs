@@ -33,6 +33,7 @@ use crate::progress::ProgressRelay;
 use crate::replier::Replier;
 use crate::routing::{
     Announcer, DirectLinks, LivenessMonitor, LoadReporter, RerouteSchedule, RouteChanges,
+    WithdrawalMonitor,
 };
 use crate::shedding::Shedder;
 use crate::table::content_store::ContentStore;
@@ -64,6 +65,7 @@ pub struct Forwarder<O = ()> {
     route_changes: RouteChanges,
     reroutes: RerouteSchedule,
     liveness: LivenessMonitor,
+    withdrawals: WithdrawalMonitor,
     direct_links: DirectLinks,
     load: LoadReporter,
     announcer: Announcer,
@@ -101,6 +103,7 @@ impl<O: Observer> Forwarder<O> {
             route_changes: RouteChanges::default(),
             reroutes: RerouteSchedule::new(),
             liveness: LivenessMonitor::new(config.role),
+            withdrawals: WithdrawalMonitor::default(),
             direct_links: DirectLinks::new(config.max_direct_links),
             load: LoadReporter::new(&config),
             announcer: Announcer::new(config.role),
@@ -241,7 +244,9 @@ impl<O: Observer> Forwarder<O> {
                 if announcement.draining && !self.fib.get_hop(hop).announcement.draining {
                     self.mark_admitted_entries(hop);
                 }
-                self.fib.set_announcement(hop, announcement);
+                if self.fib.set_announcement(hop, announcement) {
+                    self.withdrawals.record_withdrawal(now);
+                }
                 self.route_changes.record_change(now);
             }
             (LinkMessage::Progress(reports), Some(hop)) => self.handle_progress(now, hop, &reports),
@@ -363,6 +368,9 @@ impl<O: Observer> Endpoint for Forwarder<O> {
         }
         let (reroutes, statistics) = (&mut self.reroutes, &mut self.replier.statistics);
         (self.liveness).handle_timeout(now, &mut self.fib, &self.pit, reroutes, statistics, out);
+        if (self.withdrawals).handle_timeout(now, &mut self.fib, &mut self.liveness, out) {
+            self.route_changes.record_change(now);
+        }
         self.expire_entries(now, out);
         self.check_orphaned_entries(now, out);
         self.result_fetcher.handle_timeout(now, &mut send_to(out));
@@ -402,6 +410,7 @@ impl<O: Observer> Endpoint for Forwarder<O> {
             .pit
             .get_next_timer()
             .min(self.liveness.get_check_time())
+            .min(self.withdrawals.get_check_time())
             .min(self.reroutes.get_reroute_time())
             .min(self.orphans.get_check_time())
             .min(self.load.get_update_time())

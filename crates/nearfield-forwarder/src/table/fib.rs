@@ -64,10 +64,45 @@ impl Fib {
         self.rebuild();
     }
 
-    pub fn set_announcement(&mut self, index: HopIndex, announcement: Announcement) {
+    /// Returns whether the next hop has withdrawn a function.
+    pub fn set_announcement(&mut self, index: HopIndex, announcement: Announcement) -> bool {
         self.replace_shards(index, &announcement.shards);
+        let [previous, current] =
+            [&self.get_hop(index).announcement, &announcement].map(|listing| {
+                let routes = listing.functions.iter();
+                HashSet::<usize>::from_iter(
+                    routes.filter_map(|route| self.function_indexes.get(&route.function).copied()),
+                )
+            });
+        for function_index in previous.symmetric_difference(&current) {
+            self.functions[*function_index].is_withdrawn = previous.contains(function_index);
+        }
         self.get_hop_mut(index).announcement = announcement;
         self.rebuild();
+        !previous.is_subset(&current)
+    }
+
+    pub fn lists_withdrawn_function(&self, hop: &NextHop) -> bool {
+        (hop.announcement.functions.iter()).any(|route| self.is_withdrawn(&route.function))
+    }
+
+    fn is_withdrawn(&self, function: &FunctionName) -> bool {
+        (self.function_indexes.get(function))
+            .is_some_and(|index| self.functions[*index].is_withdrawn)
+    }
+
+    /// Ignores the routes to withdrawn functions through the next hops that satisfy `is_expired`, and
+    /// returns whether that is a change.
+    pub fn set_expired_hops(&mut self, is_expired: impl Fn(&NextHop) -> bool) -> bool {
+        let mut has_change = false;
+        for (_, hop) in self.iter_hops_mut() {
+            let is_expired = is_expired(hop);
+            has_change |= std::mem::replace(&mut hop.is_expired, is_expired) != is_expired;
+        }
+        if has_change {
+            self.rebuild();
+        }
+        has_change
     }
 
     /// Lowers each epoch above `latest_epoch` to below it, and returns the functions that had one. A
@@ -307,9 +342,13 @@ impl Fib {
             (entry.is_confirmed, entry.is_confirmed_directly) = (false, false);
         }
         let hops = std::mem::take(&mut self.hops);
+        let fib = &*self;
         let descriptions = iter_hops(&hops).flat_map(|(index, hop)| {
             (hop.announcement.functions.iter())
                 .filter(|description| (1..=MAX_VERSION_BYTES).contains(&description.version.len()))
+                .filter(move |description| {
+                    !(hop.is_expired && fib.is_withdrawn(&description.function))
+                })
                 .map(move |description| (index, hop.locality, description))
         });
         let (unconfirmed, confirmed): (Vec<_>, Vec<_>) =

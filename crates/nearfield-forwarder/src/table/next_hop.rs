@@ -41,6 +41,8 @@ pub struct NextHop {
     pub announcement: Announcement,
     /// It has yet to announce a deletion that another next hop has, so its results may be deleted.
     pub lacks_deletion: bool,
+    /// It has been silent for so long that its routes to withdrawn functions are ignored.
+    pub(super) is_expired: bool,
     pub silence: SilenceDetector,
     /// When it last completed a round trip too soon for a backlog.
     pub prompt_reply_at: Time,
@@ -64,6 +66,7 @@ impl NextHop {
             name_hash: compute_name_hash(&peer.name),
             announcement: Announcement::default(),
             lacks_deletion: false,
+            is_expired: false,
             silence: SilenceDetector::new(MIN_SILENCE_TIMEOUT),
             prompt_reply_at: Time::ZERO,
             capabilities: peer.capabilities,

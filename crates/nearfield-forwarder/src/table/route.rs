@@ -56,6 +56,8 @@ pub struct FunctionEntry {
     pub(super) is_confirmed_directly: bool,
     /// Whether `is_confirmed` has been true since the router started.
     pub(super) was_confirmed: bool,
+    /// Whether a next hop has stopped listing it, and none has started since.
+    pub(super) is_withdrawn: bool,
 }
 
 fn find_canary(description: &FunctionRoute) -> Option<(&str, u32)> {
@@ -88,6 +90,7 @@ impl FunctionEntry {
             is_confirmed: false,
             is_confirmed_directly: false,
             was_confirmed: false,
+            is_withdrawn: false,
         };
         entry.update_routes(routes);
         entry

@@ -59,24 +59,3 @@ fn reply_to_a_very_long_name_stays_within_the_packet_limit() {
     });
     assert_standard_packets(&mut network, zone.devices[0]);
 }
-
-/// A removal has no epoch, so the paused router's last announcement keeps the function listed.
-#[test]
-#[should_panic(expected = "the removed function is still listed")]
-fn function_removal_completes_while_a_zone_router_is_paused() {
-    let (mut network, zone) = create_zone(2, 1);
-    network.advance_ms(1000);
-    network.set_paused(zone.routers[0], true);
-    let mut announcement = create_announcement("1", 2);
-    (announcement.functions).retain(|route| route.function.to_string() != OCR);
-    network.send_announcement(zone.computes[0], announcement);
-    network.advance_ms(30_000);
-
-    network.send_call(zone.devices[0], &Call::new(1));
-    network.advance_ms(30_000);
-    assert_eq!(
-        expect_one(network.take_replies(zone.devices[0])),
-        Err(ErrorCode::UnknownFunction),
-        "the removed function is still listed"
-    );
-}

@@ -181,3 +181,39 @@ fn starting_edge_keeps_the_version_that_a_waiting_request_names() {
     network.assert_result(device, 1);
     network.assert_tables_empty();
 }
+
+#[test]
+fn function_removal_completes_while_a_zone_router_is_paused() {
+    let (mut network, zone) = create_zone(2, 1);
+    network.advance_ms(1000);
+    network.set_paused(zone.routers[0], true);
+    let mut announcement = create_announcement("1", 2);
+    (announcement.functions).retain(|route| route.function.to_string() != OCR);
+    network.send_announcement(zone.computes[0], announcement);
+    network.advance_ms(30_000);
+
+    network.send_call(zone.devices[0], &Call::new(1));
+    network.advance_ms(30_000);
+    assert_eq!(
+        expect_one(network.take_replies(zone.devices[0])),
+        Err(ErrorCode::UnknownFunction),
+        "the removed function is still listed"
+    );
+}
+
+#[test]
+fn a_function_that_one_node_withdraws_is_served_by_another_before_and_after_its_pause() {
+    let (mut network, zone) = create_zone(1, 2);
+    let mut announcement = create_announcement("1", 2);
+    (announcement.functions).retain(|route| route.function.to_string() != OCR);
+    network.send_announcement(zone.computes[0], announcement);
+    for seed in [1, 2] {
+        network.advance_ms(30_000);
+        let job = network.start_job(&zone, &Call::new(seed));
+        network.send_result(&job);
+        network.assert_result(zone.devices[0], seed);
+        network.set_paused(zone.computes[1], true);
+        network.advance_ms(30_000);
+        network.set_paused(zone.computes[1], false);
+    }
+}

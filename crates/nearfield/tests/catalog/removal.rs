@@ -1,9 +1,10 @@
-//! A deployed package outlives the nodes that stored it.
+//! A deployed package outlives the nodes that stored it, and a removed function does not.
 
 use std::fs;
 
 use anyhow::{Context, Result};
-use nearfield_testkit::local::harness::{wait_for_value, wait_until};
+use nearfield_testkit::local::FaultAction::{Pause, Resume};
+use nearfield_testkit::local::harness::{LocalCluster, wait_for_value, wait_until};
 
 use crate::support::*;
 
@@ -53,4 +54,26 @@ fn node_with_the_only_copy_of_a_package_hands_it_over_before_its_removal() -> Re
     })?;
     assert_answers(&cluster, 1..3, "1", "old");
     Ok(())
+}
+
+fn check_retirement_during_pause(node: &str) -> Result<()> {
+    let project = Project::new("")?;
+    let cluster = LocalCluster::start(env!("CARGO_BIN_EXE_nearfield"), &[])?;
+    project.deploy_model(&cluster, "1", "old")?;
+    cluster.apply_fault(Pause, node)?;
+    cluster.run_command(&["function", "retire", FUNCTION, "1", "--force"])?;
+    let reply = cluster.call("edge-0", FUNCTION, "{}")?;
+    assert_eq!(reply.get_error_code().as_deref(), Some("unknown-function"));
+    cluster.apply_fault(Resume, node)?;
+    cluster.run_command(&["status", "--wait", "60s"]).map(drop)
+}
+
+#[test]
+fn function_is_removed_while_a_zone_router_is_paused() -> Result<()> {
+    check_retirement_during_pause("zone-router-0")
+}
+
+#[test]
+fn function_is_removed_while_a_compute_node_is_paused() -> Result<()> {
+    check_retirement_during_pause("compute-0")
 }
