@@ -15,7 +15,7 @@ const MAX_SAMPLE_AGE: Duration = Duration::from_secs(2);
 /// after its last cause, which bounds the rate of dials.
 pub(super) const RETENTION_PERIOD: Duration = Duration::from_secs(10);
 /// A device with one edge router redials it if a probe between calls is unanswered for this
-/// many probe timeouts. A NAT or firewall may have dropped the connection's state.
+/// many probe timeouts beyond the last round trip. A NAT or firewall may have dropped its state.
 const IDLE_PROBE_TIMEOUT_COUNT: u32 = 10;
 
 #[derive(Default)]
@@ -88,7 +88,9 @@ impl Prober {
                 open.silence.start_waiting(now);
                 open.send_probe(now, out);
                 if !has_calls && pool.edges.len() == 1 {
-                    open.redial_time = now + IDLE_PROBE_TIMEOUT_COUNT * self.probe_timeout;
+                    let (_, round_trip) = open.get_sample().unwrap_or_default();
+                    open.redial_time =
+                        now + round_trip + IDLE_PROBE_TIMEOUT_COUNT * self.probe_timeout;
                 }
             }
         }

@@ -253,6 +253,10 @@ impl Device {
                 {
                     // An earlier edge router may still deliver `cancelled`.
                     call.pending_edges &= 1 << source.edge;
+                    if call.request.method == Method::Cancel {
+                        // The reply takes a second round trip.
+                        call.last_progress = now;
+                    }
                     let pending_call = PendingCall {
                         started_at_ns: call.started_at.as_nanos(),
                         confirmed_at_ns: now.as_nanos(),

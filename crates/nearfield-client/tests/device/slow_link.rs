@@ -142,3 +142,27 @@ fn releases_a_large_result_that_arrives_after_its_call_was_dropped() {
     harness.send_data(face, data);
     assert_eq!(harness.out.take_frames(face), withdrawal);
 }
+
+#[test]
+fn cancellation_waits_for_two_round_trips_of_two_seconds() {
+    let (mut harness, face) = Harness::start();
+    harness.submit(
+        1,
+        build_request().with_method(nearfield_wire::Method::Cancel),
+    );
+    harness.advance_with_delays(&[(face, 2_000)], 2_000);
+    harness.send_message(face, LinkMessage::CheckWaiter(1));
+    harness.advance_with_delays(&[(face, 2_000)], 4_000);
+    assert_eq!(harness.take_reply(), None);
+}
+
+#[test]
+fn keeps_its_only_connection_if_every_probe_takes_over_a_second() {
+    let (mut harness, face) = Harness::start_with_edges(&["a"]);
+    harness.close_face(face);
+    let face = harness.open_face("a");
+    harness.advance_with_delays(&[(face, 1_500)], 20_000);
+    harness.submit(1, build_request());
+    harness.advance_with_delays(&[(face, 1_500)], 22_500);
+    assert_eq!(harness.out.closed, []);
+}

@@ -1,0 +1,10 @@
+# With a round trip above 1.5 s, every cancel reported failure
+
+**Found by** an independent tester (a model): at 1.6 and 2 s, 12 of 12 cancels failed although they ended their jobs.
+
+**Cause.** A cancel takes two round trips, and the client allowed 3 s for both. A device with one edge router also replaced its
+connection whenever a probe between calls took 1 s, whatever the link's round trip.
+
+**Fix.** The query for the confirmation restarts the 3 s, and the probe's timeout adds the last round trip.
+
+**Tests.** `cancellation_waits_for_two_round_trips_of_two_seconds` and `keeps_its_only_connection_if_every_probe_takes_over_a_second`.
