@@ -100,6 +100,23 @@ fn revocation_reaches_an_edge_that_was_down_or_emptied_and_survives_a_restart() 
     assert_revoked(&cluster, &token)
 }
 
+#[test]
+fn revoke_fails_while_an_edge_is_unreachable_and_reaches_it_when_it_returns() -> Result<()> {
+    let cluster = SecureCluster::start(&[])?;
+    let token = cluster.issue_token("crane-17", "--prefix=/test")?;
+    cluster.local.apply_fault(Pause, EDGE)?;
+    let message = format!("{:#}", cluster.local.run_command(&REVOKE).unwrap_err());
+    assert!(message.contains(EDGE), "{message}");
+    assert!(
+        message.contains("may be running without the revocation"),
+        "{message}"
+    );
+    cluster.local.apply_fault(Resume, EDGE)?;
+    wait_until("the edge refuses the token", TIMEOUT, || {
+        Ok(cluster.send_request(EDGE, CALL, &token)?.status == 401)
+    })
+}
+
 fn assert_not_served(cluster: &SecureCluster, node: &str, token: &str) -> Result<()> {
     for request in ["GET /v1/status", "GET /v1/admin/revocations", "GET /readyz"] {
         let reply = cluster.send_request(node, request, token)?;
