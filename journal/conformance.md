@@ -29,7 +29,7 @@ never reads it. The documented calls now set MustBeFresh, and a reply has no Fre
 | Case | Decision |
 |---|---|
 | A multipart part without content or blank line; `NAME=` in upper case | Accepted now. Both are multer's faults, and are corrected around it. |
-| A client that shuts down its sending side gets no reply | Kept. TCP shows that and a closed socket alike, and queued work of a caller that has left must be dropped. RFC 9112 notes in 9.6 that such a client may still want its reply, but requires none, and 9.5 lets a server close at any time. An interim 100 response would tell the two apart, by drawing a reset from a closed socket. It needs a layer under hyper that hides the end of input, except in a truncated request or after an upgrade, and HTTP/1.0 cannot have it. Not built. |
+| A client that shuts down its sending side gets no reply | [Fixed later](half-closed-http-client.md). |
 | HTTP/1.1 without `Host` was served, where RFC 9112, 3.2 requires 400 | Refused now. HTTP/1.0 needs none. |
 
 ## TLS

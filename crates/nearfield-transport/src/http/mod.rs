@@ -2,6 +2,7 @@
 
 mod access;
 mod body;
+mod half_close;
 mod multipart;
 
 use std::cell::{OnceCell, RefCell};
@@ -10,6 +11,7 @@ use std::future::poll_fn;
 use std::net::{IpAddr, SocketAddr};
 use std::pin::pin;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::task::Poll;
 
 pub use crate::refusal::Refusal;
@@ -28,6 +30,7 @@ use nearfield_wire::config::Listener;
 use nearfield_wire::limits::MAX_REFERENCE_COUNT;
 use nearfield_wire::{ErrorCode, Failure, Traceparent};
 
+use self::half_close::{HalfCloseStream, RequestState};
 use crate::handshake::HANDSHAKE_TIMEOUT;
 use crate::security::{Grant, read_client_grant};
 use crate::socket::FlushTracker;
@@ -136,12 +139,21 @@ impl Connection {
                 Box::new(stream)
             }
         };
-        let service = service_fn(|mut request: Request| async move {
-            request.extensions_mut().insert(last_arrival.clone());
-            Ok::<_, Infallible>(self.respond(request, handler).await)
+        let request_state = &Arc::new(RequestState::default());
+        let service = service_fn(|mut request: Request| {
+            request_state.begin_request(&request);
+            async move {
+                request_state.wait_until_running().await;
+                request.extensions_mut().insert(last_arrival.clone());
+                let response = self.respond(request, handler).await;
+                request_state.begin_response(&response);
+                Ok::<_, Infallible>(response)
+            }
         });
+        let stream = HalfCloseStream::new(stream, request_state.clone());
         let stream = FlushTracker::new(crate::YieldingStream::new(stream), output);
-        let builder = create_server_builder();
+        let mut builder = create_server_builder();
+        builder.half_close(true);
         let mut connection = pin!(
             builder
                 .serve_connection(TokioIo::new(stream), service)

@@ -3,7 +3,7 @@
 mod calls;
 mod downloads;
 mod drain;
-mod known_issues;
+mod half_close;
 mod multipart;
 mod queries;
 mod support;

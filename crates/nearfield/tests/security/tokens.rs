@@ -171,3 +171,29 @@ fn tokens_issued_after_concurrent_revocations_are_valid() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn client_that_half_closes_its_tls_connection_gets_its_reply() -> Result<()> {
+    use std::io::Write;
+
+    let cluster = SecureCluster::start(&[])?;
+    let header = format_bearer(&cluster.issue_token("crane-17", "--prefix=/test")?);
+    for (sends_close_notify, params) in [(true, r#"{"run_ms":500}"#), (false, r#"{"run_ms":501}"#)]
+    {
+        let mut stream = cluster.connect_http(EDGE)?;
+        let length = params.len();
+        write!(
+            stream,
+            "{CALL} HTTP/1.1\r\nHost: localhost\r\n{header}Content-Length: {length}\r\n\r\n{params}"
+        )?;
+        if sends_close_notify {
+            stream.conn.send_close_notify();
+        }
+        stream.flush()?;
+        stream.sock.shutdown(std::net::Shutdown::Write)?;
+        let mut status_line = [0; 15];
+        std::io::Read::read_exact(&mut stream, &mut status_line)?;
+        assert_eq!(&status_line, b"HTTP/1.1 200 OK");
+    }
+    Ok(())
+}
