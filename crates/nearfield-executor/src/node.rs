@@ -445,7 +445,10 @@ impl<S: Storage> Endpoint for ComputeNode<S> {
             self.agent
                 .set_copy_stalled(executor.engine.is_copy_stalled());
             self.agent.set_has_work(!executor.may_exit());
-            if self.has_moved_shards && executor.may_exit() {
+            if self.has_moved_shards
+                && executor.may_exit()
+                && !executor.engine.has_dependent_holder()
+            {
                 self.agent.leave();
             }
         }

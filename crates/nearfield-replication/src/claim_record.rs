@@ -1,6 +1,6 @@
 //! What a replica knows about the unfinished claims of one identity.
 
-use nearfield_membership::{ClusterMap, ConfigurationNumber};
+use nearfield_membership::{ClusterMap, ConfigurationNumber, Incarnation};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -78,11 +78,20 @@ impl ClaimRecord {
             .filter(|ballot| !map.is_dead(ballot.owner))
     }
 
-    pub fn find_dead_ballot(&self, map: &ClusterMap) -> Option<Ballot> {
+    /// Iterates over the grants whose holders have left after a drain, and so had ended their claims.
+    pub fn iter_left_grants(&self, map: &ClusterMap) -> impl Iterator<Item = Ballot> {
         self.iter_grants()
             .map(|grant| grant.ballot)
-            .filter(|ballot| map.is_dead(ballot.owner))
-            .max()
+            .filter(|ballot| has_left(map, ballot.owner))
+    }
+
+    fn iter_dead_grants(&self, map: &ClusterMap) -> impl Iterator<Item = HeldClaim> {
+        self.iter_grants()
+            .filter(|grant| map.is_dead(grant.ballot.owner) && !has_left(map, grant.ballot.owner))
+    }
+
+    pub fn find_dead_ballot(&self, map: &ClusterMap) -> Option<Ballot> {
+        self.iter_dead_grants(map).map(|grant| grant.ballot).max()
     }
 
     /// Returns the number of attempts that dead holders and the worker of `crashed_claim` have used.
@@ -90,10 +99,7 @@ impl ClaimRecord {
     /// A configuration that continues from a survivor may grant a first attempt that the lost
     /// replicas have granted too. Both are in the record once their disks have returned.
     pub fn get_dead_attempt(&self, map: &ClusterMap, crashed_claim: Option<HeldClaim>) -> u8 {
-        let mut dead_grants = self
-            .iter_grants()
-            .filter(|grant| map.is_dead(grant.ballot.owner))
-            .chain(crashed_claim);
+        let mut dead_grants = self.iter_dead_grants(map).chain(crashed_claim);
         let Some(first) = dead_grants.next() else {
             return 0;
         };
@@ -218,4 +224,9 @@ impl ClaimRecord {
             }
         }
     }
+}
+
+fn has_left(map: &ClusterMap, holder: Incarnation) -> bool {
+    (map.get_node(holder.node)).is_some_and(|node| node.has_left(holder.generation))
+        && Rule::LeaveReleasesGrants.is_enforced()
 }

@@ -89,6 +89,8 @@ pub enum Rule {
     DeletedStoreKeepsAttempts,
     /// A replica keeps its count of attempts when it is sent an outcome whose lifetime has ended.
     EndedStoreKeepsAttempts,
+    /// The grant of a holder that has left after a drain is no attempt.
+    LeaveReleasesGrants,
 }
 
 #[cfg(any(test, feature = "simulation"))]

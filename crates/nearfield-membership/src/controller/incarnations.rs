@@ -31,7 +31,9 @@ pub(super) fn update_liveness(
     for record in map.iter_records() {
         let incarnation = record.incarnation;
         let intent = observations.get_intent(incarnation);
-        if grantor.is_fenced(now, record, map) || intent == Intent::Leave {
+        if intent == Intent::Leave {
+            (draft.edit_node(incarnation.node)).record_leave(incarnation.generation);
+        } else if grantor.is_fenced(now, record, map) {
             draft.declare_dead(incarnation);
         } else if observations.get_silence(now, incarnation) >= LEASE_DURATION
             && (!is_majority_silent || confirmed_dead.contains(&incarnation.node))

@@ -5,6 +5,16 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+/// Marks the entries of `Node::disk_generations` that name an incarnation which has left without a
+/// claim. The higher bits are flags of `replaced_disks`.
+pub(super) const LEFT_FLAG: u32 = 1 << 29;
+/// A node keeps this many such entries. Replicas release the grants when they see one.
+const MAX_LEFT_ENTRIES: usize = 8;
+
+pub(super) fn is_left_entry(entry: &u32) -> bool {
+    (LEFT_FLAG..2 * LEFT_FLAG).contains(entry)
+}
+
 /// The index of a compute node in the map. Indexes are dense and never reused.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
@@ -131,7 +141,8 @@ pub struct Node {
     /// The generation of the latest incarnation.
     pub generation: u32,
     /// The earlier generations that wrote to the latest incarnation's disk, followed by flagged
-    /// entries for [those that are absent from it](Self::has_absent_generations) or that a copyset misses.
+    /// entries for [those that are absent from it](Self::has_absent_generations), that a copyset misses,
+    /// or that [have left](Self::has_left).
     pub disk_generations: Vec<u32>,
     /// The incarnations that are not dead, oldest first. All but the latest are evicting.
     pub records: Vec<IncarnationRecord>,
@@ -160,6 +171,23 @@ impl Node {
     pub fn get_liveness(&self) -> Option<Liveness> {
         let record = self.records.last()?;
         (record.incarnation.generation == self.generation).then_some(record.liveness)
+    }
+
+    /// Returns whether `generation` is a recent one that has exited after a drain, without a claim.
+    pub fn has_left(&self, generation: u32) -> bool {
+        self.disk_generations.contains(&(generation | LEFT_FLAG))
+    }
+
+    /// Declares `generation` dead, and records that it held no claim.
+    pub fn record_leave(&mut self, generation: u32) {
+        (self.records).retain(|record| record.incarnation.generation != generation);
+        let entries = &mut self.disk_generations;
+        if entries.iter().copied().filter(is_left_entry).count() >= MAX_LEFT_ENTRIES
+            && let Some(oldest_index) = entries.iter().position(is_left_entry)
+        {
+            entries.remove(oldest_index);
+        }
+        entries.push(generation | LEFT_FLAG);
     }
 
     /// Returns the word that operators see for the node's state.

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use super::node::{LEFT_FLAG, is_left_entry};
 use super::{ClusterMap, Copyset, Draft, Incarnation, Node, NodeId, NodeState, QUORUM, Recovery};
 use crate::Registration;
 use crate::rules::Rule;
@@ -83,7 +84,7 @@ impl ClusterMap {
             node.disk_generations
                 .iter()
                 .copied()
-                .filter(is_missing_disk_entry),
+                .filter(|entry| is_missing_disk_entry(entry) || is_left_entry(entry)),
         );
         if node.state == NodeState::ForceRemoved {
             return generations;
@@ -92,7 +93,7 @@ impl ClusterMap {
         // A salvaged store is all that remains of the previous disk, so that one cannot return.
         if !registration.is_salvaged {
             let previous = node.disk_generations.iter().chain([&node.generation]);
-            absent.extend(previous.filter(|entry| (1..MISSING_FLAG).contains(*entry)));
+            absent.extend(previous.filter(|entry| (1..LEFT_FLAG).contains(*entry)));
         }
         absent.retain(|generation| !generations.contains(generation));
         generations.extend(absent.iter().map(|generation| generation | ABSENT_FLAG));

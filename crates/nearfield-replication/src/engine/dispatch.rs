@@ -125,6 +125,11 @@ impl<S: Storage> Engine<S> {
                 if status == HolderStatus::Left && replica.get_record(key).is_some() {
                     replica.update_record(key, |record| record.release_claim(ballot))?;
                 }
+                if status == HolderStatus::Left
+                    && let Some(claims) = &mut self.claims_at_drain
+                {
+                    claims.remove(&(key, ballot));
+                }
                 // The holder's commit or third copy has preceded this message.
                 let was_attached = status == HolderStatus::Left
                     && coordinator

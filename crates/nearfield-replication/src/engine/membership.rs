@@ -59,6 +59,7 @@ impl<S: Storage> Engine<S> {
 
     pub(super) fn apply_map(&mut self, previous: Option<&ClusterMap>) -> StorageResult {
         self.acceptor.handle_map_change(&self.shared)?;
+        self.record_claims_at_drain();
         self.shared.links.update_dials(&self.shared.topology.map);
         self.resolve_faces()?;
         self.coordinator.handle_map_change(&mut self.shared);

@@ -8,6 +8,7 @@ mod calls;
 mod clocks;
 mod completions;
 mod coordinator;
+mod departure;
 mod dispatch;
 mod downloads;
 mod gaps;
@@ -25,7 +26,7 @@ pub(crate) mod submissions;
 mod uploads;
 mod wakeup;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -52,7 +53,7 @@ use crate::database::{Database, StorageResult};
 use crate::limits::{BACKGROUND_PAUSE, MAINTENANCE_INTERVAL};
 use crate::message::Message;
 use crate::topology::Topology;
-use crate::{Event, OpenError, Settings, Storage, StorageError, SyncId};
+use crate::{Ballot, Event, OpenError, Settings, Storage, StorageError, SyncId};
 
 /// The pause between two windows of segments that a node transfers to or from its own disk.
 const BULK_LOOPBACK_PAUSE: Duration = Duration::from_micros(50);
@@ -73,6 +74,9 @@ pub struct Engine<S> {
     clocks: Clocks,
     /// The other nodes whose lookups and claims the acceptor has answered in this batch.
     requesters: Vec<(Key, NodeId)>,
+    /// The claims that this replica knew of when the map first showed it as drained, until their
+    /// holders have left them.
+    claims_at_drain: Option<BTreeSet<(Key, Ballot)>>,
     /// The latest sync that the executor waits for.
     awaited_sync: SyncId,
     next_maintenance: Time,
@@ -112,6 +116,7 @@ impl<S: Storage> Engine<S> {
             parking: Parking::default(),
             clocks: Clocks::default(),
             requesters: Vec::new(),
+            claims_at_drain: None,
             awaited_sync: SyncId::default(),
             next_maintenance: maintenance_time,
             next_deletion: maintenance_time,
@@ -297,6 +302,7 @@ impl<S: Storage> Engine<S> {
                     operation.repeat_held_claim(context)
                 });
             self.acceptor.run_maintenance(shared);
+            self.query_dependent_holders();
             self.query_next_clock();
             self.run_repair(|repair, context| repair.refetch_live_outcomes(context))?;
         }

@@ -134,6 +134,12 @@ pub fn declare_dead(map: &ClusterMap, nodes: &[usize]) -> Arc<ClusterMap> {
     update_map(map, get_copyset(map).clone(), nodes.collect())
 }
 
+pub fn record_leave(map: &ClusterMap, index: usize) -> Arc<ClusterMap> {
+    let mut node = Node::clone(&map.get_nodes()[index]);
+    node.record_leave(node.generation);
+    update_map(map, get_copyset(map).clone(), vec![Arc::new(node)])
+}
+
 fn update_map(map: &ClusterMap, copyset: Copyset, nodes: Vec<Arc<Node>>) -> Arc<ClusterMap> {
     let delta = MapDelta {
         version: map.get_version() + 1,

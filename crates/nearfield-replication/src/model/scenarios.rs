@@ -106,6 +106,7 @@ pub struct Budget {
     /// Copies of an outcome by background repair.
     pub copies: u8,
     pub worker_crashes: u8,
+    pub leaves: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -122,6 +123,8 @@ pub enum Step {
     EndBackoff(usize),
     Timeout(usize),
     Crash(usize),
+    /// A coordinator whose operation has ended exits after a drain. Its messages in flight are lost.
+    Leave(usize),
     InstallMap(usize),
     Copy {
         source: usize,

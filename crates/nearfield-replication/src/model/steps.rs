@@ -36,6 +36,11 @@ impl System {
             steps.extend(
                 (process.is_active() && state.budget.crashes > 0).then_some(Step::Crash(node)),
             );
+            let has_ended = state.started_nodes >> node & 1 == 1 && !process.is_active();
+            steps.extend(
+                (has_ended && self.is_alive(state, node) && state.budget.leaves > 0)
+                    .then_some(Step::Leave(node)),
+            );
         }
         self.list_maintenance_steps(state, &mut steps);
         steps

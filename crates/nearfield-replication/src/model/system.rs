@@ -68,14 +68,20 @@ enum Input {
     Release(Ballot),
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Exit {
+    Crash(usize),
+    Leave(usize),
+}
+
 pub struct System {
     pub scenario: Scenario,
     processes: IndexSet<Process>,
     envelopes: IndexSet<Envelope>,
     maps: IndexSet<Arc<ClusterMap>>,
     transitions: HashMap<(Id, Input), (Id, Vec<Id>)>,
-    /// The map that follows a map, by the decision's index and the crashed node.
-    map_updates: HashMap<(Id, u8, Option<usize>), Id>,
+    /// The map that follows a map, by the decision's index and the node that has exited.
+    map_updates: HashMap<(Id, u8, Option<Exit>), Id>,
 }
 
 impl System {
@@ -151,7 +157,11 @@ impl System {
             Step::Crash(node) => {
                 consume(&mut state.budget.crashes);
                 self.apply_input(state, node, Input::Crash);
-                self.update_map(state, Some(node));
+                self.update_map(state, Some(Exit::Crash(node)));
+            }
+            Step::Leave(node) => {
+                consume(&mut state.budget.leaves);
+                self.update_map(state, Some(Exit::Leave(node)));
             }
             Step::InstallMap(node) => self.apply_input(state, node, Input::Map(state.map)),
             Step::Copy { source, receiver } => {
@@ -230,25 +240,26 @@ impl System {
         }
     }
 
-    /// Commits the death of `crashed_node`, or else the next decision. Every node learns of a death
+    /// Commits the death in `exit`, or else the next decision. Every node learns of a death
     /// at once, and of other decisions in a step of its own.
-    fn update_map(&mut self, state: &mut State, crashed_node: Option<usize>) {
+    fn update_map(&mut self, state: &mut State, exit: Option<Exit>) {
         let decision = self
             .scenario
             .decisions
             .get(usize::from(state.decision_count));
         state.map = *self
             .map_updates
-            .entry((state.map, state.decision_count, crashed_node))
+            .entry((state.map, state.decision_count, exit))
             .or_insert_with(|| {
                 let map = &self.maps[state.map as usize];
-                let map = crashed_node.map_or_else(
-                    || apply_decision(map, *decision.unwrap()),
-                    |node| declare_dead(map, &[node]),
-                );
+                let map = match exit {
+                    None => apply_decision(map, *decision.unwrap()),
+                    Some(Exit::Crash(node)) => declare_dead(map, &[node]),
+                    Some(Exit::Leave(node)) => record_leave(map, node),
+                };
                 self.maps.insert_full(map).0 as Id
             });
-        if crashed_node.is_some() || matches!(decision, Some(Decision::DeclareDead(_))) {
+        if exit.is_some() || matches!(decision, Some(Decision::DeclareDead(_))) {
             (0..NODE_COUNT).for_each(|node| self.apply_input(state, node, Input::Map(state.map)));
             state.network = state
                 .network

@@ -79,6 +79,35 @@ fn lost_withdrawals() {
 }
 
 #[test]
+fn lost_withdrawals_of_a_holder_that_leaves() {
+    let mut scenario = Scenario::new(&[(CLAIM, 1), (CLAIM, 2), (CLAIM, 2)])
+        .start_round(FIRST, &[0, 1])
+        .take_steps(&[Step::Cancel(FIRST), Step::Leave(FIRST)]);
+    scenario.budget.crashes = 1;
+    scenario.finishes_executions = false;
+    scenario.check(&[Rule::LeaveReleasesGrants]);
+}
+
+#[test]
+fn holder_that_leaves_after_a_crash_of_its_worker() {
+    let mut scenario = Scenario::new(&[(CLAIM, 1), (SECOND_CLAIM, 1), (CLAIM, 1)])
+        .start_round(FIRST, &[0, 1])
+        .take_steps(&[Step::CrashWorker(FIRST)]);
+    scenario.prefix.push(Prefix::DeliverOnlyTo(&[1, 2]));
+    (scenario.budget.leaves, scenario.budget.crashes) = (1, 1);
+    scenario.finishes_executions = false;
+    scenario.check(&[]);
+}
+
+#[test]
+fn holder_that_leaves_before_the_loss_of_both_copies() {
+    let mut scenario = Scenario::new(&[(CLAIM, 1), (CLAIM, 1)]).start_round(FIRST, &[0, 1, 2]);
+    scenario.decisions = LOSE_TWO_REPLICAS.into();
+    scenario.budget.leaves = 1;
+    scenario.check(&[Rule::DoubtUnfinishedClaims]);
+}
+
+#[test]
 fn crashes_before_a_quorum() {
     let mut scenario = Scenario::new(&[(CLAIM, 1), (CLAIM, 2), (CLAIM, 1)])
         .start_round(FIRST, &[0])

@@ -175,6 +175,16 @@ impl<S: Storage> Replica<S> {
         self.update_records(shards, |record| record.mark_in_doubt(recovery))
     }
 
+    /// Releases the grants of the holders that have left, which `map` names only for a few restarts.
+    pub fn release_left_grants(&mut self, map: &ClusterMap) -> StorageResult {
+        let grants = Vec::from_iter(self.entries.iter().flat_map(|(key, entry)| {
+            (entry.record.iter_left_grants(map)).map(|ballot| (*key, ballot))
+        }));
+        grants.into_iter().try_for_each(|(key, ballot)| {
+            self.update_record(key, |record| record.release_claim(ballot))
+        })
+    }
+
     /// Deletes each of `records` that is still the record of its key.
     pub fn discard_records(&mut self, records: BTreeMap<Key, ClaimRecord>) -> StorageResult {
         records.into_iter().try_for_each(|(key, discarded)| {

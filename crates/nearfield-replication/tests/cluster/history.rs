@@ -47,6 +47,11 @@ impl History {
         self.executors.get(&request).map_or(0, Vec::len)
     }
 
+    /// Notes that the latest execution has ended without using an attempt.
+    pub fn record_cancellation(&mut self, request: u32) {
+        self.executors.get_mut(&request).unwrap().pop();
+    }
+
     /// Notes that the process of the latest execution is dead, although its node is alive.
     pub fn record_worker_crash(&mut self, request: u32) {
         let executor = self

@@ -6,6 +6,7 @@ mod cold_reads;
 mod committed_results;
 mod deletion;
 mod full_disks;
+mod graceful_stops;
 mod harness;
 mod history;
 mod known_issues;

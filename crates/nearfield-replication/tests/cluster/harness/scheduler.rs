@@ -209,6 +209,7 @@ impl Cluster {
                 .keys()
                 .for_each(|key| engine.report_progress(*key, Some(0.5)));
         }
+        process.agent.set_has_work(engine.holds_claims());
         process.agent.set_copy_stalled(engine.is_copy_stalled());
         process.agent.set_latest_expiry(engine.get_latest_expiry());
         process
@@ -235,7 +236,10 @@ impl Cluster {
             }
             self.events.entry((index, request)).or_default().push(event);
         }
-        if !engine.holds_claims() && std::mem::take(&mut process.is_drained) {
+        if !engine.holds_claims()
+            && !engine.has_dependent_holder()
+            && std::mem::take(&mut process.is_drained)
+        {
             process.agent.leave();
         }
 

@@ -1,0 +1,76 @@
+//! Stops with SIGTERM, which must use no attempt and lose no outcome.
+
+use nearfield_replication::Event;
+
+use crate::harness::{Call, Cluster};
+use crate::node::compute_key;
+
+/// Stops `nodes` as SIGTERM does, and waits until they have exited.
+fn stop_nodes(cluster: &mut Cluster, nodes: &[usize]) {
+    for &node in nodes {
+        let process = cluster.nodes[node].process.as_mut().unwrap();
+        process.agent.start_drain(cluster.now);
+    }
+    cluster.wait_until(120, |cluster| {
+        (nodes.iter()).all(|node| cluster.nodes[*node].process.is_none())
+    });
+}
+
+#[test]
+fn lost_withdrawals_of_holders_that_have_left_use_no_attempt() {
+    let mut cluster = Cluster::start(4);
+    let (key, executor, replicas) = (
+        compute_key(1),
+        cluster.find_non_replica(1),
+        cluster.get_replicas(1),
+    );
+    for _ in 0..3 {
+        cluster.start_execution(executor, 1, 600);
+        let granted = Event::Granted { key, attempt: 1 };
+        assert_eq!(cluster.events[&(executor, 1)], [granted]);
+        cluster.run_for_millis(100);
+        replicas.iter().for_each(|node| cluster.kill_node(*node));
+        let (now, process) = (cluster.now, cluster.nodes[executor].process.as_mut());
+        process.unwrap().executions.clear();
+        cluster.get_engine(executor).cancel_operation(now, key);
+        cluster.history.record_cancellation(1);
+        stop_nodes(&mut cluster, &[executor]);
+        (0..4).for_each(|node| cluster.start_node(node));
+        cluster.wait_until_replicated();
+    }
+    // The map has then forgotten how those incarnations ended.
+    for _ in 0..10 {
+        stop_nodes(&mut cluster, &[executor]);
+        cluster.start_node(executor);
+        cluster.wait_until_replicated();
+    }
+    assert!(!cluster.get_map().get_nodes()[executor].has_left(3));
+    cluster.start_execution(executor, 1, 600);
+    let granted = Event::Granted { key, attempt: 1 };
+    assert_eq!(cluster.events[&(executor, 1)], [granted]);
+}
+
+#[test]
+fn stop_of_every_node_saves_the_outcome_of_a_running_execution() {
+    for (node_count, is_replica) in [(2, true), (3, true), (6, true), (6, false)] {
+        let mut cluster = Cluster::start(node_count);
+        let executor = match is_replica {
+            true => cluster.get_replicas(1)[0],
+            false => cluster.find_non_replica(1),
+        };
+        cluster.start_execution(executor, 1, 50);
+        stop_nodes(&mut cluster, &Vec::from_iter(0..node_count));
+        (0..node_count).for_each(|node| cluster.start_node(node));
+        cluster.wait_until_replicated();
+        cluster.expect_outcome(Call::Lookup, executor, 1);
+        assert_eq!(cluster.history.count_executions(1), 1);
+    }
+}
+
+#[test]
+fn replica_of_a_shard_that_keeps_its_quorum_stops_during_an_execution() {
+    let mut cluster = Cluster::start(3);
+    cluster.start_execution(0, 1, 600);
+    stop_nodes(&mut cluster, &[1]);
+    assert!(cluster.get_engine(0).holds_claims());
+}

@@ -1,0 +1,22 @@
+# Stops with SIGTERM used attempts, and left an executor without a quorum
+
+**Found by** an independent tester (a model).
+
+**How it showed.** Every compute node got SIGTERM during a submitted job's run, which ended in a transient error. After two
+such shutdowns the job was `attempts-exhausted`, though nothing had crashed. Stopping one replica during the run, and the
+executor after it, did the same in one of five trials. If the run ended in a result, the executor never exited.
+
+**Cause.** A withdrawal is sent once, and the map did not tell a clean exit from a crash, so a replica that was down counted
+the grant. Idle replicas also exited at once when every node was draining, although an execution still needed them.
+
+**Fix.** The controllers record an incarnation that has asked to leave as a flagged entry of `Node::disk_generations`.
+Replicas count no attempt for its grants, and release them, since the map keeps only eight entries per node. A drained
+replica stays until the holders of its grants say that they have left, if the shard has no quorum without its drained
+replicas. A first version waited only until the grant was gone, and exited before it had acknowledged the store.
+
+**Cost.** A stop of every node, or of one of two, takes as long as the executions that are running. A node adds up to 40 bytes
+to the map's messages. Releases up to 0.5.0 ignore the entries. An exit while no controller answers is not recorded, and its
+replicas do not wait beyond their own 5 s.
+
+**Tests.** `crates/nearfield-replication/tests/cluster/graceful_stops.rs`, whose first two tests fail without the fix, and the
+model's `lost_withdrawals_of_a_holder_that_leaves`.
