@@ -188,7 +188,10 @@ fn an_edit_under_up_keeps_the_accepted_jobs_of_the_previous_version() -> Result<
         marker.display()
     ))?;
     let mut cluster = project.start_cluster()?;
-    cluster.run_command(&["submit", FUNCTION, "--params={}"])?;
+    // A `submit` gets the transient error of a run that ends before the job is accepted.
+    wait_until("the job is accepted", TIMEOUT, || {
+        (cluster.run_command(&["submit", FUNCTION, "--params={}"])).map(|_| true)
+    })?;
     cluster.stop()?;
     std::fs::write(marker, "")?;
     project.write_file("model.txt", "new\n")?;

@@ -151,6 +151,8 @@ fn successors_do_not_keep_overtaking_a_request_that_waits_for_a_worker() {
     let second_params = r#"{"name":"b","wait":"continue-b"}"#;
     let second_id = runner.start_after(first_id, TIMEOUT, second_params, Vec::new());
     release_predecessor(&mut runner);
+    // The worker can start `b` before the runner has read the reply that makes `b` its current request.
+    runner.wait_for_result(first_id).unwrap();
     runner.wait_until(|runner| list_starts(runner).contains('b'));
     let third_id = runner.start_after(second_id, TIMEOUT, r#"{"name":"c"}"#, Vec::new());
     runner.run_for(Duration::from_millis(50));
