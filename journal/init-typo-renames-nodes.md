@@ -7,8 +7,13 @@ gave the nodes new names.
 
 **Fix.** `init` refuses a changed zone, and a shorter file with none of the existing hosts.
 
-**Cost and limits.** A host changes its zone in two runs. One omitted line or mistyped address looks like a retirement,
-and still renames that host's nodes.
+**Cost and limits.** A host changes its zone in two runs.
+
+One omitted line or mistyped address looks like a retirement, so it cannot be refused. `dropped-nodes.json` now keeps the nodes of
+each dropped host, and the same address in the same zone gets them back with their ports and keys. A host whose compute node was
+removed therefore needs an empty data directory when it is added again. A controller that the wrong run moved to a listed host
+stays there, since `init` cannot know whether that was installed. The test is
+`a_host_that_one_run_omits_or_mistypes_keeps_its_nodes`.
 
 **Test.** `init_refuses_a_misspelled_zone_and_a_file_of_only_new_hosts` in
 `crates/nearfield/tests/operations/deployment/host_changes.rs`.

@@ -102,13 +102,15 @@ impl ClusterFile {
                     self.path.display()
                 )
             })?;
-        tables.retain(|table| nodes.iter().any(|node| describes_node(table, node)));
+        let previous_tables = std::mem::take(tables);
         for node in nodes {
-            if !tables.iter().any(|table| describes_node(table, node)) {
-                tables.push(Table::from_iter(
-                    toml_edit::ser::to_document(node)?.into_table(),
-                ));
-            }
+            let previous = previous_tables
+                .iter()
+                .find(|table| describes_node(table, node));
+            tables.push(match previous {
+                Some(table) => table.clone(),
+                None => Table::from_iter(toml_edit::ser::to_document(node)?.into_table()),
+            });
         }
         Ok(())
     }

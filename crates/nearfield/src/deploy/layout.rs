@@ -16,10 +16,12 @@ const HTTP_PORT_OFFSET: u16 = 2000;
 /// Returns the nodes that `hosts` call for. `was_issued` says whether any node ever had a name.
 pub(crate) fn assign_nodes(
     mut hosts: Vec<Host>,
-    previous_nodes: &[NodeConfig],
+    current_nodes: &[NodeConfig],
+    dropped_nodes: &[NodeConfig],
     was_issued: impl Fn(&str) -> bool,
 ) -> anyhow::Result<Vec<NodeConfig>> {
-    check_previous_hosts(&hosts, previous_nodes)?;
+    let previous_nodes = &add_returning_nodes(&hosts, current_nodes, dropped_nodes);
+    check_previous_hosts(&hosts, current_nodes)?;
     // A line with only `zone-router*0` changes none of the host's other roles, which in a new cluster
     // are the default ones.
     for host in (hosts.iter_mut()).filter(|host| host.node_counts.values().all(|count| *count == 0))
@@ -117,7 +119,56 @@ pub(crate) fn assign_nodes(
     Ok(nodes)
 }
 
-/// Refuses a hosts file that is probably a mistake, since a dropped node never regains its name.
+/// Returns `current_nodes` and the dropped nodes of each of `hosts` that has no current one.
+fn add_returning_nodes(
+    hosts: &[Host],
+    current_nodes: &[NodeConfig],
+    dropped_nodes: &[NodeConfig],
+) -> Vec<NodeConfig> {
+    let is_listed = |node: &NodeConfig| hosts.iter().any(|host| is_on_host(node, host));
+    let mut nodes = current_nodes.to_vec();
+    for node in dropped_nodes {
+        if current_nodes.is_empty() || !is_listed(node) || has_host_of(current_nodes, node) {
+            continue;
+        }
+        match nodes.iter_mut().find(|other| other.name == node.name) {
+            // A controller's name has passed to another host, which keeps it for as long as it is listed.
+            Some(other) if node.role == Role::Controller && !is_listed(other) => {
+                *other = node.clone()
+            }
+            None if node.role != Role::Controller => {
+                // The order of the zone routers decides which of two dials the other.
+                let index = nodes.iter().position(|other| {
+                    other.role == node.role
+                        && (other.name.len(), &other.name) > (node.name.len(), &node.name)
+                });
+                nodes.insert(index.unwrap_or(nodes.len()), node.clone());
+            }
+            _ => {}
+        }
+    }
+    nodes
+}
+
+/// Records the `previous_nodes` of each host that `nodes` lack, in place of that host's earlier
+/// records. Returns whether there are any.
+pub(crate) fn record_dropped_hosts(
+    dropped_nodes: &mut Vec<NodeConfig>,
+    previous_nodes: &[NodeConfig],
+    nodes: &[NodeConfig],
+) -> bool {
+    let mut records = previous_nodes.to_vec();
+    records.retain(|node| !has_host_of(nodes, node));
+    dropped_nodes.retain(|node| !has_host_of(&records, node));
+    dropped_nodes.splice(..0, records.iter().cloned());
+    !records.is_empty()
+}
+
+fn has_host_of(nodes: &[NodeConfig], node: &NodeConfig) -> bool {
+    (nodes.iter()).any(|other| get_host_address(other) == get_host_address(node))
+}
+
+/// Refuses a hosts file that is probably a mistake.
 fn check_previous_hosts(hosts: &[Host], previous_nodes: &[NodeConfig]) -> anyhow::Result<()> {
     let previous_addresses = BTreeSet::from_iter(previous_nodes.iter().map(get_host_address));
     let kept_hosts =
@@ -235,7 +286,7 @@ mod tests {
         text: &str,
         previous_nodes: &[NodeConfig],
     ) -> anyhow::Result<Vec<NodeConfig>> {
-        assign_nodes(parse_hosts(text)?, previous_nodes, |_| false)
+        assign_nodes(parse_hosts(text)?, previous_nodes, &[], |_| false)
     }
 
     fn list_hosts(nodes: &[NodeConfig], role: Role) -> String {

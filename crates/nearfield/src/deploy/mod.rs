@@ -4,6 +4,7 @@
 
 mod bundles;
 mod cluster_file;
+mod dropped_nodes;
 mod hosts;
 mod layout;
 mod rows;
@@ -14,6 +15,7 @@ use std::process::ExitCode;
 
 use anstream::println;
 use nearfield_daemon::config::ClusterConfig;
+use nearfield_wire::Role;
 use nearfield_wire::config::{CLUSTER_FILE_NAME, NodeConfig};
 
 use crate::deploy::cluster_file::ClusterFile;
@@ -46,13 +48,26 @@ impl Command {
         }) = self;
         let hosts = hosts::read_hosts(&hosts_file)?;
         let (cluster_file, previous_nodes) = ClusterFile::open(&output, functions.is_none())?;
-        let nodes = layout::assign_nodes(hosts, &previous_nodes, |name| {
+        let mut dropped = dropped_nodes::read_dropped_nodes(&output)?;
+        let nodes = layout::assign_nodes(hosts, &previous_nodes, &dropped, |name| {
             bundles::has_certificate(&output, name)
         })?;
+        // This precedes the cluster file, and the records of a host that it still has are unused.
+        if layout::record_dropped_hosts(&mut dropped, &previous_nodes, &nodes) {
+            dropped_nodes::write_dropped_nodes(&output, &dropped)?;
+        }
         let config = cluster_file.save(&nodes, functions.as_deref())?;
         bundles::write_bundles(&output, &config)?;
 
         print_nodes(&config, &previous_nodes);
+        for node in config.list_nodes(Role::Compute) {
+            if dropped.contains(node) && !previous_nodes.contains(node) {
+                println!(
+                    "{} has its earlier name. If it was removed, erase its data directory before it starts.",
+                    node.name
+                );
+            }
+        }
         let (directory, config_path) = (output.display(), output.join(CLUSTER_FILE_NAME));
         println!(
             "\nNext, copy {directory}/hosts/HOST to each host and run `sudo sh install.sh` in it."

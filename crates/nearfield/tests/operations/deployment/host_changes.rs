@@ -7,7 +7,9 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::Result;
+use nearfield_daemon::config::ClusterConfig;
 use nearfield_testkit::local::harness::{OCR_FUNCTION, build_ocr_params, wait_until};
+use nearfield_wire::Role;
 
 use super::{CONFIG, Service, list_files, run_command};
 use crate::TIMEOUT;
@@ -299,20 +301,30 @@ fn functions_call_through_a_replaced_edge_router() {
     );
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "the host's compute node has another name")]
-    fn a_host_that_one_run_omits_keeps_its_node_names() {
-        let hosts = format!("{THREE_ZONES}@4 quay");
-        let deployment = Deployment::create(&hosts).unwrap();
-        let _ = deployment.run_init(THREE_ZONES);
-        deployment.run_init(&hosts).unwrap();
-        let text = deployment.read_cluster_file().unwrap();
-        assert!(
-            text.contains("compute-3"),
-            "the host's compute node has another name"
+#[test]
+fn a_host_that_one_run_omits_or_mistypes_keeps_its_nodes() -> Result<()> {
+    let hosts = "@1 quay\n@2 yard\n@3 gate\n@4 quay\n";
+    for wrong_hosts in [THREE_ZONES, &hosts.replace("@1", "@11")] {
+        let deployment = Deployment::create(hosts)?;
+        let path = deployment.get_path(CLUSTER_FILE);
+        let text = (deployment.read_cluster_file()?).replace(
+            "role = \"compute\"",
+            "role = \"compute\"\nlabels = [\"gpu\"]",
         );
+        fs::write(&path, text)?;
+        let expected = ClusterConfig::load(&path)?;
+        for hosts in [wrong_hosts, wrong_hosts, hosts, hosts] {
+            deployment.run_init(hosts)?;
+        }
+        let config = ClusterConfig::load(&path)?;
+        for node in &expected.nodes {
+            assert_eq!(config.find_node(&node.name), Some(node));
+        }
+        let routers = config.list_nodes(Role::ZoneRouter);
+        assert!(routers.map(|node| &node.name).is_sorted());
+        let [count, expected_count] =
+            [&config, &expected].map(|config| config.list_nodes(Role::Compute).count());
+        assert_eq!(count, expected_count);
     }
+    Ok(())
 }
