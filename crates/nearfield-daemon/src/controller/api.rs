@@ -149,12 +149,16 @@ fn add_declarations(status: &mut ControllerStatus, map: &ClusterMap) {
 
 /// A leader that has lost its quorum keeps its role in Raft, but does not count here.
 fn get_leader(process: &Process) -> Option<String> {
-    let metrics = process.raft.get()?.metrics();
+    let raft = process.raft.get()?;
+    // No follower's acknowledgement renews the time of a single voter's quorum.
+    let is_only_voter = (raft.voter_ids()).all(|voter| voter == process.context.node.name);
+    let metrics = raft.metrics();
     let metrics = metrics.borrow_watched();
-    let has_quorum = metrics
-        .last_quorum_acked
-        .as_ref()
-        .is_some_and(|time| time.elapsed() < QUORUM_TIMEOUT);
+    let has_quorum = is_only_voter
+        || metrics
+            .last_quorum_acked
+            .as_ref()
+            .is_some_and(|time| time.elapsed() < QUORUM_TIMEOUT);
     let leader = metrics.current_leader.clone();
     leader.filter(|leader| *leader != process.context.node.name || has_quorum)
 }

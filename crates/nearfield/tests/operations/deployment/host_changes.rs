@@ -328,3 +328,11 @@ fn a_host_that_one_run_omits_or_mistypes_keeps_its_nodes() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn a_single_controller_stays_the_leader_while_idle() -> Result<()> {
+    let deployment = Deployment::start("@1 quay edge compute*3 controller zone-router")?;
+    // This exceeds the age at which the acknowledgement of the last write stops counting.
+    std::thread::sleep(Duration::from_secs(5));
+    deployment.wait_until_ready()
+}
