@@ -23,3 +23,7 @@ development build with the 0.5.0 release, and includes the reaper's other change
 
 **Tests.** `a_replaced_file_becomes_read_only_for_a_running_function` and
 `replacing_a_hidden_directory_kills_a_running_function`.
+
+**Reviewed again, and not changed.** A mount follows its directory when that is renamed, so only covering the parent closes the
+race. Functions create files there when the cluster file is beside their logs, and a cover would deny that. `install.sh` replaces
+the files inside `credentials`, which stay hidden. `replaced_credentials_are_hidden_before_the_reaper_reacts` is expected to fail.
