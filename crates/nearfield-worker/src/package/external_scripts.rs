@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use nearfield_membership::function::FunctionConfig;
 use nearfield_wire::compute_sha256;
 
+use crate::package::originals::DIRECTORY_CHANGE_WORDS;
 use crate::package::path_references::{find_paths, is_delimiter, make_relative};
 use crate::package::privacy::PrivatePaths;
 use crate::package::requirements::is_interpreter;
@@ -86,7 +87,16 @@ impl ExternalFiles {
         if config.files.as_ref().is_some_and(Vec::is_empty) {
             return files;
         }
-        for script in list_external_scripts(config) {
+        let scripts = list_external_scripts(config);
+        files.refusal = find_indirect_script(config, &scripts).map(|script| {
+            PackageError::Invalid(format!(
+                "`command` reaches {} through a variable, a directory or a relative path in shell text, so it \
+                 cannot be pinned; name it by its absolute path, or set `directory` to one that contains it and \
+                 list it in `files`",
+                script.display()
+            ))
+        });
+        for script in scripts {
             match list_script_files(&config.directory, script) {
                 Ok(sources) => files.sources.extend(sources),
                 Err(error) => {
@@ -143,7 +153,7 @@ fn list_external_scripts(config: &FunctionConfig) -> Vec<&Path> {
     for (index, argument) in config.command.iter().enumerate() {
         let matches = find_argument_paths(argument, |prefix, script| {
             let is_argument = prefix.is_empty() && !argument.contains(is_delimiter);
-            let is_output = prefix.trim_end_matches([' ', '"', '\'']).ends_with('>');
+            let is_output = is_redirection(prefix);
             let path = config.directory.join(script);
             let prefix = format!("{} {prefix}", config.command[..index].join(" "));
             // The script may exist only on the nodes. In shell text, a missing file may be an output.
@@ -156,6 +166,54 @@ fn list_external_scripts(config: &FunctionConfig) -> Vec<&Path> {
         scripts.extend(matches.into_iter().map(|(_, script)| script));
     }
     scripts
+}
+
+/// Returns an external script that `command` runs by another path than those in `named_scripts`.
+fn find_indirect_script(config: &FunctionConfig, named_scripts: &[&Path]) -> Option<PathBuf> {
+    let mut text = config.command.join(" ");
+    // In this order, `$APP_MAIN` precedes `$APP`.
+    for (name, value) in config.environment.iter().rev() {
+        for reference in [format!("${{{name}}}"), format!("${name}")] {
+            text = (text.replace(&format!("\"{reference}\""), value)).replace(&reference, value);
+        }
+    }
+    let mut working_directory = config.directory.clone();
+    let (mut previous_word, mut prefix) = ("", String::new());
+    for part in text.split_inclusive(is_delimiter) {
+        let word = part.trim_end_matches(is_delimiter);
+        let mut path = working_directory.join(word);
+        let has_moved = working_directory != config.directory;
+        if word.is_empty() {
+            prefix += part;
+            continue;
+        } else if DIRECTORY_CHANGE_WORDS.contains(&previous_word) && path.is_dir() {
+            working_directory.clone_from(&path);
+        } else if previous_word == "-m" && has_moved {
+            path = working_directory.join(word.replace('.', "/"));
+            path = match path.is_dir() {
+                true => path.join("__main__.py"),
+                false => path.with_extension("py"),
+            };
+        } else if path.is_dir() && follows_interpreter(config, &prefix) {
+            path.push("__main__.py");
+        }
+        if path.is_file()
+            && !named_scripts.contains(&Path::new(word))
+            && !is_redirection(&prefix)
+            && is_script_file(config, &prefix, &path)
+            && is_external(config, &path)
+        {
+            return Some(path);
+        }
+        previous_word = word;
+        prefix += part;
+    }
+    None
+}
+
+/// Returns whether the path after the shell text `prefix` is an output.
+fn is_redirection(prefix: &str) -> bool {
+    prefix.trim_end_matches([' ', '"', '\'']).ends_with('>')
 }
 
 /// Returns `script` and the Python modules that it imports from its own directory, directly or not.
@@ -273,17 +331,20 @@ pub(crate) fn has_script_extension(path: &Path) -> bool {
 fn is_script_file(config: &FunctionConfig, prefix: &str, path: &Path) -> bool {
     let mut header = Vec::new();
     let _ = File::open(path).and_then(|file| file.take(4).read_to_end(&mut header));
+    has_script_extension(path)
+        || header.starts_with(b"#!")
+        || (follows_interpreter(config, prefix) && header != b"\x7fELF")
+}
+
+fn follows_interpreter(config: &FunctionConfig, prefix: &str) -> bool {
     let mut words =
         prefix.split(|character: char| character.is_whitespace() || "\"';&|(".contains(character));
-    let follows_interpreter = words
+    words
         .rfind(|word| !word.is_empty() && !word.starts_with('-'))
         .is_some_and(|word| {
             is_interpreter(config, word)
                 || (INTERPRETER_NAMES.iter()).any(|name| Path::new(word).ends_with(name))
-        });
-    has_script_extension(path)
-        || header.starts_with(b"#!")
-        || (follows_interpreter && header != b"\x7fELF")
+        })
 }
 
 /// Returns whether `path` belongs to neither the function's directory nor the host's software.

@@ -13,7 +13,8 @@ use crate::package::{Manifest, PackageError};
 
 /// Stands for a node's copy. No file can be below it.
 const PLACEHOLDER_DIRECTORY: &str = "/dev/null";
-const DIRECTORY_CHANGE_WORDS: [&str; 5] = ["cd", "pushd", "-C", "--chdir", "--directory"];
+pub(crate) const DIRECTORY_CHANGE_WORDS: [&str; 5] =
+    ["cd", "pushd", "-C", "--chdir", "--directory"];
 
 /// Fails if an edit to a file that the declaration names could change what the version of `manifest` runs.
 pub(crate) fn check_original_references(

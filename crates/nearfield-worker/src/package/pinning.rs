@@ -488,6 +488,11 @@ impl FunctionPlan {
         let Ok(pinned) = decode_declaration(active) else {
             return;
         };
+        if (self.assignments.iter()).any(|assignment| {
+            assignment.config.name == pinned.name && assignment.config.version == active.version
+        }) {
+            return;
+        }
         let own = Vec::from_iter(
             declarations
                 .iter()

@@ -384,3 +384,65 @@ fn a_version_that_was_pinned_without_its_external_script_still_matches() {
         fs::remove_file(root.path().join("job")).unwrap();
     }
 }
+
+#[test]
+fn a_node_is_ready_with_a_derived_version_that_was_pinned_without_its_external_script() {
+    let root = create_directory(&["code/settings"]);
+    let mut config = declare_function(&root.path().join("code"), &["sh", "../job"], None);
+    config.version.clear();
+    // Without the script, the scan gives the version that release 0.5.0 pinned.
+    let earlier = scan_declaration(&config).to_version().unwrap();
+    fs::write(root.path().join("job"), "true").unwrap();
+    let map = serde_json::json!({
+        "cluster_id": 1, "version": 1, "lineage": [[0, 1]], "copyset_width": 1, "nodes": [],
+        "copysets": [], "shard_index": [], "active_versions": {"/f": earlier.version},
+        "functions": {"/f": nearfield_membership::Function { versions: vec![earlier], ..Default::default() }},
+    });
+    let node = serde_json::json!({
+        "name": "compute-0", "role": "compute", "zone": "a",
+        "ndn_address": "127.0.0.1:1", "http_address": "127.0.0.1:2",
+    });
+    let plan = nearfield_worker::package::plan_functions(
+        &serde_json::from_value(map).unwrap(),
+        &serde_json::from_value(node).unwrap(),
+        &[scan_declaration(&config)],
+    );
+    assert_eq!((plan.assignments.len(), plan.differences), (1, Vec::new()));
+}
+
+#[test]
+fn an_external_script_that_the_command_reaches_indirectly_is_refused() {
+    let root = create_directory(&[
+        "code/run.sh",
+        "srv/main.py",
+        "srv/__main__.py",
+        "srv/out.log",
+    ]);
+    let expand = |text: &str| text.replace("ROOT", root.path().to_str().unwrap());
+    for (command, is_refused) in [
+        ("sh,-c,cd ROOT/srv && python3 main.py", true),
+        ("sh,-c,cd ROOT; cd srv; python3 -m main", true),
+        ("env,-C,ROOT/srv,python3,main.py", true),
+        ("sh,-c,python3 \"$APP\"/main.py", true),
+        ("sh,-c,python3 ${APP_MAIN}", true),
+        ("sh,-c,python3 $APP_MAIN", true),
+        ("sh,-c,python3 ../srv/main.py", true),
+        ("python3,-u,ROOT/srv", true),
+        ("python3,../srv/main.py,ROOT/srv", false),
+        (
+            "sh,-c,cd ROOT/srv && python3 ROOT/srv/main.py >> out.log",
+            false,
+        ),
+        ("sh,-c,cd $APP && cat out.log > main.py", false),
+        ("sh,run.sh,$APP/out.log", false),
+    ] {
+        let command = expand(command);
+        let arguments = Vec::from_iter(command.split(','));
+        let mut config = declare_function(&root.path().join("code"), &arguments, None);
+        config.environment = [("APP", "ROOT/srv"), ("APP_MAIN", "ROOT/srv/main.py")]
+            .map(|(name, value)| (name.into(), expand(value)))
+            .into();
+        let refusal = scan_declaration(&config).refusal;
+        assert_eq!(refusal.is_some(), is_refused, "{command}: {refusal:?}");
+    }
+}
