@@ -183,7 +183,20 @@ impl<S: Storage> Executor<S> {
             if query.includes_other_versions {
                 self.search_other_versions(query, &mut query_result);
             }
-            (self.queries).send_answer(&self.engine, requester, query_result, out);
+            // A power loss would bring back a submission whose tombstone is not synced. It may be that
+            // of another version, which has the same shard.
+            let denies_work = query_result.answer == Answer::Absent
+                && matches!(
+                    query.kind,
+                    QueryKind::Lookup | QueryKind::MayCancel { .. } | QueryKind::Prepare
+                );
+            match self.submissions.unsynced_tombstones.get(&key.get_shard()) {
+                Some(sync) if denies_work && !query_result.has_outcome => {
+                    let local = self.engine.get_incarnation();
+                    (self.queries).defer_denial(requester.query_id, (*sync, local), query_result)
+                }
+                _ => (self.queries).send_answer(&self.engine, requester, query_result, out),
+            }
         }
     }
 

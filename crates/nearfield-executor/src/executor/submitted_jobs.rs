@@ -169,6 +169,10 @@ impl<S: Storage> Executor<S> {
         out: &mut impl Outbox,
     ) {
         if let Some(key) = (self.submissions).end_submission(id, tombstone, &self.engine, out) {
+            if matches!(tombstone, Tombstone::Unconditional) {
+                let sync = self.engine.schedule_sync();
+                (self.submissions.unsynced_tombstones).insert(key.get_shard(), sync);
+            }
             self.abort_submitted_job(now, key, out);
         }
     }

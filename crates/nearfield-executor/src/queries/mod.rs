@@ -9,6 +9,7 @@ mod rounds;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use nearfield_membership::Incarnation;
 use nearfield_replication::{Engine, Storage, SyncId};
 use nearfield_wire::link::{LinkMessage, ProgressReport};
 use nearfield_wire::{Capabilities, FaceId, Identity, InterestFlags, Key, Outbox, Time};
@@ -71,6 +72,8 @@ pub(crate) struct Query {
     deadline: Time,
     /// Only the node that has the run answers with more than `Absent`.
     is_stop: bool,
+    /// This node has no work, but counts as having answered only after the sync.
+    unsynced_denial: Option<(SyncId, Incarnation)>,
 }
 
 #[derive(Debug, Default)]
@@ -156,7 +159,22 @@ impl Queries {
         self.unsynced_answers.push((sync, requester, result));
     }
 
+    /// Adds this node's `result` to the query `id`, which still waits for the sync of `denial`.
+    pub fn defer_denial(&mut self, id: u64, denial: (SyncId, Incarnation), result: QueryResult) {
+        if let Some(query) = self.pending.get_mut(&id) {
+            query.query_result.merge(result);
+            query.unsynced_denial = Some(denial);
+        }
+    }
+
     pub fn send_synced_answers(&mut self, engine: &Engine<impl Storage>, out: &mut impl Outbox) {
+        let synced_ids = self.pending.iter_mut().filter_map(|(id, query)| {
+            let denial = (query.unsynced_denial).take_if(|(sync, _)| engine.is_synced(*sync));
+            denial.map(|_| *id)
+        });
+        for id in Vec::from_iter(synced_ids) {
+            self.record_answer(id, None, QueryResult::default());
+        }
         let synced = (self.unsynced_answers).extract_if(.., |(sync, ..)| engine.is_synced(*sync));
         for (_, requester, query_result) in Vec::from_iter(synced) {
             self.send_answer(engine, requester, query_result, out);
@@ -202,6 +220,7 @@ impl Queries {
             pending_faces: faces.map(Some).chain([None]).collect(),
             deadline: now + (timeout - relay_count * RELAY_MARGIN),
             is_stop: matches!(query.kind, QueryKind::Stop) && query.includes_directory,
+            unsynced_denial: None,
         })
     }
 
@@ -213,6 +232,7 @@ impl Queries {
             pending_faces: vec![face],
             deadline: now + face.map_or(STOP_TIMEOUT, |_| CONFIRMATION_TIMEOUT),
             is_stop: false,
+            unsynced_denial: None,
         })
     }
 
@@ -305,7 +325,13 @@ impl Queries {
             .pending
             .extract_if(.., |_, query| query.deadline <= now)
         {
-            query.query_result.merge(Answer::Silent.into());
+            if let Some((_, local)) = query.unsynced_denial {
+                (query.query_result.answered_nodes).retain(|node| *node != local);
+                query.pending_faces.retain(Option::is_some);
+            }
+            if !query.pending_faces.is_empty() {
+                query.query_result.merge(Answer::Silent.into());
+            }
             self.finished.push(query);
         }
     }

@@ -113,6 +113,7 @@ impl SubmissionTable {
         out: &mut impl Outbox,
     ) {
         self.cancelled.write_records(now, engine, out);
+        (self.unsynced_tombstones).retain(|_, sync| !engine.is_synced(*sync));
         let writes = &mut self.pending_writes;
         for (id, tombstone, evicted_id) in writes.tombstones.drain(..) {
             writes.last_tombstone_number += 1;

@@ -13,10 +13,10 @@ mod submission;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use nearfield_replication::{Engine, Storage};
+use nearfield_replication::{Engine, Storage, SyncId};
 use nearfield_wire::link::TransferMessage;
 use nearfield_wire::transfer::{FetchEvent, Fetcher, WorkSpawner, send_to, serve_range};
-use nearfield_wire::{Capabilities, FaceId, Key, Outbox, Time};
+use nearfield_wire::{Capabilities, FaceId, Key, Outbox, Shard, Time};
 
 use self::cancelled::CancelledSubmissions;
 use self::disk::PendingWrites;
@@ -41,6 +41,8 @@ const MAX_CONCURRENT_REPAIRS: usize = 2;
 pub(crate) struct SubmissionTable {
     pub fetcher: Fetcher<FaceId, u64>,
     pub cancelled: CancelledSubmissions,
+    /// By shard, the pending sync of the latest copy that has ended without an outcome.
+    pub unsynced_tombstones: BTreeMap<Shard, SyncId>,
     submissions: BTreeMap<u64, Submission>,
     /// The repairs that are fetching their inputs, followed by those that wait for their turn.
     repair_queue: VecDeque<u64>,
@@ -57,6 +59,7 @@ impl SubmissionTable {
             fetcher: Fetcher::new(capacity_bytes, spawner)
                 .with_first_transfer_id(FIRST_COPY_TRANSFER_ID),
             cancelled: CancelledSubmissions::default(),
+            unsynced_tombstones: BTreeMap::new(),
             submissions: BTreeMap::new(),
             repair_queue: VecDeque::new(),
             ids_by_key: BTreeSet::new(),

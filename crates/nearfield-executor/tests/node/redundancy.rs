@@ -681,3 +681,29 @@ fn second_submitter_is_accepted_only_after_the_sharing_is_synced() {
     let expected = Reply::Status(RequestState::Queued, None);
     assert_eq!(cluster.get_reply(token), Some(expected));
 }
+
+/// A power loss would bring the job back until then.
+#[test]
+fn job_is_not_reported_as_gone_until_its_cancellation_is_synced() {
+    let mut cluster = Cluster::with_settings(create_settings());
+    cluster.submit_queued_job();
+    for (stalled_count, expected_code) in [
+        (3, ErrorCode::Unavailable),
+        (2, ErrorCode::Unavailable),
+        (1, ErrorCode::NotFound),
+    ] {
+        (cluster.hosts.iter_mut())
+            .for_each(|host| host.are_syncs_paused = host.index < stalled_count);
+        for method in [Method::Cancel, Method::Cancel, Method::Lookup] {
+            let call = Call {
+                method,
+                ..Call::new()
+            };
+            let token = cluster.send_call(1, &create_plain_identity(0), call);
+            cluster.advance_time(if method == Method::Lookup { 2500 } else { 400 });
+            let expected = Some(Reply::Failure(expected_code));
+            assert_eq!(cluster.get_reply(token), expected, "{method:?}");
+            assert_eq!(cluster.count_job_copies(), [0; 3]);
+        }
+    }
+}
