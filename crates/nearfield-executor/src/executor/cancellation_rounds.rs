@@ -35,7 +35,10 @@ impl<S: Storage> Executor<S> {
         mut request: Box<CancellationRequest>,
         out: &mut impl Outbox,
     ) {
-        let round = request.take_next_round();
+        let Some(round) = request.take_next_round() else {
+            let answer = request.final_answer;
+            return self.end_cancellation(now, request, answer, out);
+        };
         let kind = match round {
             Round::Prepare => QueryKind::Prepare,
             Round::Confirmation => return self.request_confirmation(now, request, out),
@@ -75,13 +78,23 @@ impl<S: Storage> Executor<S> {
                 .err(),
             (Round::Commit, answer) => {
                 let has_escaped = answer >= Answer::Started
-                    || result.has_outcome
                     || may_miss_submission(&self.engine, request.identity.compute_key(), &result);
-                let reply = match request.is_conclusive(&self.engine, &result) && !has_escaped {
+                let has_succeeded = request.is_conclusive(&self.engine, &result) && !has_escaped;
+                // The outcome that was not saved hides that of a run which has escaped since.
+                if has_succeeded && result.has_outcome && request.doubts_outcome {
+                    (request.has_stopped_job, request.final_answer) = (true, Answer::Cancelled);
+                    request.insert_lookup();
+                    return self.start_next_round(now, request, out);
+                }
+                let reply = match has_succeeded && !result.has_outcome {
                     true => Reply::Status(RequestState::Cancelled, None),
                     false => describe_refusal(Answer::Silent, false),
                 };
                 return self.answer_canceller(now, *request, &reply, out);
+            }
+            (Round::Stop, Answer::Absent) if result.has_outcome && request.doubts_outcome => {
+                request.insert_lookup();
+                None
             }
             (Round::Stop, Answer::Absent) if result.has_outcome => Some(Answer::Finished),
             (_, Answer::Finished) if request.has_stopped_job => Some(Answer::Silent),
@@ -92,11 +105,27 @@ impl<S: Storage> Executor<S> {
             }
             (_, answer) => Some(answer),
         };
-        let Some(answer) = refusal else {
-            return self.start_next_round(now, request, out);
+        match refusal {
+            Some(answer) => self.end_cancellation(now, request, answer, out),
+            None => self.start_next_round(now, request, out),
+        }
+    }
+
+    /// `answer` is a refusal, unless the commit has succeeded.
+    fn end_cancellation(
+        &mut self,
+        now: Time,
+        request: Box<CancellationRequest>,
+        answer: Answer,
+        out: &mut impl Outbox,
+    ) {
+        let reply = match answer {
+            Answer::Cancelled => Reply::Status(RequestState::Cancelled, None),
+            _ => {
+                self.send_abort(now, &request, out);
+                describe_refusal(answer, request.cancellation.is_privileged())
+            }
         };
-        self.send_abort(now, &request, out);
-        let reply = describe_refusal(answer, request.cancellation.is_privileged());
         self.answer_canceller(now, *request, &reply, out);
     }
 
@@ -142,6 +171,7 @@ impl<S: Storage> Executor<S> {
                     is_lookup: true, ..
                 },
             ) => self.interrupt_job(now, key, out),
+            Some(Phase::LookingUp(_)) if is_lookup => self.interrupt_job(now, key, out),
             Some(phase) if phase.is_waiting() => self.interrupt_job(now, key, out),
             Some(phase) => {
                 let answer = match phase {

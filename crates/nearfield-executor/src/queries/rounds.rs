@@ -16,7 +16,8 @@ pub(crate) enum Round {
     Stop,
     /// Settles the grants of dead holders, whose disks may return with an outcome.
     Settlement,
-    /// Reads the replicas, since one of release 0.4.0 does not report its outcome in other rounds.
+    /// Reads the replicas. In other rounds, one of release 0.4.0 does not report its outcome, and one
+    /// that has missed a reset reports an outcome that is not saved.
     Lookup,
     Commit,
 }
@@ -28,8 +29,12 @@ pub(crate) struct CancellationRequest {
     /// `None` for an orphan.
     pub waiter: Option<Waiter>,
     pub cancellation: Cancellation,
-    /// The stop round has ended a job, so the cancellation can no longer be refused.
+    /// A round has ended a job, so the cancellation can no longer be refused.
     pub has_stopped_job: bool,
+    /// The first round has found both pending work and an outcome, which a lookup must confirm.
+    pub doubts_outcome: bool,
+    /// The result if the last round is a lookup that finds nothing.
+    pub final_answer: Answer,
     /// The rounds that are still to come, last first.
     remaining_rounds: Vec<Round>,
 }
@@ -49,16 +54,46 @@ impl CancellationRequest {
             waiter,
             cancellation,
             has_stopped_job: false,
+            doubts_outcome: false,
+            final_answer: Answer::Silent,
             remaining_rounds: vec![Round::Prepare],
         }
     }
 
-    pub fn take_next_round(&mut self) -> Round {
-        (self.remaining_rounds.pop()).expect("the commit ends a cancellation")
+    pub fn take_next_round(&mut self) -> Option<Round> {
+        self.remaining_rounds.pop()
+    }
+
+    /// Makes a lookup the next round.
+    pub fn insert_lookup(&mut self) {
+        self.remaining_rounds.push(Round::Lookup);
     }
 
     /// Selects the rounds that follow the first, or returns the reason for a refusal.
     pub fn plan_rounds(
+        &mut self,
+        engine: &Engine<impl Storage>,
+        result: &QueryResult,
+        has_legacy_peer: bool,
+    ) -> Result<(), Answer> {
+        self.doubts_outcome = result.has_outcome
+            && !result.has_caller
+            && matches!(
+                result.answer,
+                Answer::Queued | Answer::Shared | Answer::Started
+            );
+        let plan = self.plan_without_doubt(engine, result, has_legacy_peer);
+        // The stop round finds out whether a run has finished.
+        if !self.doubts_outcome || result.answer == Answer::Started {
+            return plan;
+        } else if let Err(refusal) = plan {
+            self.final_answer = refusal;
+        }
+        self.insert_lookup();
+        Ok(())
+    }
+
+    fn plan_without_doubt(
         &mut self,
         engine: &Engine<impl Storage>,
         result: &QueryResult,
@@ -72,7 +107,7 @@ impl CancellationRequest {
                 return Err(Answer::Silent);
             }
             Answer::Started | Answer::Shared if cancellation.is_privileged() => true,
-            answer if result.has_outcome && answer != Answer::Started => {
+            _ if result.has_outcome && !self.doubts_outcome => {
                 return Err(Answer::Finished);
             }
             // A node of release 0.4.0 ends its queued job in that round too.

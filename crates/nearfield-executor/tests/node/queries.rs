@@ -288,6 +288,83 @@ fn legacy_cancellation_spares_a_queued_job_whose_result_is_saved() {
 }
 
 #[test]
+fn replica_that_has_missed_a_reset_does_not_make_queued_work_finished() {
+    let privileged = InterestFlags::MAY_CANCEL_RUNNING;
+    for (stale_index, callers, flags, expected) in [
+        (0, &[1][..], InterestFlags::empty(), CANCELLED),
+        (2, &[1], InterestFlags::empty(), CANCELLED),
+        (0, &[1, 2], privileged, CANCELLED),
+        (0, &[1, 2], InterestFlags::empty(), FORBIDDEN),
+    ] {
+        let mut cluster = Cluster::with_slots(1);
+        let identity = create_plain_identity(3);
+        cluster.send_interest(1, &identity);
+        cluster.finish_execution(1, Err("old error"));
+        for index in 0..NODE_COUNT {
+            cluster.send_call(index, &create_plain_identity(index as u32), Call::new());
+        }
+        cluster.hosts[stale_index].is_paused = true;
+        let executor = cluster.hosts[1].node.get_executor_mut().unwrap();
+        assert!(executor.start_reset(cluster.now, &identity));
+        cluster.advance_time(200);
+        for &caller in callers {
+            cluster.send_call(
+                1,
+                &identity,
+                Call {
+                    caller,
+                    ..Call::new()
+                },
+            );
+        }
+        cluster.advance_time(100);
+        drop(cluster.network.hold_inputs(stale_index));
+        cluster.hosts[stale_index].is_paused = false;
+        let executor = cluster.hosts[stale_index].node.get_executor().unwrap();
+        assert!(
+            executor
+                .get_engine()
+                .has_local_outcome(identity.compute_key())
+        );
+
+        let cancel = send_cancel(&mut cluster, 3, 1, flags);
+        cluster.advance_time(200);
+        let expected_count = 4 + usize::from(expected == FORBIDDEN);
+        assert_eq!(cluster.get_reply(cancel), Some(expected));
+        (0..NODE_COUNT).for_each(|index| cluster.finish_execution(index, Ok(b"")));
+        cluster.advance_time(500);
+        assert_eq!(cluster.count_executions(), expected_count);
+    }
+}
+
+#[test]
+fn cancellation_spares_a_queued_job_whose_result_is_saved() {
+    let mut cluster = Cluster::with_slots(1);
+    let identity = create_plain_identity(3);
+    let first_call = start_run_granted_by_node_2(&mut cluster, &identity);
+    for index in [0, 2] {
+        cluster.send_call(index, &create_plain_identity(index as u32), Call::new());
+    }
+    // Node 0 does not learn of the run, so its job stays queued.
+    cluster.delivers_replica_messages = false;
+    let call = cluster.send_call(0, &identity, Call::new());
+    cluster.delivers_replica_messages = true;
+    cluster.hosts[1].node.set_ready_workers(0, 0, false);
+    save_result_without_node_2(&mut cluster, first_call);
+    for caller in [1, 2] {
+        let cancel = send_cancel(&mut cluster, 3, caller, InterestFlags::empty());
+        cluster.advance_time(200);
+        assert_eq!(cluster.get_reply(cancel), Some(NOT_FOUND));
+    }
+    cluster.finish_execution(0, Ok(b""));
+    cluster.advance_time(1000);
+    assert_eq!(
+        cluster.get_reply(call),
+        Some(Reply::Result(b"answer".into()))
+    );
+}
+
+#[test]
 fn cancellation_that_no_device_waits_for_ends_nothing() {
     let (mut cluster, tokens) = create_busy_cluster();
     cluster.hosts[2].confirms_cancellations = false;
