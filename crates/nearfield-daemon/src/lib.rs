@@ -2,6 +2,7 @@
 //!
 //! This is the only crate that parses the cluster file.
 
+pub mod cancelled_jobs;
 pub mod config;
 pub mod controller;
 pub mod monitor;

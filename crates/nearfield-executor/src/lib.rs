@@ -56,6 +56,8 @@ pub use settings::{ComputeConfig, ComputeSettings};
 pub use statistics::{
     Counters, RedundancyStatus, RunningExecution, SlotUsage, Statistics, UnderReplicatedRecords,
 };
+pub use submission_message::CancellationRecord;
+pub use submissions::MAX_CANCELLATION_RECORDS;
 pub use task::{Task, TaskOutput};
 
 /// A hash map whose iteration order is the same in every process.

@@ -64,9 +64,9 @@ pub(crate) enum SubmissionMessage {
     Finished(Renewals),
 }
 
-/// A cancelled submission. Disks hold it in the same encoding.
+/// A cancelled submission. Disks hold it in the same encoding, and backups as JSON.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct CancellationRecord {
+pub struct CancellationRecord {
     pub key: Key,
     pub id: u64,
     /// Exceeds that of every record that the committing node had.

@@ -34,6 +34,8 @@ pub(crate) struct Driver {
     pub kill_timer: KillTimer,
     pub disk_growth: DiskGrowth,
     pub node_directory: PathBuf,
+    /// The records of the last backup, until the executor exists.
+    pub restored_cancellations: Vec<nearfield_executor::CancellationRecord>,
     pub pending_resets: HashMap<Key, oneshot::Sender<Result<ResetResult, Failure>>>,
 }
 
@@ -151,6 +153,12 @@ impl Endpoint for Driver {
 
     fn handle_batch_end(&mut self, now: Time, out: &mut impl Outbox) {
         self.poll_completed_sync(now);
+        if !self.restored_cancellations.is_empty()
+            && let Some(executor) = self.node.get_executor_mut()
+        {
+            let records = std::mem::take(&mut self.restored_cancellations);
+            executor.restore_cancellations(now, &records, out);
+        }
         self.node.handle_batch_end(now, out);
         let executor = self.node.get_executor();
         (self.syncs).set_needs_wakeup(

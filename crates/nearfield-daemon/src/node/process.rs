@@ -16,6 +16,7 @@ use nearfield_worker::{Event, ExecutionResult, Runner, StartError};
 use super::function_table::FunctionTable;
 use super::hints::append_files_hint;
 use super::package_relay::PackageRelay;
+use crate::cancelled_jobs::CancelledJobs;
 use crate::node::administration::handle_request;
 use crate::node::calls;
 use crate::node::controller_links::maintain_controller_links;
@@ -66,6 +67,11 @@ pub(crate) async fn run_process(
             executor.handle_task_output(now, output, links)
         })
     });
+    let CancelledJobs(restored_cancellations) = CancelledJobs::read_file(&context.config)
+        .inspect_err(|error| {
+            tracing::error!("jobs on an older disk may run although cancelled: {error:#}")
+        })
+        .unwrap_or_default();
     let driver = Driver {
         node,
         syncs: syncs.clone(),
@@ -77,6 +83,7 @@ pub(crate) async fn run_process(
         kill_timer: KillTimer::new()?,
         disk_growth: Default::default(),
         node_directory: context.directory.clone(),
+        restored_cancellations,
         pending_resets: HashMap::new(),
     };
     let reactor = Reactor::listen(&context.local, driver)?;

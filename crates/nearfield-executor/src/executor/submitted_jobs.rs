@@ -1,7 +1,7 @@
 //! Keeps a job for each submission until it has an outcome, and its copies on the replicas.
 
 use nearfield_membership::Recovery;
-use nearfield_replication::Storage;
+use nearfield_replication::{Storage, SyncId};
 use nearfield_wire::{Capabilities, ErrorCode, FaceId, Key, Outbox, Time};
 
 use super::Executor;
@@ -9,7 +9,7 @@ use super::admission::Preparation;
 use crate::job::{Phase, Work};
 use crate::peer_message::{PeerMessage, VersionName};
 use crate::reply::Reply;
-use crate::submission_message::{Announcement, SubmissionMessage};
+use crate::submission_message::{Announcement, CancellationRecord, SubmissionMessage};
 use crate::submissions::{
     ANNOUNCEMENT_INTERVAL, Renewals, Tombstone, can_hold_copies, connect_to_live_nodes,
     connect_to_recipients, find_handover, send_tombstone,
@@ -71,10 +71,7 @@ impl<S: Storage> Executor<S> {
             }
             SubmissionMessage::Cancellations(records) => {
                 for record in &records {
-                    self.submissions.cancelled.add_record(now, *record);
-                    if self.submissions.find_submission(record.id).is_some() {
-                        self.end_submission(now, record.id, out);
-                    }
+                    self.apply_cancellation_record(now, *record, out);
                 }
                 if let Some(record) = records.first() {
                     let (sync, shard) = (self.engine.schedule_sync(), record.key.get_shard());
@@ -86,6 +83,42 @@ impl<S: Storage> Executor<S> {
                 (self.submissions.cancelled).handle_acknowledgement(face, shard, id)
             }
         }
+    }
+
+    fn apply_cancellation_record(
+        &mut self,
+        now: Time,
+        record: CancellationRecord,
+        out: &mut impl Outbox,
+    ) {
+        self.submissions.cancelled.add_record(now, record);
+        if self.submissions.find_submission(record.id).is_some() {
+            self.end_submission(now, record.id, out);
+        }
+    }
+
+    pub fn list_cancellations(&self) -> Vec<CancellationRecord> {
+        self.submissions.cancelled.iter_records().collect()
+    }
+
+    /// Applies those of a backup's `records` that concern this node's copies or shards. Returns the
+    /// sync that covers them.
+    pub fn restore_cancellations(
+        &mut self,
+        now: Time,
+        records: &[CancellationRecord],
+        out: &mut impl Outbox,
+    ) -> SyncId {
+        for record in records {
+            let copyset = (self.engine.get_map()).get_shard_copyset(record.key.get_shard());
+            if copyset.depends_on(self.engine.get_incarnation().node)
+                || self.submissions.find_submission(record.id).is_some()
+            {
+                self.apply_cancellation_record(now, *record, out);
+            }
+        }
+        self.schedule_sweep(now);
+        self.engine.schedule_sync()
     }
 
     fn handle_copy_announcement(

@@ -13,7 +13,8 @@ use super::replicas::is_replicated;
 use super::{ANNOUNCEMENT_INTERVAL, connect_to_recipients};
 use crate::submission_message::{CancellationRecord, SubmissionMessage};
 
-const MAX_RECORD_COUNT: usize = 65_536;
+/// A node keeps the records with the highest logical times.
+pub const MAX_RECORD_COUNT: usize = 65_536;
 
 /// The chunk of a submission that has its record.
 pub(super) const RECORD_INDEX: u32 = u32::MAX - 1;
@@ -57,6 +58,10 @@ pub(crate) struct CancelledSubmissions {
 impl CancelledSubmissions {
     pub fn contains(&self, key: Key, id: u64) -> bool {
         (self.shards.get(&key.get_shard())).is_some_and(|shard| shard.entries.contains_key(&id))
+    }
+
+    pub fn iter_records(&self) -> impl Iterator<Item = CancellationRecord> {
+        (self.shards.values()).flat_map(|shard| shard.entries.values().map(|entry| entry.record))
     }
 
     /// Records a cancellation that this node commits.

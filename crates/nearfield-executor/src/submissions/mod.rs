@@ -19,6 +19,7 @@ use nearfield_wire::transfer::{FetchEvent, Fetcher, WorkSpawner, send_to, serve_
 use nearfield_wire::{Capabilities, FaceId, Key, Outbox, Shard, Time};
 
 use self::cancelled::CancelledSubmissions;
+pub use self::cancelled::MAX_RECORD_COUNT as MAX_CANCELLATION_RECORDS;
 use self::disk::PendingWrites;
 pub(crate) use self::renewals::{Renewals, Tombstone};
 pub(crate) use self::replicas::{

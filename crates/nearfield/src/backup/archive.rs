@@ -7,6 +7,7 @@ use std::io::{BufRead, BufReader, ErrorKind, Read, Seek, Write};
 use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
+use nearfield_daemon::cancelled_jobs::CancelledJobs;
 use nearfield_daemon::controller::{
     Catalog, LogEntry, decode_checksummed_line, encode_checksummed_line,
 };
@@ -31,6 +32,8 @@ pub struct Index {
     /// Empty for a cluster without credentials.
     pub credentials: Files,
     pub log_entries: Vec<LogEntry>,
+    #[serde(default)]
+    pub cancelled_jobs: CancelledJobs,
     pub catalog: Catalog,
     pub manifests: Vec<Manifest>,
 }

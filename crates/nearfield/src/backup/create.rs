@@ -3,9 +3,10 @@
 use std::collections::HashSet;
 use std::path::Path;
 
-use anstream::println;
+use anstream::{eprintln, println};
 use anyhow::Context;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use nearfield_daemon::cancelled_jobs::CancelledJobs;
 use nearfield_daemon::config::{ClusterArguments, ClusterConfig};
 use nearfield_daemon::controller::{
     Catalog, ControllerClient, DatedDeletion, LogEntry, PackageDownloader, RestoreLog,
@@ -41,6 +42,11 @@ pub async fn create_backup(path: &Path, cluster: &ClusterArguments) -> anyhow::R
         credentials = directory.read_files()?;
         log_entries.extend(list_unlogged_revocations(&config, &directory, &log_entries).await?);
     }
+    let mut cancelled_jobs = CancelledJobs::fetch_from_nodes(&config, &map).await?;
+    // `restore` writes the file too.
+    if let Err(error) = cancelled_jobs.merge_with_file(&config) {
+        eprintln!("{error:#}");
+    }
     let catalog = Catalog::from_map(&map);
     let (downloader, manifests) =
         PackageDownloader::fetch_manifests(&client, &map, &catalog).await?;
@@ -51,6 +57,7 @@ pub async fn create_backup(path: &Path, cluster: &ClusterArguments) -> anyhow::R
         functions_files: read_functions_file(&config, &config_path)?,
         credentials,
         log_entries,
+        cancelled_jobs,
         catalog,
         manifests,
     };
@@ -65,11 +72,12 @@ pub async fn create_backup(path: &Path, cluster: &ClusterArguments) -> anyhow::R
     let deletions = index.log_entries.iter().filter_map(LogEntry::as_deletion);
     let deletion_count = deletions.count();
     println!(
-        "{} ({:.1} MB) holds {} function(s), {} package(s), {} revocation(s) and {deletion_count} deletion(s)",
+        "{} ({:.1} MB) holds {} function(s), {} package(s), {} cancelled job(s), {} revocation(s) and {deletion_count} deletion(s)",
         path.display(),
         length as f64 / 1e6,
         map.get_functions().len(),
         index.manifests.len(),
+        index.cancelled_jobs.count_jobs(),
         index.log_entries.len() - deletion_count,
     );
     if !index.credentials.is_empty() {

@@ -3,9 +3,10 @@
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
-use anstream::println;
+use anstream::{eprintln, println};
 use anyhow::Context;
 use futures_util::future::join_all;
+use nearfield_daemon::cancelled_jobs::CancelledJobs;
 use nearfield_daemon::config::{ClusterArguments, ClusterConfig};
 use nearfield_daemon::controller::{ControllerClient, LogEntry, RestoreLog};
 use nearfield_transport::security::{CredentialsDirectory, RevocationList};
@@ -77,7 +78,7 @@ impl Restoration<'_> {
         Ok(ControllerClient::new(self.config.clone())?.with_offline_nodes(self.offline_nodes))
     }
 
-    async fn restore_cluster(&self, mut has_new_files: bool) -> anyhow::Result<()> {
+    async fn restore_cluster(mut self, mut has_new_files: bool) -> anyhow::Result<()> {
         let (files, mut revocations) = (&self.index.credentials, None);
         match &self.config.credentials {
             _ if files.is_empty() => {}
@@ -105,6 +106,7 @@ impl Restoration<'_> {
             }
         }
         complete_log(&self.config, &self.log_entries)?;
+        has_new_files |= self.index.cancelled_jobs.merge_with_file(&self.config)?;
         let client = self.create_client()?;
         if has_new_files && !client.has_listening_controller().await {
             println!("{START_INSTRUCTION}");
@@ -115,7 +117,25 @@ impl Restoration<'_> {
         if !signed.is_empty() {
             send_revocations(&self.config, &signed, self.offline_nodes).await?;
         }
+        self.restore_cancellations(&client).await?;
         self.restore_map(&client).await
+    }
+
+    /// Precedes the map, since a cancelled job may start at any time, and keeps its version from retiring.
+    async fn restore_cancellations(&self, client: &ControllerClient) -> anyhow::Result<()> {
+        let jobs = &self.index.cancelled_jobs;
+        if jobs.count_jobs() > 0 {
+            let map = client.read_map().await?;
+            for error in (jobs.send_to_nodes(&self.config, &map, self.offline_nodes)).await? {
+                eprintln!("A node has not confirmed the cancelled jobs: {error}");
+            }
+            println!(
+                "Sent {} cancelled job(s), which {} lists too. A job that has started continues.",
+                jobs.count_jobs(),
+                CancelledJobs::get_path(&self.config).display()
+            );
+        }
+        Ok(())
     }
 
     /// Returns whether a controller has a certificate of the backup's authority. `path` is the current

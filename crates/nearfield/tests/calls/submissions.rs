@@ -243,6 +243,56 @@ fn jobs_survive_a_stop_of_the_whole_cluster_unless_cancelled() -> Result<()> {
 }
 
 #[test]
+fn job_that_was_cancelled_before_a_backup_stays_cancelled_on_older_disks() -> Result<()> {
+    let mut project = Project::start(&[])?;
+    // Until the file `released` exists, each run ends in a transient error.
+    let script =
+        r#"sleep 0.2; [ -e "$SHARED/released" ] || exit 75; echo >> $SHARED/runs; printf done"#;
+    project.deploy_program("/job", "1", "", script)?;
+    let (cancelled, kept) = (r#"{"job":1}"#, r#"{"job":2}"#);
+    let wait_for_status = |project: &Project, path: &str, params: &str, statuses: &[u16]| {
+        wait_for_value(path, TIMEOUT, || {
+            let status = project.send_request(path, params)?.status;
+            Ok(statuses.contains(&status).then_some(()))
+        })
+    };
+    for params in [cancelled, kept] {
+        wait_for_status(&project, "submit/job", params, &[202])?;
+    }
+    let [disks, backup, released] =
+        ["disks", "backup", "released"].map(|name| project.get_shared_path(name));
+    project.cluster.copy_disks_to(&disks)?;
+    wait_for_status(&project, "cancel/job", cancelled, &[200, 404])?;
+    project.run_command(&format!("backup {}", backup.display()))?;
+    let restore = format!("restore {}", backup.display());
+    let list_path = project
+        .cluster
+        .get_directory()
+        .join("cancelled-jobs-v1.txt");
+
+    // Without the file, the job is back until `restore` ends it.
+    fs::remove_file(&list_path)?;
+    project.cluster.roll_back_disks(&disks)?;
+    wait_for_status(&project, "lookup/job", cancelled, &[202])?;
+    project.run_command(&restore)?;
+    wait_for_status(&project, "lookup/job", cancelled, &[404])?;
+
+    // With the file, which `restore` also writes for a stopped cluster, it never starts.
+    project.cluster.stop()?;
+    fs::remove_file(&list_path)?;
+    project.run_command(&restore)?;
+    fs::write(released, "")?;
+    let nodes = project.cluster.get_directory().join("nodes");
+    fs::remove_dir_all(&nodes)?;
+    fs::rename(disks, nodes)?;
+    project.cluster.resume(&[])?;
+    assert_eq!(wait_for_result(&project, "/job", kept)?, "done");
+    wait_for_status(&project, "lookup/job", cancelled, &[404])?;
+    assert_eq!(project.count_lines("runs"), 1);
+    Ok(())
+}
+
+#[test]
 fn job_survives_on_one_disk() -> Result<()> {
     let project = Project::start(&[])?;
     project.deploy_program("/job", "1", "", "wait_for_file released; printf done")?;

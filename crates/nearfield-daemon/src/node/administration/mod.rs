@@ -20,6 +20,7 @@ use nearfield_wire::limits::{MAX_BOUND_VERSION_BYTES, MAX_INLINE_PARAMS_BYTES};
 use nearfield_wire::{ErrorCode, Failure, FunctionName, Identity, IdentityRef};
 use tokio::sync::oneshot;
 
+use crate::cancelled_jobs::{CANCELLED_JOBS_PATH, CancelledJobs};
 use crate::monitor::functions::{
     CHUNKS_PATH, FUNCTIONS_PATH, PACKAGES_PATH, RETIREMENT_LEASE_PATH, START_WORKERS_PATH,
 };
@@ -38,6 +39,8 @@ use crate::process::NodeContext;
 /// A reset waits for the identity's lookups on this node to end, for about a second in all.
 const RESET_RETRY_INTERVAL: Duration = Duration::from_millis(5);
 const RESET_RETRY_COUNT: u32 = 200;
+
+const SYNC_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(crate) async fn handle_request(
     context: Rc<NodeContext>,
@@ -61,6 +64,8 @@ pub(crate) async fn handle_request(
             &reactor.inspect(Driver::get_functions_status),
         )),
         (&Method::POST, RETIREMENT_LEASE_PATH) => handle_retirement_lease(&reactor, request).await,
+        (&Method::GET, CANCELLED_JOBS_PATH) => list_cancelled_jobs(&reactor),
+        (&Method::POST, CANCELLED_JOBS_PATH) => restore_cancelled_jobs(&reactor, request).await,
         (&Method::POST, START_WORKERS_PATH) => handle_start_request(&functions, request).await,
         (&Method::POST, path) if path.starts_with(PACKAGES_PATH) => {
             handle_upload(&functions, request).await
@@ -89,6 +94,29 @@ async fn handle_retirement_lease(
     let keys = keys.ok_or_else(create_unregistered_error)?;
     let keys = Vec::from_iter(keys.iter().map(|key| hex::encode(key.0)));
     Ok(create_json_response(StatusCode::OK, &keys))
+}
+
+fn list_cancelled_jobs(reactor: &Reactor<Driver>) -> Result<Response, Failure> {
+    let records = reactor.inspect(|driver| Some(driver.node.get_executor()?.list_cancellations()));
+    let jobs = CancelledJobs(records.ok_or_else(create_unregistered_error)?);
+    Ok(create_json_response(StatusCode::OK, &jobs))
+}
+
+async fn restore_cancelled_jobs(
+    reactor: &Reactor<Driver>,
+    request: Request,
+) -> Result<Response, Failure> {
+    let CancelledJobs(records) = read_json(request).await?;
+    let sync = reactor.with(|driver, now, links| {
+        Some((driver.node.get_executor_mut()?).restore_cancellations(now, &records, links))
+    });
+    let sync = sync.ok_or_else(create_unregistered_error)?;
+    while !reactor.inspect(|driver| {
+        (driver.node.get_executor()).is_some_and(|executor| executor.get_engine().is_synced(sync))
+    }) {
+        tokio::time::sleep(SYNC_POLL_INTERVAL).await;
+    }
+    Ok(create_json_response(StatusCode::OK, &()))
 }
 
 async fn handle_inspection(
