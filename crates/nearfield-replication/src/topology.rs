@@ -137,6 +137,23 @@ impl Topology {
         is_member && (self.index.is_current(self.local) || self.map.is_live(self.local))
     }
 
+    /// Returns whether `shard` has no quorum, and this node has restarted on the disk of one of its
+    /// members. Like a replica that is cut off, it may then answer for the committed results on that disk.
+    pub fn has_disk_of_lost_member(&self, shard: Shard) -> bool {
+        let node = &self.map[self.local.node];
+        let is_predecessor = |member: &Incarnation| {
+            member.node == node.id && node.disk_generations.contains(&member.generation)
+        };
+        self.map.is_live(self.local)
+            && !self.newer_configurations.contains_key(&shard)
+            && !self.get_voters(shard).is_quorum()
+            && self
+                .get_configuration(shard)
+                .members
+                .iter()
+                .any(is_predecessor)
+    }
+
     pub fn is_dead(&self, incarnation: Incarnation) -> bool {
         !self.index.is_current(incarnation) && self.map.is_dead(incarnation)
     }

@@ -154,10 +154,12 @@ impl Operation {
                 }
             )
             && Rule::DoubtShortReruns.is_enforced();
+        // One disk can answer a lookup for a committed result.
+        let lacks_quorum = !voters.is_quorum() && !matches!(self.kind, OperationKind::Lookup);
         if may_be_exhausted && context.topology.is_configuration_mapped(shard) {
             return self
                 .emit_operation_result(context, OperationResult::Failed(FailureReason::InDoubt));
-        } else if may_be_exhausted || !voters.is_quorum() {
+        } else if may_be_exhausted || lacks_quorum {
             return context.actions.push(Action::SetTimer(Timer::Retransmit));
         }
         let ballot = self.create_ballot(context);

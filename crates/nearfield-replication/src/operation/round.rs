@@ -70,7 +70,11 @@ impl Round {
     }
 
     pub fn record_reply(&mut self, sender: Incarnation, reply: Reply) {
-        if let Some(index) = self.members.iter().position(|member| *member == sender) {
+        // A member's successor may have a committed result on the same disk.
+        let is_committed = matches!(reply.vote, Vote::Committed(_));
+        let is_sender =
+            |member: &Incarnation| *member == sender || is_committed && member.node == sender.node;
+        if let Some(index) = self.members.iter().position(is_sender) {
             self.votes[index] = Some((reply.vote, reply.voters));
         }
     }
@@ -134,6 +138,9 @@ impl Round {
         });
         if let Some(outcome) = committed_votes.min_by_key(|outcome| outcome.source != local) {
             return Some(Decision::Committed(outcome));
+        }
+        if matches!(self.request, Request::Lookup(_)) && !voters.is_quorum() {
+            return None;
         }
         let voters = self
             .votes

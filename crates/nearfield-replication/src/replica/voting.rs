@@ -49,7 +49,15 @@ impl<S: Storage> Replica<S> {
             voters,
             vote,
         };
-        if let Err(vote) = check_configuration(topology, key, ballot) {
+        if let Err(mut vote) = check_configuration(topology, key, ballot) {
+            if matches!((request, &vote), (Request::Lookup(_), Vote::Abstained))
+                && topology.has_disk_of_lost_member(shard)
+                && !topology.has_deferred_copy(shard)
+                && let Some(record) = self.database.read_outcome(key)?
+                && self.lifetimes.is_final(&record)
+            {
+                vote = Vote::Committed(Arc::new(record));
+            }
             return Ok(Some((create_reply(VoterSet::ALL, vote), SyncId::default())));
         }
         // The vote may acknowledge such a record without storing it.

@@ -192,3 +192,30 @@ fn claim_beside_a_full_disk_and_a_silent_replica_is_refused() {
     cluster.nodes[2].is_paused = true;
     cluster.expect_failure(1, 0, FailureReason::DiskFull);
 }
+
+/// Node 0 was full, and node 1 returns with an old disk that is full too. Only node 2 has every result.
+#[test]
+fn committed_results_are_served_while_two_restarted_disks_are_too_full_to_rejoin() {
+    for restarted_count in [2, 3] {
+        let mut cluster = Cluster::start(3);
+        cluster.function.result_bytes = Some(1 << 20);
+        cluster.run_for_millis(2000);
+        let mut stale_disk = cluster.get_engine(1).get_storage().clone();
+        stale_disk.crash_process();
+        stale_disk.set_full(true);
+        cluster.get_engine(0).get_storage_mut().set_full(true);
+        cluster.expect_outcomes(Call::Claim, 2, 0..REQUEST_COUNT);
+        cluster.run_for_millis(3000);
+        (0..restarted_count).for_each(|node| cluster.kill_node(node));
+        cluster.nodes[1].disk = stale_disk;
+        (0..restarted_count).for_each(|node| cluster.start_node(node));
+        expect_stable_map(&mut cluster);
+        assert_eq!(cluster.get_map().count_unavailable_shards(), SHARD_COUNT);
+
+        (0..3).for_each(|node| cluster.expect_outcomes(Call::Claim, node, 0..REQUEST_COUNT));
+        cluster.expect_failure(2, REQUEST_COUNT, FailureReason::Unavailable);
+        (0..2).for_each(|node| cluster.get_engine(node).get_storage_mut().set_full(false));
+        cluster.wait_until_replicated();
+        cluster.expect_outcomes(Call::Claim, 0, 0..REQUEST_COUNT + 1);
+    }
+}
