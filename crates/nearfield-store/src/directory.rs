@@ -2,13 +2,15 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use nearfield_replication::StorageError;
-use nix::libc::EIO;
+use nix::fcntl::posix_fallocate;
+use nix::libc::{EIO, FS_IOC_GETFLAGS, FS_IOC_SETFLAGS, c_int, ioctl};
 use walkdir::WalkDir;
 
 use crate::error::{PathContext, Result, build_corruption_error, is_out_of_space};
@@ -16,6 +18,28 @@ use crate::threads::NO_PANIC;
 
 /// A directory is not measured again for this many times as long as its last measurement took.
 const MEASUREMENT_PAUSE_FACTOR: u32 = 50;
+
+/// The file attribute that `chattr +C` sets.
+const FS_NOCOW_FL: c_int = 0x0080_0000;
+
+/// Allocates `length` bytes of `file` if it is empty, such that overwriting them needs no space.
+///
+/// btrfs would copy them on each write, and still does so for a file below 4 KiB. Other file systems
+/// ignore or refuse the attribute.
+pub fn allocate_for_overwrites(file: &File, length: u64) -> io::Result<()> {
+    if file.metadata()?.len() > 0 {
+        return Ok(());
+    }
+    let mut flags: c_int = 0;
+    // SAFETY: both requests take a pointer to an `int`, which outlives the calls.
+    unsafe {
+        if ioctl(file.as_raw_fd(), FS_IOC_GETFLAGS, &raw mut flags) == 0 {
+            flags |= FS_NOCOW_FL;
+            ioctl(file.as_raw_fd(), FS_IOC_SETFLAGS, &raw const flags);
+        }
+    }
+    Ok(posix_fallocate(file, 0, length as i64)?)
+}
 
 /// Creates `directory` if necessary, and locks it until the returned file is dropped.
 pub(crate) fn lock_directory(directory: &Path) -> Result<File> {

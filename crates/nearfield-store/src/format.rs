@@ -13,7 +13,7 @@ use nearfield_replication::StorageError;
 use crate::StoreSettings;
 use crate::checkpoint::Checkpoint;
 use crate::directory::resync_directory;
-use crate::error::{PathContext, Result, build_corruption_error};
+use crate::error::{PathContext, Result, build_corruption_error, is_out_of_space};
 use crate::log::LogFiles;
 use crate::tree::{self, Tree, TreeWriter};
 
@@ -64,6 +64,9 @@ fn create_files(directory: &Path, settings: &StoreSettings) -> Result<(Tree, Log
         salt: rand::random(),
     };
     TreeWriter::new(&tree)?.flush_records(Vec::new(), checkpoint)?;
+    // An interrupted creation may have left the file unsynced.
+    let format_path = directory.join(FILE_NAME);
+    File::create(&format_path).with_path(&format_path)?;
     write_format(directory)?;
     fs::remove_file(&marker_path).with_path(&marker_path)?;
     resync_directory(directory)?;
@@ -101,11 +104,14 @@ fn write_format(directory: &Path) -> Result<()> {
     let path = directory.join(FILE_NAME);
     let mut options = File::options();
     let file = options.write(true).create(true).truncate(false).open(&path);
-    file.and_then(|file| {
-        file.write_all_at(format!("{PREFIX}{FORMAT_VERSION}\n").as_bytes(), 0)?;
-        file.sync_all()
-    })
-    .with_path(&path)?;
+    let text = format!("{PREFIX}{FORMAT_VERSION}\n");
+    let file = file.with_path(&path)?;
+    match file.write_all_at(text.as_bytes(), 0) {
+        // A copy-on-write disk needs space for any write. If a power loss then restores an earlier
+        // version number, the next start upgrades it again.
+        Err(error) if is_out_of_space(&error) && fs::read_to_string(&path).ok() == Some(text) => {}
+        result => result.and_then(|()| file.sync_all()).with_path(&path)?,
+    }
     resync_directory(directory)?;
     resync_directory(&directory.join(".."))
 }

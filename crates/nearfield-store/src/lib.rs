@@ -25,6 +25,7 @@ mod tree;
 mod work_queue;
 mod write_buffer;
 
+pub use directory::allocate_for_overwrites;
 pub use disk_storage::DiskStorage;
 pub use salvage::{quarantine_store, salvage_stores};
 pub use settings::StoreSettings;

@@ -16,6 +16,9 @@ use nearfield_worker::gateway::{ChildRequest, Edges, Gateway, MAX_EDGE_COUNT};
 use crate::node::driver::{Driver, update_executor};
 use crate::process::NodeContext;
 
+/// The authority file is padded to whole blocks, since btrfs overwrites no smaller file in place.
+const AUTHORITY_BLOCK_BYTES: usize = 4096;
+
 /// Nodes start at different edge routers, and prefer those of their zone. An open listener would
 /// ignore the node's token.
 pub(crate) fn select_edges(context: &NodeContext, nodes: &[NodeConfig]) -> Vec<NodeConfig> {
@@ -50,7 +53,9 @@ pub(crate) fn create_gateway(context: &NodeContext) -> anyhow::Result<Rc<Gateway
         &token.unwrap_or_default(),
     )?);
     let (tls, gateway_authority_pem) = LoopbackTls::generate()?;
-    overwrite_file(&authority_path, gateway_authority_pem.as_ref())
+    let mut content = Vec::<u8>::from(gateway_authority_pem);
+    content.resize(content.len().next_multiple_of(AUTHORITY_BLOCK_BYTES), b'\n');
+    overwrite_file(&authority_path, &content)
         .with_context(|| format!("cannot write {}", authority_path.display()))?;
     let authority_path = std::path::absolute(authority_path)?;
     Ok(Gateway::new(edges, Some((tls, authority_path))))
@@ -59,6 +64,7 @@ pub(crate) fn create_gateway(context: &NodeContext) -> anyhow::Result<Rc<Gateway
 /// Reuses the blocks of the file at `path`. A full disk would not return them after a truncation.
 fn overwrite_file(path: &Path, content: &[u8]) -> io::Result<()> {
     let mut file = (File::options().write(true).create(true).truncate(false)).open(path)?;
+    nearfield_store::allocate_for_overwrites(&file, content.len() as u64)?;
     file.write_all(content)?;
     file.set_len(content.len() as u64)
 }

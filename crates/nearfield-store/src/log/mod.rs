@@ -26,6 +26,7 @@ pub(crate) use syncer::Syncer;
 pub(crate) use writer::LogWriter;
 
 use crate::checkpoint::Checkpoint;
+use crate::directory::allocate_for_overwrites;
 use crate::error::{PathContext, Result, build_corruption_error, is_out_of_space};
 use crate::write_buffer::WriteBuffer;
 
@@ -56,7 +57,7 @@ impl LogFiles {
         for index in 0..FILE_COUNT {
             let path = get_file_path(directory, index);
             let file = File::create(&path).with_path(&path)?;
-            posix_fallocate(&file, 0, segment_bytes as i64).with_path(&path)?;
+            allocate_for_overwrites(&file, segment_bytes).with_path(&path)?;
             file.sync_all().with_path(&path)?;
         }
         Self::open(directory, segment_bytes)

@@ -2,8 +2,10 @@
 //!
 //! `statvfs` still reports free space, as it does under a quota or just before a disk fills.
 
-use std::fs;
+use std::collections::HashSet;
+use std::fs::{self, Metadata};
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -28,6 +30,8 @@ pub enum Call<'a> {
     /// Allocates the file up to this length.
     Allocate(usize),
     Unlink,
+    /// Sets the attribute with which btrfs overwrites a file in place.
+    DisableCopyOnWrite,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -47,6 +51,10 @@ struct State {
     fault: Option<Fault>,
     /// Whether an overwrite needs space too.
     is_copy_on_write: bool,
+    /// The inodes that had `Call::DisableCopyOnWrite` while they were empty.
+    in_place_inodes: HashSet<u64>,
+    /// Whether `in_place_inodes` are exempt from `is_copy_on_write`, as on btrfs without snapshots.
+    supports_in_place_files: bool,
     /// Negative once a call has failed.
     remaining_call_count: i64,
     /// The calls, counted from the first failure of a `Fault::Full`, that fail even if they only sync.
@@ -59,11 +67,14 @@ struct State {
 
 impl State {
     /// Returns the code with which `call` must fail.
-    fn select_error(&mut self, call: &Call, file_length: usize) -> Option<Errno> {
+    fn select_error(&mut self, call: &Call, metadata: &Metadata) -> Option<Errno> {
+        let file_length = metadata.len() as usize;
+        let is_in_place =
+            self.supports_in_place_files && self.in_place_inodes.contains(&metadata.ino());
         let fault = self.fault?;
         let needs_space = match *call {
             Call::Write { offset, bytes, .. } => {
-                self.is_copy_on_write || offset + bytes.len() > file_length
+                self.is_copy_on_write && !is_in_place || offset + bytes.len() > file_length
             }
             Call::Allocate(length) => length > file_length,
             _ => false,
@@ -106,8 +117,12 @@ impl State {
     /// Updates the page cache for `call` on the file or directory that `link` leads to.
     fn apply_call(&mut self, link: &Path, call: &Call) -> Option<Errno> {
         let metadata = fs::metadata(link).ok()?;
+        if matches!(call, Call::DisableCopyOnWrite) {
+            (self.in_place_inodes).extend((metadata.len() == 0).then(|| metadata.ino()));
+            return None;
+        }
         self.record_image();
-        let error = self.select_error(call, metadata.len() as usize);
+        let error = self.select_error(call, &metadata);
         match *call {
             _ if error.is_some() && self.fault == Some(Fault::Crash) => {}
             Call::Write {
@@ -182,6 +197,8 @@ impl Disk {
             random: StdRng::seed_from_u64(seed),
             fault: None,
             is_copy_on_write: false,
+            in_place_inodes: HashSet::new(),
+            supports_in_place_files: false,
             remaining_call_count: 0,
             later_failures: 0..0,
             bad_sector: None,
@@ -211,8 +228,9 @@ impl Disk {
         self.lock_state().later_failures = indexes;
     }
 
-    pub fn enable_copy_on_write(&self) {
-        self.lock_state().is_copy_on_write = true;
+    pub fn enable_copy_on_write(&self, supports_in_place_files: bool) {
+        let mut state = self.lock_state();
+        (state.is_copy_on_write, state.supports_in_place_files) = (true, supports_in_place_files);
     }
 
     pub fn has_failed_call(&self) -> bool {

@@ -237,30 +237,40 @@ fn a_full_disk_during_creation_leaves_no_corrupt_store() {
     });
 }
 
+fn open_on_full_copy_on_write_disk(supports_in_place_files: bool) {
+    let disk = Disk::new(0);
+    let mut store = open_idle_store(&disk);
+    put_outcomes(&mut store, 0..10);
+    store.sync_writes();
+    drop(store);
+    disk.schedule_fault(0, Fault::Full(Errno::ENOSPC));
+    // The first call fails even if it needs no space.
+    fs::File::open(disk.get_path())
+        .unwrap()
+        .sync_all()
+        .unwrap_err();
+    assert_outcomes(&TestStore::open(disk.get_path()).unwrap(), 0..10);
+
+    disk.enable_copy_on_write(supports_in_place_files);
+    let store = TestStore::open(disk.get_path()).ok();
+    assert_outcomes(
+        &store.expect("a full copy-on-write disk prevents the start"),
+        0..10,
+    );
+}
+
+#[test]
+fn store_opens_on_a_full_disk_that_can_disable_copy_on_write() {
+    open_on_full_copy_on_write_disk(true);
+}
+
 mod known_issues {
     use super::*;
 
+    /// ZFS, a thin-provisioned volume, or btrfs after a snapshot.
     #[test]
     #[should_panic(expected = "a full copy-on-write disk prevents the start")]
     fn store_opens_on_a_full_copy_on_write_disk() {
-        let disk = Disk::new(0);
-        let mut store = open_idle_store(&disk);
-        put_outcomes(&mut store, 0..10);
-        store.sync_writes();
-        drop(store);
-        disk.schedule_fault(0, Fault::Full(Errno::ENOSPC));
-        // The first call fails even if it needs no space.
-        fs::File::open(disk.get_path())
-            .unwrap()
-            .sync_all()
-            .unwrap_err();
-        assert_outcomes(&TestStore::open(disk.get_path()).unwrap(), 0..10);
-
-        disk.enable_copy_on_write();
-        let store = TestStore::open(disk.get_path()).ok();
-        assert_outcomes(
-            &store.expect("a full copy-on-write disk prevents the start"),
-            0..10,
-        );
+        open_on_full_copy_on_write_disk(false);
     }
 }

@@ -100,6 +100,29 @@ extern "C" fn posix_fallocate(descriptor: c_int, offset: i64, length: i64) -> c_
 }
 
 #[unsafe(no_mangle)]
+unsafe extern "C" fn ioctl(
+    descriptor: c_int,
+    request: libc::Ioctl,
+    argument: *mut c_void,
+) -> c_int {
+    const FS_NOCOW_FL: c_int = 0x0080_0000;
+    // SAFETY: the caller passes the arguments of `ioctl`. Both requests for flags take an `int`.
+    unsafe {
+        match request {
+            // tmpfs has no attributes before Linux 6.0.
+            libc::FS_IOC_GETFLAGS => {
+                *argument.cast::<c_int>() = 0;
+                0
+            }
+            libc::FS_IOC_SETFLAGS if *argument.cast::<c_int>() & FS_NOCOW_FL != 0 => {
+                intercept_descriptor(descriptor, Call::DisableCopyOnWrite, || 0) as c_int
+            }
+            _ => syscall(libc::SYS_ioctl, descriptor, request, argument) as c_int,
+        }
+    }
+}
+
+#[unsafe(no_mangle)]
 unsafe extern "C" fn unlink(name: *const c_char) -> c_int {
     // SAFETY: the caller passes the argument of `unlink`.
     unsafe {
