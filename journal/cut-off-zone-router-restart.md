@@ -35,3 +35,13 @@ those cases from a missed activation.
 `a_restarted_zone_router_takes_unconfirmed_routes_from_a_sibling_for_running_edges_only` and
 `one_zone_router_of_each_zone_must_confirm_while_a_compute_node_is_silent`.
 `a_partitioned_zone_keeps_its_routes_after_all_its_routers_restart` is an expected failure.
+
+## Designs rejected for the remaining cases
+
+Neither was implemented.
+
+- **Trust all of a zone's compute nodes together.** `activate` would have to fail while all of them are silent, even if the
+  zone's routers confirm. With one compute node per zone, that is any silent node. A router whose cluster file lacks a newer
+  node would also trust the wrong set, and serve the old version.
+- **Save on each zone router the epoch that it has confirmed.** An activation succeeds while zone routers are stopped, and a
+  router may start with an old disk, so the saved epoch proves nothing unless `activate` fails in those cases too.

@@ -9,6 +9,7 @@ mod commands;
 mod group;
 mod process;
 mod raft;
+mod replacement;
 mod rpc_server;
 mod run;
 

@@ -11,6 +11,7 @@ use nearfield_wire::Role;
 use openraft::async_runtime::WatchReceiver;
 
 use super::raft::{ControllerEndpoint, LogId, Raft, StateFile, Vote};
+use super::replacement::ReplacementCheck;
 use crate::monitor::Dashboard;
 use crate::process::NodeContext;
 
@@ -21,6 +22,7 @@ pub struct Process {
     /// Empty until the controller has caught up.
     pub raft: OnceCell<Raft>,
     pub file: StateFile,
+    pub replacement_check: ReplacementCheck,
     /// The end of the log after the catch-up. The map is outdated until Raft has applied that far.
     pub initial_log_end: RefCell<Option<LogId>>,
     /// The vote that made the state machine a leader.

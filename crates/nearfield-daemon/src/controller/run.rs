@@ -8,7 +8,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Context;
 use futures_util::{StreamExt, stream};
-use nearfield_transport::{Reactor, http};
+use nearfield_transport::{Reactor, http, read_clock};
 use nearfield_wire::{Channel, Outbox, Role};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{ReadPolicy, ServerState};
@@ -18,6 +18,7 @@ use super::process::Process;
 use super::raft::{
     self, ControllerEndpoint, Job, Network, Raft, RaftAdapter, Rpc, StateFile, StateMachine,
 };
+use super::replacement::{ReplacementCheck, admit_request};
 use super::rpc_server::serve_rpc;
 use super::{api, group};
 use crate::monitor::Dashboard;
@@ -45,6 +46,7 @@ pub async fn run_controller(
         dashboard: Dashboard::default(),
         raft: OnceCell::new(),
         file: StateFile::open(&context.directory)?,
+        replacement_check: ReplacementCheck::new(read_clock()),
         initial_log_end: RefCell::new(None),
         leader_vote: RefCell::new(None),
         context,
@@ -59,6 +61,7 @@ pub async fn run_controller(
         outcome = run_raft(&process, trust_disk) => return outcome,
         () = jobs.for_each_concurrent(MAX_JOBS, |job| run_job(&process, job)) => {}
         () = forward_wall_clock(&process) => {}
+        () = process.replacement_check.replaced.notified() => return Ok(REFUSED_EXIT_CODE.into()),
         () = termination => {}
     }
     Ok(ExitCode::SUCCESS)
@@ -135,7 +138,11 @@ async fn follow_leadership(process: &Process, raft: &Raft) -> anyhow::Result<()>
 async fn run_job(process: &Process, job: Job) {
     match (job, process.raft.get()) {
         (Job::ServeRpc { face, id, request }, _) => {
-            let response = Rpc::Response(id, serve_rpc(*request, process).await);
+            let response = match admit_request(process, face, &request).await {
+                true => serve_rpc(*request, process).await,
+                false => None,
+            };
+            let response = Rpc::Response(id, response);
             process
                 .reactor
                 .with(|_, _, links| links.send_message(face, Channel::Control, &response));

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::thread::sleep;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use nearfield_daemon::config::ClusterConfig;
@@ -15,6 +16,8 @@ use nearfield_testkit::local::harness::{
     LocalCluster, build_ocr_params, wait_for_value, wait_until,
 };
 use nearfield_transport::create_runtime;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use tempfile::TempDir;
 
 use crate::load::{call_ocr, run_under_load};
@@ -48,6 +51,10 @@ impl Operator {
 
     /// Starts `new_name` in the place of `name`, with an empty disk and on another IP address.
     fn start_replacement(&mut self, name: &str, new_name: &str) -> Result<()> {
+        self.start_replacement_at(name, new_name, "127.0.0.2")
+    }
+
+    fn start_replacement_at(&mut self, name: &str, new_name: &str, host: &str) -> Result<()> {
         let node = self
             .config
             .nodes
@@ -56,7 +63,7 @@ impl Operator {
             .unwrap();
         node.name = new_name.into();
         for address in [&mut node.ndn_address, &mut node.http_address] {
-            *address = address.replace("127.0.0.1", "127.0.0.2");
+            *address = address.replace("127.0.0.1", host);
         }
         std::fs::write(self.get_config_path(), self.config.to_toml()?)?;
         self.start_controller(new_name)
@@ -166,16 +173,22 @@ fn no_node_notices_controllers_that_are_replaced_under_new_names() -> Result<()>
     check_replacements(|name| format!("new-{name}"))
 }
 
-/// Replaces `controller-1` at a new address, and returns the operators of the old host and the new one.
-fn replace_controller(cluster: &LocalCluster) -> Result<(Operator, Operator)> {
-    let (old, mut new) = (Operator::new(cluster)?, Operator::new(cluster)?);
-    std::fs::write(old.get_config_path(), old.config.to_toml()?)?;
-    let state_path = (cluster.load_config()?.get_node_directory("controller-1")).join("raft-state");
-    let address = &old.config.find_node("controller-1").unwrap().ndn_address;
+/// Returns the state file of `controller-1`, once that has its address in `config`.
+fn wait_for_saved_address(config: &ClusterConfig) -> Result<PathBuf> {
+    let state_path = config.get_node_directory("controller-1").join("raft-state");
+    let address = &config.find_node("controller-1").unwrap().ndn_address;
     let entry = format!(r#""controller-1":"{address}""#);
     wait_until("the disk has the published address", TIMEOUT, || {
         Ok(String::from_utf8_lossy(&std::fs::read(&state_path)?).contains(&entry))
     })?;
+    Ok(state_path)
+}
+
+/// Replaces `controller-1` at a new address, and returns the operators of the old host and the new one.
+fn replace_controller(cluster: &LocalCluster) -> Result<(Operator, Operator)> {
+    let (old, mut new) = (Operator::new(cluster)?, Operator::new(cluster)?);
+    std::fs::write(old.get_config_path(), old.config.to_toml()?)?;
+    let state_path = wait_for_saved_address(&cluster.load_config()?)?;
     cluster.apply_fault(Kill, "controller-1")?;
     let old_disk = old.config.get_node_directory("controller-1");
     std::fs::create_dir_all(&old_disk)?;
@@ -187,6 +200,10 @@ fn replace_controller(cluster: &LocalCluster) -> Result<(Operator, Operator)> {
 
 fn assert_start_is_refused(operator: &mut Operator) -> Result<()> {
     operator.start_controller("controller-1")?;
+    assert_exit_is_refusal(operator)
+}
+
+fn assert_exit_is_refusal(operator: &mut Operator) -> Result<()> {
     let child = operator.children.last_mut().unwrap();
     let status = wait_for_value("the controller exits", TIMEOUT, || Ok(child.try_wait()?))?;
     assert_eq!(status.code(), Some(REFUSED_EXIT_CODE.into()));
@@ -203,6 +220,27 @@ fn a_replaced_controller_does_not_start_again() -> Result<()> {
     new.start_controller("controller-1")?;
     new.run_command(&["status", "--wait", "60s"])?;
     new.wait_for_address("controller-1", "127.0.0.2")
+}
+
+#[test]
+fn a_controller_that_was_paused_during_its_replacement_does_not_take_over_again() -> Result<()> {
+    let cluster = start_cluster(&["--compute-nodes", "3"])?;
+    let (_, mut paused) = replace_controller(&cluster)?;
+    wait_for_saved_address(&paused.config)?;
+    let pid = Pid::from_raw(paused.children[0].id().try_into()?);
+    kill(pid, Signal::SIGSTOP)?;
+    let mut new = Operator::new(&cluster)?;
+    new.start_replacement_at("controller-1", "controller-1", "127.0.0.3")?;
+    new.wait_for_address("controller-1", "127.0.0.3")?;
+    // A shorter pause cannot be told from an election.
+    sleep(Duration::from_secs(3));
+    kill(pid, Signal::SIGCONT)?;
+    // The leader now has only the links of the resumed controller.
+    new.kill_controllers();
+    assert_exit_is_refusal(&mut paused)?;
+    new.start_controller("controller-1")?;
+    new.run_command(&["status", "--wait", "60s"])?;
+    new.wait_for_address("controller-1", "127.0.0.3")
 }
 
 #[test]

@@ -73,11 +73,7 @@ pub async fn catch_up_with_peers(
             && *address != node.ndn_address
             && own_controllers.addresses.get(name) != Some(address)
         {
-            if own_controllers.addresses.get(name) == Some(&node.ndn_address)
-                && own_controllers.since_version < controllers.since_version
-            {
-                return Err(NameConflict::Replaced(address.clone()));
-            }
+            check_replacement(&own, &merged, node)?;
             network.0.with(|_, _, links| links.connect(name, address));
             dialed_at.get_or_insert_with(Instant::now);
             if let Some(RpcResponse::Address(address)) =
@@ -126,6 +122,26 @@ pub async fn catch_up_with_peers(
             read_timeout = MAX_READ_TIMEOUT.min(2 * read_timeout);
         }
         sleep(RETRY_INTERVAL).await;
+    }
+}
+
+/// Fails if the log of `own` has published the address of `node`, and a newer one, that of `other`,
+/// has replaced it.
+pub fn check_replacement(
+    own: &RaftState,
+    other: &RaftState,
+    node: &NodeConfig,
+) -> Result<(), NameConflict> {
+    let (earlier, later) = (get_controllers(own), get_controllers(other));
+    match later.addresses.get(&node.name) {
+        Some(address)
+            if *address != node.ndn_address
+                && earlier.addresses.get(&node.name) == Some(&node.ndn_address)
+                && earlier.since_version < later.since_version =>
+        {
+            Err(NameConflict::Replaced(address.clone()))
+        }
+        _ => Ok(()),
     }
 }
 

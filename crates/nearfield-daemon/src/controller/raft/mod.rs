@@ -15,10 +15,10 @@ use std::sync::Arc;
 use nearfield_membership::{ClusterMap, Command};
 use openraft::{Config, EmptyNode, SnapshotPolicy};
 
-pub use self::catch_up::catch_up_with_peers;
+pub use self::catch_up::{catch_up_with_peers, check_replacement};
 pub use self::compaction::compact_log;
 pub use self::endpoint::{ControllerEndpoint, Job, RaftAdapter};
-pub use self::network::Network;
+pub use self::network::{Network, RPC_TIMEOUT};
 pub use self::rpc::{Rpc, RpcRequest, RpcResponse};
 pub use self::state_file::StateFile;
 pub use self::state_machine::StateMachine;

@@ -14,7 +14,7 @@ use openraft::{AnyError, EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 use super::rpc::{RpcRequest, RpcResponse};
 use super::{ControllerEndpoint, Snapshot, SnapshotData, Types, Vote};
 
-pub(super) const RPC_TIMEOUT: Duration = Duration::from_secs(2);
+pub const RPC_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub struct Network(pub Reactor<ControllerEndpoint>);
