@@ -11,6 +11,8 @@ epochs of the other functions was rejected: it fails for the last function, and 
 
 **Cost and limits.** One probe a second to each such next hop, also while a neighbour has merely lost its own routes. The command
 still waits for the paused node's version TTL or eviction. No format changes. Routers of earlier releases keep the function.
+`restore` still fails while a router is paused, on purpose: that router must empty its cache.
 
-**Tests.** `function_removal_completes_while_a_zone_router_is_paused`, `function_is_removed_while_a_zone_router_is_paused` and
+**Tests.** `restore_removes_a_function_while_a_compute_node_is_paused`,
+`function_removal_completes_while_a_zone_router_is_paused`, `function_is_removed_while_a_zone_router_is_paused` and
 `function_is_removed_while_a_compute_node_is_paused`.

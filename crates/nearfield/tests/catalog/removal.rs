@@ -77,3 +77,19 @@ fn function_is_removed_while_a_zone_router_is_paused() -> Result<()> {
 fn function_is_removed_while_a_compute_node_is_paused() -> Result<()> {
     check_retirement_during_pause("compute-0")
 }
+
+#[test]
+fn restore_removes_a_function_while_a_compute_node_is_paused() -> Result<()> {
+    let project = Project::new("")?;
+    let mut cluster = LocalCluster::start(env!("CARGO_BIN_EXE_nearfield"), &[])?;
+    let (disks, backup) = (project.get_path("disks"), project.get_path("backup"));
+    project.deploy_model(&cluster, "1", "old")?;
+    cluster.copy_disks_to(&disks)?;
+    cluster.run_command(&["function", "retire", FUNCTION, "1", "--force"])?;
+    cluster.run_command(&["backup", &backup.to_string_lossy()])?;
+    cluster.roll_back_disks(&disks)?;
+    cluster.apply_fault(Pause, "compute-0")?;
+    cluster.run_command(&["restore", &backup.to_string_lossy()])?;
+    assert_eq!(cluster.call("edge-0", FUNCTION, "{}")?.status, 404);
+    cluster.apply_fault(Resume, "compute-0")
+}
