@@ -148,7 +148,10 @@ impl Controller {
             (Command::Update(delta), Some(leader), Some((previous_map, map))) => {
                 leader.handle_commit(now, delta, previous_map, map, &mut self.actions);
             }
-            (Command::Recover { .. }, ..) => self.handle_leadership(now, self.is_leader()),
+            (Command::Recover { map, .. }, ..) => {
+                self.verification.forget_offline_forks(map);
+                self.handle_leadership(now, self.is_leader());
+            }
             _ => self.announce_leadership(),
         }
     }

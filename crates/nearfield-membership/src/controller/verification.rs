@@ -65,6 +65,16 @@ impl Verification {
         }
     }
 
+    /// Forgets the forks that the recovery of `map` has left out. Their nodes were named as offline, and
+    /// report again if they return.
+    pub fn forget_offline_forks(&mut self, map: &ClusterMap) {
+        self.positions.retain(|_, position| {
+            position.is_none_or(|position| {
+                !map.descends_from(position) || !map.conflicts_with(position)
+            })
+        });
+    }
+
     /// Returns whether `node` may have acted on map versions that every controller has lost: it has
     /// not reported to this process, and no operator has given it up.
     pub fn may_have_newer_map(&self, node: &Node) -> bool {

@@ -48,6 +48,10 @@ impl Lineage {
         Self(vec![(version, branch)])
     }
 
+    pub fn get_first_version(&self) -> u64 {
+        self.0.first().map_or(0, |(start, _)| *start)
+    }
+
     /// Returns the branch of `version`, or `None` if the lineage starts after it.
     pub fn find_branch(&self, version: u64) -> Option<BranchId> {
         let index = self.0.partition_point(|(start, _)| *start <= version);
@@ -69,4 +73,10 @@ impl Lineage {
                 .drain(..self.0.len().saturating_sub(MAX_BRANCH_COUNT));
         }
     }
+}
+
+/// Returns whether `position` is one of `maps`, each a version with its lineage, or an ancestor of one.
+pub(super) fn precedes_any_map(position: MapPosition, maps: &[(u64, Lineage)]) -> bool {
+    (maps.iter())
+        .any(|(version, lineage)| position.version <= *version && lineage.covers_position(position))
 }

@@ -29,8 +29,8 @@ pub use deletion::{Deletion, MAX_DELETIONS_BYTES};
 pub(crate) use draft::Draft;
 pub use former_members::FormerMembers;
 pub use function::*;
-use lineage::Lineage;
 pub use lineage::{BranchId, MapPosition};
+use lineage::{Lineage, precedes_any_map};
 pub use nearfield_wire::limits::SHARD_COUNT;
 pub use node::*;
 pub(crate) use rebuild::{choose_base_map, rebuild_map};
@@ -127,6 +127,9 @@ pub struct ClusterMap {
     /// The version and the lineage of the map that each recovery has started from.
     #[serde(default, with = "trailer::self_describing_only")]
     recovery_bases: Vec<(u64, Lineage)>,
+    /// The same for the forks whose disks a recovery has merged.
+    #[serde(default, with = "trailer::self_describing_only")]
+    merged_forks: Vec<(u64, Lineage)>,
     /// By function and version: the declaration that an unconfirmed one has replaced.
     #[serde(default, with = "trailer::self_describing_only")]
     confirmed_declarations: BTreeMap<String, BTreeMap<String, String>>,
@@ -164,6 +167,7 @@ impl ClusterMap {
             holder_change_count: 0,
             former_members: Vec::new(),
             recovery_bases: Vec::new(),
+            merged_forks: Vec::new(),
             confirmed_declarations: BTreeMap::new(),
         };
         map.rebuild_shard_index();
@@ -226,9 +230,23 @@ impl ClusterMap {
     pub fn has_ancestor(&self, position: MapPosition) -> bool {
         self.descends_from(position)
             && (self.lineage.covers_position(position)
-                || (self.recovery_bases.iter()).any(|(version, lineage)| {
-                    position.version <= *version && lineage.covers_position(position)
-                }))
+                || precedes_any_map(position, &self.recovery_bases))
+    }
+
+    /// Like [`has_ancestor`](Self::has_ancestor), but also true if a recovery by a release up to 0.5.0,
+    /// which recorded no base, may have started from `position` or a later version.
+    fn may_have_ancestor(&self, position: MapPosition) -> bool {
+        let first_lineage =
+            (self.recovery_bases.first()).map_or(&self.lineage, |(_, lineage)| lineage);
+        self.has_ancestor(position)
+            || self.descends_from(position)
+                && position.version + rebuild::VERSION_GAP <= first_lineage.get_first_version()
+    }
+
+    /// Returns whether `position` is an ancestor, or on a fork that a recovery has merged.
+    fn supersedes_position(&self, position: MapPosition) -> bool {
+        self.may_have_ancestor(position)
+            || self.descends_from(position) && precedes_any_map(position, &self.merged_forks)
     }
 
     /// Returns the position of this map's earlier `version`, or `None` if that precedes the lineage.
@@ -240,10 +258,10 @@ impl ClusterMap {
         })
     }
 
-    /// Returns whether `position` is a later version of this map, or a fork of it.
+    /// Returns whether `position` is a later version of this map, or a fork that no recovery has merged.
     pub(crate) fn conflicts_with(&self, position: MapPosition) -> bool {
         position.cluster_id == self.cluster_id
-            && !self.descends_from(position)
+            && !self.supersedes_position(position)
             && Rule::CheckMapLineage.is_enforced()
     }
 

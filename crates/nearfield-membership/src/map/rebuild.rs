@@ -9,7 +9,7 @@ use crate::MapReport;
 
 /// Exceeds the number of versions that may have committed without reaching a reporting node. Ballots
 /// and routes contain version numbers, so none may be used twice.
-const VERSION_GAP: u64 = 1_000_000;
+pub(super) const VERSION_GAP: u64 = 1_000_000;
 /// The same for a node's generations.
 const GENERATION_GAP: u32 = 1_000;
 
@@ -19,7 +19,7 @@ pub(crate) fn choose_base_map(reports: &BTreeMap<String, MapReport>) -> Option<&
     maps.clone().max_by_key(|map| {
         let ancestors = maps
             .clone()
-            .filter(|other| map.descends_from(other.get_position()));
+            .filter(|other| map.supersedes_position(other.get_position()));
         (ancestors.count(), map.version)
     })
 }
@@ -32,7 +32,9 @@ pub(crate) fn rebuild_map(
 ) -> ClusterMap {
     let maps = reports.values().filter_map(|report| report.map.as_deref());
     let forks: Vec<_> = maps
-        .filter(|map| map.cluster_id == base.cluster_id && !base.descends_from(map.get_position()))
+        .filter(|map| {
+            map.cluster_id == base.cluster_id && !base.supersedes_position(map.get_position())
+        })
         .collect();
     let mut map = base.clone();
     map.version = forks
@@ -41,9 +43,16 @@ pub(crate) fn rebuild_map(
         .fold(base.version, u64::max)
         + VERSION_GAP;
     (map.recovery_bases).push((base.version, base.lineage.clone()));
+    for fork in &forks {
+        let entry = (fork.version, fork.lineage.clone());
+        if !map.merged_forks.contains(&entry) {
+            map.merged_forks.push(entry);
+        }
+    }
     map.lineage = Lineage::starting_at(map.version, branch);
     renumber_deletions(&mut map, base, &forks);
     lengthen_retentions(&mut map, base, &forks);
+    reserve_forked_versions(&mut map, &forks);
     // The nodes of a fork have seen other shard holders, whatever their counts are.
     for fork in &forks {
         map.holder_change_count = map.holder_change_count.max(fork.holder_change_count) + 2;
@@ -72,7 +81,7 @@ pub(crate) fn rebuild_map(
         let may_continue = reports.get(&node.name).is_some_and(|report| {
             let position = report.map.as_ref().map(|map| map.get_position());
             report.incarnation == Some(node.get_latest_incarnation())
-                && position.is_some_and(|position| base.descends_from(position))
+                && position.is_some_and(|position| base.may_have_ancestor(position))
         });
         if !may_continue || unsettled_nodes.contains(&node.id) {
             evict_all_incarnations(node, &forks);
@@ -83,7 +92,16 @@ pub(crate) fn rebuild_map(
 
 /// Returns whether `base` lacks the changes that `fork` made in its `version`.
 fn is_forked_version(base: &ClusterMap, fork: &ClusterMap, version: u64) -> bool {
-    (fork.find_position(version)).is_some_and(|position| !base.descends_from(position))
+    let earlier_branch = (fork.recovery_bases.iter())
+        .find(|(base_version, _)| version <= *base_version)
+        .and_then(|(_, lineage)| lineage.find_branch(version));
+    (fork.lineage.find_branch(version).or(earlier_branch)).is_some_and(|branch| {
+        !base.supersedes_position(MapPosition {
+            cluster_id: fork.cluster_id,
+            version,
+            branch,
+        })
+    })
 }
 
 /// Applies each deletion that has a time bound to the outcomes of every branch, whose map versions
@@ -114,6 +132,23 @@ fn lengthen_retentions(map: &mut ClusterMap, base: &ClusterMap, forks: &[&Cluste
                 let mut function = Function::clone(&map.functions[&former.function]);
                 function.set_version(own.with_longer_retentions(forked));
                 map.replace_function(&former.function, &Arc::new(function));
+            }
+        }
+    }
+}
+
+/// Keeps each deployed version that only a fork has as a retired one, so that its results stay valid.
+fn reserve_forked_versions(map: &mut ClusterMap, forks: &[&ClusterMap]) {
+    for (name, function) in forks.iter().flat_map(|fork| &fork.functions) {
+        for forked in &function.versions {
+            if forked.is_package()
+                && forked.state != VersionState::Staged
+                && map.find_version(name, &forked.version).is_none()
+            {
+                let mut retired = forked.clone();
+                retired.state = VersionState::Retired;
+                retired.discard_declaration();
+                Arc::make_mut(map.functions.entry(name.clone()).or_default()).set_version(retired);
             }
         }
     }

@@ -36,6 +36,7 @@ impl<T: MapContainer> MapContainer for Option<T> {
 struct Trailer {
     recovery_bases: Vec<(u64, Lineage)>,
     confirmed_declarations: BTreeMap<String, BTreeMap<String, String>>,
+    merged_forks: Vec<(u64, Lineage)>,
 }
 
 #[derive(Deserialize)]
@@ -52,6 +53,7 @@ pub fn serialize<T: MapContainer + Serialize, S: Serializer>(
     let trailers = Vec::from_iter(value.clone().list_maps().iter().map(|map| Trailer {
         recovery_bases: map.recovery_bases.clone(),
         confirmed_declarations: map.confirmed_declarations.clone(),
+        merged_forks: map.merged_forks.clone(),
     }));
     (value, trailers).serialize(serializer)
 }
@@ -64,6 +66,7 @@ pub fn deserialize<'de, T: MapContainer + Deserialize<'de>, D: Deserializer<'de>
         let map = Arc::make_mut(map);
         map.recovery_bases = trailer.recovery_bases;
         map.confirmed_declarations = trailer.confirmed_declarations;
+        map.merged_forks = trailer.merged_forks;
     }
     Ok(decoded.value)
 }

@@ -212,6 +212,105 @@ fn a_recovery_keeps_a_retention_that_only_a_fork_has_lengthened() {
 }
 
 #[test]
+fn a_recovery_reserves_a_version_that_only_a_fork_has() {
+    let mut cluster = Cluster::start(6, 3);
+    recover_from_fork(
+        &mut cluster,
+        |fork| set_retention(fork, "/f", 90),
+        |base| set_retention(base, "/g", 90),
+    );
+    let version = cluster.get_map().find_version("/f", "1").unwrap();
+    assert_eq!(
+        (version.state, version.digest, version.retention),
+        (VersionState::Retired, [1; 32], Some(seconds(90)))
+    );
+}
+
+fn has_stale_map(cluster: &Cluster) -> bool {
+    let problem = cluster.controller.find_map_problem();
+    matches!(problem, Some(MapProblem::Stale { .. }))
+}
+
+fn reconnect_host(cluster: &mut Cluster, index: usize) {
+    cluster.restart_host(index);
+    (cluster.controller).handle_peer_up(cluster.now, &index.to_string());
+    cluster.run_for(seconds(5));
+}
+
+fn copy_disks(cluster: &Cluster) -> Vec<AgentConfig> {
+    Vec::from_iter(cluster.hosts.iter().map(|host| host.config.clone()))
+}
+
+/// Gives the controller `map`, and the nodes 1 to 5 `disks`. Node 0 keeps its disk, and stays off.
+fn restore_disks(cluster: &mut Cluster, map: Option<Arc<ClusterMap>>, disks: &[AgentConfig]) {
+    cluster.stop_hosts(&[0, 1, 2, 3, 4, 5]);
+    for (index, disk) in disks.iter().enumerate().skip(1) {
+        let config = &mut cluster.hosts[index].config;
+        config.stored_map.clone_from(&disk.stored_map);
+        config.disk_label.clone_from(&disk.disk_label);
+        cluster.restart_host(index);
+    }
+    cluster.restart_controller(map);
+    cluster.run_for(seconds(5));
+}
+
+#[test]
+fn a_fork_with_a_recovery_does_not_replace_the_map_of_most_nodes() {
+    let mut cluster = Cluster::start(6, 3);
+    let (map, disks) = (copy_map(&cluster), copy_disks(&cluster));
+    activate_version(&mut cluster, "lost");
+    cluster.restart_controller(None);
+    recover_map(&mut cluster, &[]).unwrap();
+    restore_disks(&mut cluster, map, &disks);
+    activate_version(&mut cluster, "restored");
+
+    reconnect_host(&mut cluster, 0);
+    assert!(has_stale_map(&cluster));
+    recover_map(&mut cluster, &[]).unwrap();
+    restart_exited_hosts(&mut cluster);
+    cluster.run_until_healthy(seconds(5));
+    assert_eq!(cluster.get_map().get_active_versions()["/f"], "restored");
+}
+
+#[test]
+fn controllers_with_an_abandoned_recovery_do_not_replace_the_map_of_the_nodes() {
+    let mut cluster = Cluster::start(6, 3);
+    let (map, disks) = (copy_map(&cluster), copy_disks(&cluster));
+    cluster.restart_controller(None);
+    recover_map(&mut cluster, &[]).unwrap();
+    let abandoned_map = copy_map(&cluster);
+    restore_disks(&mut cluster, map, &disks);
+    activate_version(&mut cluster, "restored");
+
+    cluster.restart_controller(abandoned_map);
+    cluster.run_for(seconds(5));
+    assert!(has_stale_map(&cluster));
+    recover_map(&mut cluster, &["0".into()]).unwrap();
+    assert_eq!(cluster.get_map().get_active_versions()["/f"], "restored");
+}
+
+#[test]
+fn a_fork_that_was_offline_during_a_recovery_is_merged_by_another() {
+    let mut cluster = Cluster::start(6, 3);
+    let (map, disks) = (copy_map(&cluster), copy_disks(&cluster));
+    set_retention(&mut cluster, "/fork", 90);
+    restore_disks(&mut cluster, map, &disks);
+    reconnect_host(&mut cluster, 0);
+    assert!(has_stale_map(&cluster));
+    cluster.stop_hosts(&[0]);
+    recover_map(&mut cluster, &["0".into()]).unwrap();
+    assert_eq!(cluster.controller.find_map_problem(), None);
+    restart_exited_hosts(&mut cluster);
+
+    reconnect_host(&mut cluster, 0);
+    assert!(has_stale_map(&cluster));
+    recover_map(&mut cluster, &[]).unwrap();
+    restart_exited_hosts(&mut cluster);
+    cluster.run_until_healthy(seconds(5));
+    assert!(cluster.get_map().find_version("/fork", "1").is_some());
+}
+
+#[test]
 fn a_map_keeps_its_ancestors_after_it_has_forgotten_their_terms() {
     let mut map = Cluster::start(3, 3).get_map().clone();
     let ancestor = map.get_position();

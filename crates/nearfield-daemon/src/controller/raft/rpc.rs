@@ -94,6 +94,7 @@ mod tests {
                 map_count += 1;
                 let mut fields = json!(map);
                 fields["recovery_bases"] = json!([[map_count, fields["lineage"]]]);
+                fields["merged_forks"] = json!([[map_count + 1, fields["lineage"]]]);
                 fields["confirmed_declarations"] = json!({"/a": {"1": map_count.to_string()}});
                 let extended = serde_json::from_value(fields).unwrap();
                 assert_ne!(*map, extended);
