@@ -118,6 +118,17 @@ pub(crate) enum PeerMessage<'a> {
     /// A call has restarted the work, and may precede the fence's cutoff by this much. It requires
     /// `CALL_CUTOFFS`.
     CutoffMargin(Key, Fence, Duration),
+    /// The sender has the last attempt of a long job beside another. A node of an earlier release ignores it.
+    RerunQuery {
+        #[serde(borrow)]
+        name: VersionName<'a>,
+        key: Key,
+    },
+    /// With `is_offer`, the sender has a free slot and no such attempt.
+    RerunAnswer {
+        key: Key,
+        is_offer: bool,
+    },
 }
 
 impl<'a> PeerMessage<'a> {

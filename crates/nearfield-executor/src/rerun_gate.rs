@@ -25,6 +25,10 @@ pub(crate) struct RerunGate {
     active_key: Option<Key>,
     /// In deadline order.
     deferred: Vec<DeferredRerun>,
+    /// The unfinished long jobs that have reached their last attempt here.
+    long_keys: Vec<Key>,
+    /// The long rerun that this node has last offered to take, and until when it expects it.
+    offer: Option<(Key, Time)>,
 }
 
 impl RerunGate {
@@ -59,6 +63,24 @@ impl RerunGate {
 
     pub fn handle_job_finished(&mut self, key: Key) {
         self.active_key.take_if(|active_key| *active_key == key);
+        self.long_keys.retain(|long_key| *long_key != key);
+    }
+
+    pub fn add_long_rerun(&mut self, key: Key) {
+        self.long_keys.push(key);
+    }
+
+    pub fn iter_long_reruns(&self) -> impl Iterator<Item = Key> {
+        self.long_keys.iter().copied()
+    }
+
+    pub fn record_offer(&mut self, now: Time, key: Key) {
+        self.offer = Some((key, now + RERUN_DELAY));
+    }
+
+    pub fn find_offered_key(&self, now: Time) -> Option<Key> {
+        self.offer
+            .and_then(|(key, expires_at)| (now < expires_at).then_some(key))
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {

@@ -165,6 +165,9 @@ impl<S: Storage> Executor<S> {
             self.engine.cancel_operation(now, key);
             work.was_deferred = true;
             self.set_phase(key, Phase::Deferred(work));
+            if class == FunctionClass::Long {
+                self.spread_rerun(now, key, out);
+            }
         } else {
             let deadline = match work.is_exempt_from_deadline(now - claim_latency) {
                 true => Time::MAX,

@@ -166,6 +166,12 @@ impl<S: Storage> Executor<S> {
             PeerMessage::CutoffMargin(key, fence, margin) => {
                 (self.cancellations).record_cutoff_margin(key, fence, margin)
             }
+            PeerMessage::RerunQuery { name, key } => {
+                self.answer_rerun_query(now, face, name, key, out)
+            }
+            PeerMessage::RerunAnswer { key, is_offer } => {
+                self.handle_rerun_answer(now, face, key, is_offer, out)
+            }
             PeerMessage::PackageQuery => self.packages.send_report(face, out),
             PeerMessage::PackageReport { digests, is_stored } => {
                 self.packages.handle_report(face, &digests, is_stored)
@@ -176,7 +182,7 @@ impl<S: Storage> Executor<S> {
         }
     }
 
-    fn register_version(&mut self, name: VersionName<'_>) -> Option<usize> {
+    pub(super) fn register_version(&mut self, name: VersionName<'_>) -> Option<usize> {
         let index = self.catalog.find_installed(name.to_identity())?;
         (self.scheduler).register_function(index, self.catalog.get_installed(index));
         Some(index)

@@ -22,6 +22,7 @@ mod query_routing;
 mod queueing;
 mod redundancy;
 mod references;
+mod reruns;
 mod retirement;
 mod routers;
 mod stealing;

@@ -27,6 +27,7 @@ pub const RESTRICTED: &str = "/restricted";
 
 /// Its `max_batch_size` is 4.
 pub const BATCHED: &str = "/batched";
+pub const LONG: &str = "/long";
 
 pub const NODE_COUNT: usize = 3;
 /// Peer indexes. Lower ones are the compute nodes.

@@ -232,3 +232,56 @@ fn batch_mates_stop_claiming_while_another_function_has_their_slot() {
     cluster.advance_time(200);
     assert_eq!(cluster.hosts[0].get_statistics().short_slots.queued, 2);
 }
+
+/// Crashes `count` long requests on node 0, and returns each one's token and the node of its rerun.
+fn rerun_long_requests(count: u32, delivers_messages: bool) -> (Cluster, Vec<(u64, usize)>) {
+    let mut cluster = Cluster::with_settings(nearfield_executor::ComputeSettings {
+        long_slots: 8,
+        ..Default::default()
+    });
+    cluster.delivers_executor_messages = delivers_messages;
+    let identities =
+        (0..count).map(|number| create_json_identity(LONG, &format!(r#"{{"number": {number}}}"#)));
+    let calls =
+        Vec::from_iter(identities.map(|identity| (cluster.send_interest(0, &identity), identity)));
+    assert_eq!(cluster.hosts[0].executions.len(), count as usize);
+    for (_, identity) in &calls {
+        cluster.end_execution(0, identity, create_crash());
+    }
+    cluster.advance_time(500);
+    let reruns = Vec::from_iter(calls.iter().map(|(token, identity)| {
+        let (node_index, attempt) = find_last_attempt(&cluster, identity);
+        assert_eq!(attempt, 2);
+        cluster.end_execution(
+            node_index,
+            identity,
+            ExecutionResult::Result("answer".into()),
+        );
+        (*token, node_index)
+    }));
+    (cluster, reruns)
+}
+
+#[test]
+fn last_attempts_of_long_requests_run_on_different_nodes_while_there_are_enough() {
+    for (count, delivers_messages, expected) in [
+        (1, true, &[0][..]),
+        (3, true, &[0, 1, 2]),
+        (5, true, &[0, 0, 0, 1, 2]),
+        (3, false, &[0, 0, 0]),
+    ] {
+        let (mut cluster, reruns) = rerun_long_requests(count, delivers_messages);
+        let mut node_indexes = Vec::from_iter(reruns.iter().map(|(_, index)| *index));
+        node_indexes.sort_unstable();
+        assert_eq!(node_indexes, expected);
+        cluster.advance_time(100);
+        for (token, _) in reruns {
+            assert_eq!(
+                cluster.get_reply(token),
+                Some(Reply::Result(b"answer".into()))
+            );
+        }
+        assert_eq!(cluster.count_executions(), 2 * count as usize);
+        cluster.assert_idle();
+    }
+}

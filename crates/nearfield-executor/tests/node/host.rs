@@ -6,7 +6,7 @@ use std::sync::Arc;
 use nearfield_executor::{
     Action, ComputeConfig, ComputeNode, ComputeSettings, Execution, Statistics, Task,
 };
-use nearfield_membership::function::{FunctionConfig, FunctionKind};
+use nearfield_membership::function::{FunctionClass, FunctionConfig, FunctionKind};
 use nearfield_membership::{ClusterMap, ControlMessage, Launch, NodeDescriptor, Step};
 use nearfield_replication::MemoryStorage;
 use nearfield_wire::harness::{Input, Network};
@@ -18,7 +18,7 @@ use nearfield_wire::transfer::serve_range;
 use nearfield_wire::*;
 
 use crate::cluster::{
-    BATCHED, CONTROLLER, NODE_COUNT, PLAIN, RESTRICTED, ROUTER, WITH_BLOBS, get_name,
+    BATCHED, CONTROLLER, LONG, NODE_COUNT, PLAIN, RESTRICTED, ROUTER, WITH_BLOBS, get_name,
 };
 
 #[derive(Clone, Debug, PartialEq)]
@@ -87,6 +87,10 @@ pub fn list_functions() -> Vec<FunctionConfig> {
         FunctionConfig {
             max_batch_size: 4,
             ..declare(BATCHED)
+        },
+        FunctionConfig {
+            class: FunctionClass::Long,
+            ..declare(LONG)
         },
     ]
 }
