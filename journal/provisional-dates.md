@@ -16,6 +16,12 @@ That was the obstacle to correcting dates afterwards.
 **Alternatives.** A mark without the lag is simpler, but a lone clock that was right would then lengthen retention by the other
 host's downtime. A field in the map would be lost by controllers of 0.5.0, so a mark is a deletion that selects nothing.
 
+**Regressions.** An independent tester (a model) found two, with correct clocks. An unconfirmed result had the age 0 before its mark, so
+routers cached it for a whole retention from each read; its age now counts from the provisional date. And a restored deletion missed
+results whose mark had no lag; deletions now use the provisional date unless the lag is known. So a deletion by age can still select
+too much if a lone clock was slow and its executor has restarted. `reported_age_counts_before_the_time_mark` and
+`deletion_by_age_uses_the_provisional_date_if_its_lag_is_unknown` fail without these fixes.
+
 **Still open.** An outcome can count as younger than it is, by at most the time for which the cluster time was open.
 
 - While two clocks disagree, no fix is possible. Take "A is a day ahead" and "B is a day behind", and let the nodes restart, which

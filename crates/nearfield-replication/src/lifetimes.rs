@@ -163,12 +163,14 @@ impl Lifetimes {
             let expiry = self.find_earliest_expiry(identity, self.get_stamp(record));
             return self.may_be_due_elsewhere(expiry);
         }
-        // Other replicas may have a mark. The provisional date shows the outcome's age only as long as
-        // the clocks that gave it have not been corrected.
+        // Other replicas may have a mark.
         let expiry = self.find_earliest_expiry(identity, stamp);
-        let is_corrected =
-            self.provisional_date.is_none() || stamp.saved_at > self.get_latest_seconds();
-        self.may_be_due_elsewhere(expiry) || expiry.is_some() && is_corrected
+        self.may_be_due_elsewhere(expiry) || expiry.is_some() && self.may_be_corrected(stamp)
+    }
+
+    /// A provisional date shows an outcome's age only until the clocks that gave it are corrected.
+    fn may_be_corrected(&self, stamp: Stamp) -> bool {
+        self.provisional_date.is_none() || stamp.saved_at > self.get_latest_seconds()
     }
 
     /// Returns the expiry of a result under the shortest retention that it has ever had.
@@ -188,7 +190,11 @@ impl Lifetimes {
 
     /// Returns the highest age in seconds that `record` can have by any replica's clock.
     pub fn compute_age(&self, record: &OutcomeRecord) -> Option<u32> {
-        let stamp = self.get_stamp(record);
+        let stamp = match record.header.stamp {
+            stamp if !self.awaits_time_mark(stamp) => self.get_stamp(record),
+            stamp if self.may_be_corrected(stamp) => return Some(u32::MAX),
+            stamp => stamp,
+        };
         let Some((saved_at, now)) = stamp.saved_at.zip(self.get_latest_seconds()) else {
             // An outcome of release 0.3.0 expires regardless of the current retention.
             return stamp.expires_at.map(|_| u32::MAX);

@@ -85,7 +85,21 @@ pub(crate) enum ProvisionalDate {
 }
 
 impl Stamp {
-    /// Returns the stamp that retentions and deletions apply to, given the time marks in `deletions`.
+    /// Returns the Unix second by which deletions select the outcome. An unconfirmed date stands unless
+    /// its lag is known, since a later one would hide the outcome although no clock was wrong.
+    pub fn get_selection_time(self, deletions: &[Deletion]) -> Option<u64> {
+        let corrected = self.apply_time_mark(deletions).saved_at;
+        let has_known_lag = || {
+            TimeMark::find(deletions, self.map_version)
+                .is_some_and(|mark| mark.max_lag_seconds < u64::MAX)
+        };
+        match self.provisional_date {
+            Some(_) if !has_known_lag() => corrected.min(self.saved_at),
+            _ => corrected,
+        }
+    }
+
+    /// Returns the stamp that retentions apply to, given the time marks in `deletions`.
     /// An unconfirmed date without a mark is later than any time.
     pub fn apply_time_mark(self, deletions: &[Deletion]) -> Self {
         let Some((provisional_date, saved_at)) = self.provisional_date.zip(self.saved_at) else {
@@ -278,7 +292,8 @@ impl OutcomeRecord {
 
     /// Returns whether any of `deletions`, which are ordered by number, applies to this record.
     pub fn is_deleted_by(&self, deletions: &[Deletion]) -> bool {
-        let stamp = self.header.stamp.apply_time_mark(deletions);
+        let stamp = self.header.stamp;
+        let saved_at = stamp.get_selection_time(deletions);
         let (identity, params_sha256) = (self.identity.as_ref(), std::cell::OnceCell::new());
         let class = Some(match self.header.kind {
             OutcomeKind::Result => OutcomeClass::Results,
@@ -289,12 +304,7 @@ impl OutcomeRecord {
             .rev()
             .take_while(|deletion| deletion.number > stamp.map_version)
             .any(|deletion| {
-                (deletion.selector).matches_with_digest(
-                    identity,
-                    class,
-                    stamp.saved_at,
-                    &params_sha256,
-                )
+                (deletion.selector).matches_with_digest(identity, class, saved_at, &params_sha256)
             })
     }
 

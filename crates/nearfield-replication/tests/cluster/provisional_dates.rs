@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use nearfield_membership::Operation;
 use nearfield_replication::{Event, Settings, Table};
+use nearfield_wire::Selector;
 
 use crate::harness::{Call, Cluster};
 use crate::node::Node;
@@ -170,6 +172,40 @@ fn cluster_whose_clocks_agree_adds_no_time_mark() {
     }
     run_for_seconds(&mut cluster, 5);
     assert_eq!(cluster.get_map().get_deletions(), []);
+}
+
+/// Routers cache a result until its age reaches the retention.
+#[test]
+fn reported_age_counts_before_the_time_mark() {
+    let mut cluster = save_on_only_host(0);
+    run_for_seconds(&mut cluster, 35);
+    let Event::Saved { age_seconds, .. } = cluster.run_call(Call::Lookup, 0, 0) else {
+        panic!("the result is missing");
+    };
+    assert!(matches!(age_seconds, Some(35..50)), "{age_seconds:?}");
+}
+
+/// The executor restarts, so the mark has no lag, as when copies of the disks are put back.
+#[test]
+fn deletion_by_age_uses_the_provisional_date_if_its_lag_is_unknown() {
+    let mut cluster = save_on_only_host(0);
+    run_for_seconds(&mut cluster, 5);
+    let saved_before = Some(1_800_000_000 + cluster.now.as_millis() / 1000);
+    (0..2).for_each(|node| cluster.kill_node(node));
+    run_for_seconds(&mut cluster, 10);
+    (0..3).for_each(|node| cluster.start_node(node));
+    run_for_seconds(&mut cluster, 10);
+    assert!(is_saved(&mut cluster, 0));
+    let operation = Operation::RestoreDeletion {
+        selector: Selector {
+            saved_before,
+            ..Selector::new("/ocr".parse().unwrap())
+        },
+        map_version: cluster.get_map().get_version(),
+    };
+    cluster.submit_operation(operation).unwrap();
+    run_for_seconds(&mut cluster, 1);
+    assert!(!is_saved(&mut cluster, 0));
 }
 
 mod known_issues {
