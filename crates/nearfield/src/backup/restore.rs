@@ -9,12 +9,12 @@ use futures_util::future::join_all;
 use nearfield_daemon::cancelled_jobs::CancelledJobs;
 use nearfield_daemon::config::{ClusterArguments, ClusterConfig};
 use nearfield_daemon::controller::{ControllerClient, LogEntry, RestoreLog};
-use nearfield_transport::security::{CredentialsDirectory, RevocationList};
+use nearfield_transport::security::{Access, CredentialsDirectory, RevocationList, Rights};
 use nearfield_transport::{AdminClient, AdminError};
 use nearfield_wire::Role;
 use nearfield_worker::package::ChunkLocation;
 
-use super::archive::{Index, read_archive};
+use super::archive::{Files, Index, read_archive};
 use super::local_files::{
     check_replaceable, complete_log, copy_restore_history, rename_credentials,
     restore_cluster_file, restore_revocation_files, write_missing_files,
@@ -23,6 +23,10 @@ use crate::revocations::{fetch_revocations, send_revocations};
 
 const START_INSTRUCTION: &str = "The cluster is not running, so its functions and deletions are not restored yet.\n\
     Start it with these files (`nearfield init` and `bootstrap`, or `nearfield up`), and repeat this command.";
+
+const TEMPORARY_CERTIFICATE_NAME: &str = "nearfield-restore";
+/// Allows for a difference between this machine's clock and the controllers'.
+const TEMPORARY_CERTIFICATE_LIFETIME: Duration = Duration::from_secs(3600);
 
 struct Restoration<'a> {
     index: Index,
@@ -101,7 +105,11 @@ impl Restoration<'_> {
                 // The log may revoke the certificate that the next request would present.
                 restore_revocation_files(&directory, &self.log_entries, &[])?;
                 // The nodes may know revocations whose log is lost. They need not be running yet.
-                let node_revocations = fetch_revocations(&self.config).await.unwrap_or_default();
+                let node_revocations = match fetch_revocations(&self.config).await {
+                    Ok(revocations) => revocations,
+                    Err(_) => (self.fetch_revocations_without_admin_certificate(path).await)
+                        .unwrap_or_default(),
+                };
                 revocations = Some(self.record_revocations(&directory, &node_revocations)?);
             }
         }
@@ -136,6 +144,30 @@ impl Restoration<'_> {
             );
         }
         Ok(())
+    }
+
+    /// Presents a temporary certificate, since the nodes may have revoked the one in the credentials
+    /// directory at `path`.
+    async fn fetch_revocations_without_admin_certificate(
+        &self,
+        path: &Path,
+    ) -> anyhow::Result<Vec<String>> {
+        let credentials = CredentialsDirectory::new(path);
+        let grant = credentials.load_token_issuer()?.create_grant(
+            TEMPORARY_CERTIFICATE_NAME,
+            Access::Admin,
+            Rights::default(),
+            Some(TEMPORARY_CERTIFICATE_LIFETIME),
+        )?;
+        let files = Files::from([
+            ("authority.pem".into(), credentials.read_authority()?),
+            ("admin.pem".into(), credentials.issue_certificate(&grant)?),
+        ]);
+        let directory = tempfile::tempdir_in(path)?;
+        write_missing_files(directory.path(), &files)?;
+        let mut config = self.config.clone();
+        config.credentials = Some(directory.path().into());
+        fetch_revocations(&config).await
     }
 
     /// Returns whether a controller has a certificate of the backup's authority. `path` is the current

@@ -155,3 +155,17 @@ fn revoke_reports_a_misspelled_name_in_a_restored_directory() -> Result<()> {
     assert_eq!(list_statuses(&cluster, &tokens)?, [401, 200, 200, 401]);
     Ok(())
 }
+
+#[test]
+fn restore_replaces_an_admin_certificate_that_only_the_nodes_know_as_revoked() -> Result<()> {
+    let (cluster, directory) = (SecureCluster::start(&[])?, TempDir::new()?);
+    let (local, backup) = (&cluster.local, directory.path().join("backup"));
+    let credentials = local.get_directory().join("credentials");
+    local.run_command(&["backup", &backup.to_string_lossy()])?;
+    let issue = ["credentials", "issue", "alice", "--admin", "--certificate"];
+    fs::write(credentials.join("admin.pem"), local.run_command(&issue)?)?;
+    local.run_command(&["credentials", "revoke", "nearfield-admin"])?;
+    fs::remove_dir_all(&credentials)?;
+    local.run_command(&["restore", &backup.to_string_lossy()])?;
+    local.run_command(&["status", "--wait", "1m"]).map(drop)
+}
