@@ -434,3 +434,74 @@ fn a_restore_keeps_the_relocation_of_a_version_that_the_cluster_has() -> Result<
     assert_answers(&cluster, 0..3, "1", "old\n");
     Ok(())
 }
+
+#[test]
+fn installed_code_that_a_new_cluster_has_activated_does_not_supersede_the_backup() -> Result<()> {
+    let project = Project::new(WORKER_KEYS)?;
+    let cluster = project.start_cluster()?;
+    let package = Project::new("")?;
+    package.deploy_model(&cluster, "2", "second")?;
+    cluster.run_command(&["function", "activate", FUNCTION, "2"])?;
+    let backup = create_backup(&project, &cluster)?;
+
+    // The new cluster derives a version that the backup lacks, as another release may for the same files.
+    let installed = Project::new(WORKER_KEYS)?;
+    installed.write_file("unused.txt", "")?;
+    let path = installed.get_path("functions.toml");
+    let arguments = ["--compute-nodes", "3", "--zone-routers", "1", "--functions"];
+    let new_cluster =
+        cluster.start_beside(&[&arguments[..], &[&path.to_string_lossy()]].concat())?;
+    let installed_version = call_model(&new_cluster, 0)?.0;
+    new_cluster.run_command(&["restore", &backup])?;
+    assert_answers(&new_cluster, 0..3, "2", "second");
+
+    new_cluster.run_command(&["function", "activate", FUNCTION, &installed_version])?;
+    new_cluster.run_command(&["restore", &backup])?;
+    assert_answers(&new_cluster, 0..3, &installed_version, "old");
+    Ok(())
+}
+
+#[test]
+fn a_newer_active_version_does_not_prevent_the_retirements_of_the_backup() -> Result<()> {
+    let (project, mut cluster) = (Project::new(WORKER_KEYS)?, start_cluster(&[])?);
+    project.deploy_model(&cluster, "1", "first")?;
+    cluster.copy_disks_to(&project.get_path("disks"))?;
+    project.deploy_model(&cluster, "2", "second")?;
+    cluster.run_command(&["function", "activate", FUNCTION, "2"])?;
+    cluster.run_command(&["function", "retire", FUNCTION, "1"])?;
+    let backup = create_backup(&project, &cluster)?;
+    cluster.roll_back_disks(&project.get_path("disks"))?;
+    project.deploy_model(&cluster, "3", "third")?;
+    cluster.run_command(&["function", "activate", FUNCTION, "3"])?;
+    cluster.run_command(&["restore", &backup])?;
+    let expected = json!([
+        ["1", "retired", 0],
+        ["3", "active", 1_000_000],
+        ["2", "standby", 0]
+    ]);
+    assert_eq!(list_states(&cluster)?, expected);
+    Ok(())
+}
+
+#[test]
+fn restore_publishes_every_version_before_it_waits_for_a_stopped_router() -> Result<()> {
+    let (project, mut cluster) = (Project::new(WORKER_KEYS)?, start_cluster(&[])?);
+    project.deploy_model(&cluster, "1", "first")?;
+    cluster.copy_disks_to(&project.get_path("disks"))?;
+    project.deploy_model(&cluster, "2", "second")?;
+    project.deploy_model(&cluster, "3", "third")?;
+    let backup = create_backup(&project, &cluster)?;
+    cluster.roll_back_disks(&project.get_path("disks"))?;
+    cluster.apply_fault(Kill, "edge-0")?;
+    let file = fs::File::create(project.get_path("output"))?;
+    let mut command = cluster.build_command(&["restore", &backup]);
+    let status = command.stdout(file.try_clone()?).stderr(file).status()?;
+    let output = fs::read_to_string(project.get_path("output"))?;
+    let (_, rest) = output.split_once("\nwaiting for 1 nodes").expect(&output);
+    assert!(
+        status.success() && !rest.contains("is restored"),
+        "{output}"
+    );
+    assert_eq!(list_versions(&cluster)?.len(), 3);
+    Ok(())
+}

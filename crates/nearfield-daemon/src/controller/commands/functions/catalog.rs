@@ -1,5 +1,6 @@
 //! The functions of a cluster as a backup holds them, and their restoration.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use anstream::println;
@@ -77,6 +78,7 @@ struct FunctionRestoration<'a> {
     backup: BackupPosition,
     /// The earlier restorations of the backup that `map` descends from.
     records: &'a [RestoreRecord],
+    has_deployed_version: Cell<bool>,
 }
 
 impl ControllerClient {
@@ -108,6 +110,7 @@ impl ControllerClient {
                 map,
                 backup,
                 records,
+                has_deployed_version: Cell::new(false),
             };
             restoration.restore_function().await
         });
@@ -131,14 +134,27 @@ impl FunctionRestoration<'_> {
             })
     }
 
+    /// Returns whether the active version was chosen after the backup. A version is never removed, so
+    /// one that the backup lacks is later. But the nodes of a new cluster activate their installed code
+    /// by themselves, and may derive another version for it than an earlier release did.
+    fn has_newer_active_version(&self) -> bool {
+        let is_new =
+            |version: &&FunctionVersion| self.saved.find_version(&version.version).is_none();
+        let Some(active) = self.map.find_active_version(self.name).filter(is_new) else {
+            return false;
+        };
+        let mut versions = self.map.get_functions()[self.name].versions.iter();
+        let is_default = !active.is_package()
+            && self.map.get_cluster_id() != self.backup.map_position.cluster_id
+            && versions.find(is_new) == Some(active);
+        !is_default || self.saved_active_version.is_none()
+    }
+
     async fn restore_function(&self) -> anyhow::Result<()> {
         let mut results = Vec::new();
         for saved in &self.saved.versions {
             results.push((saved, self.restore_version(saved).await));
         }
-        // A version is never removed, so one that the backup lacks was deployed after it.
-        let has_newer_version = (self.map.find_active_version(self.name))
-            .is_some_and(|active| self.saved.find_version(&active.version).is_none());
         // An activation ends the canary, and must precede the retirement of its predecessor. A
         // deactivation names a retired version.
         results.sort_by_key(|(saved, _)| {
@@ -147,16 +163,29 @@ impl FunctionRestoration<'_> {
                 saved.state != VersionState::Retired,
             )
         });
-        let mut traffic = Traffic::from_map(self.map, self.name);
-        for (saved, result) in &mut results {
-            if result.is_ok() && !has_newer_version && !self.is_map_newer(saved) {
-                *result = self.restore_traffic(saved, &mut traffic).await;
+        let restore_traffic = async {
+            let mut traffic = Traffic::from_map(self.map, self.name);
+            for (saved, result) in &mut results {
+                let is_superseded = self.is_map_newer(saved)
+                    || saved.state != VersionState::Retired && self.has_newer_active_version();
+                if result.is_ok() && !is_superseded {
+                    *result = self.restore_traffic(saved, &mut traffic).await;
+                }
             }
-        }
+        };
+        // Each wait takes 10 s while an edge router is stopped, so all deployments share one.
+        let wait_for_routers = async {
+            match self.has_deployed_version.get() {
+                true => self.client.wait_for_propagation(&self.parsed_name).await,
+                false => Ok(()),
+            }
+        };
+        let ((), propagation_result) = tokio::join!(restore_traffic, wait_for_routers);
+        let propagation_result = propagation_result.with_context(|| self.name.to_owned());
         let record_result = self.record_results(&results).await;
         let results = (results.into_iter())
             .map(|(saved, result)| result.with_context(|| describe_version(self.name, saved)));
-        combine_errors(results.chain([record_result]).collect())
+        combine_errors(results.chain([propagation_result, record_result]).collect())
     }
 
     /// Records the versions that a repetition must leave as it finds them.
@@ -233,6 +262,7 @@ impl FunctionRestoration<'_> {
                 .client
                 .deploy_saved_version(name, previous, target, manifest, chunks))
             .await?;
+            self.has_deployed_version.set(true);
         } else if is_unchanged {
             return Ok(());
         } else {

@@ -263,7 +263,7 @@ impl ControllerClient {
     }
 
     /// Deploys `version` of the function `name` from a backup in place of the entry `previous`, and
-    /// moves no traffic.
+    /// moves no traffic. It does not wait for the routers.
     pub(super) async fn deploy_saved_version(
         &self,
         name: &FunctionName,
@@ -282,8 +282,7 @@ impl ControllerClient {
         );
         self.stage_or_revert_versions(&map, &[&deployment]).await?;
         self.commit_publication(&deployment).await?;
-        self.confirm_settings(&deployment).await?;
-        self.wait_for_propagation(name).await
+        self.confirm_settings(&deployment).await
     }
 
     async fn commit_publication(&self, deployment: &Deployment) -> anyhow::Result<ClusterMap> {
