@@ -13,6 +13,8 @@ compute nodes down.
 - **The false outage.** Only the node of a successful run remembered it. The edge router's record of that run now counts too.
   It still occurred if both restarted, or if the success was a submitted job. So a node's start, and the last heartbeat of
   one that is down, now count as a possible success. A real outage then needs three new failed runs or ten calls.
+  A reviewing tester (a model) found that a running node with an unreachable HTTP port then hid every failed run, so a node
+  counts as down only once the leader has lost its link, or its heartbeats for 3 s.
 - **Most nodes down.** The controllers evict no node then, so the map shows every shard as available. The overview now also
   counts shards by the replicas that answer its poll. That left the metric `unavailable_shards` and its alert at 0, so the
   leader now also counts a silent majority as lost. A leader that is cut off from serving nodes raises the alert too.

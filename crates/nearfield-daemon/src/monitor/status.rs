@@ -148,6 +148,6 @@ pub struct ControllerStatus {
     pub stand_ins: BTreeSet<String>,
     /// Describes each serving version whose `calls` names a function without an active version.
     pub missing_callees: Vec<String>,
-    /// On the leader, the time since each compute node last reported a valid lease.
+    /// On the leader, the time since each silent compute node last reported a valid lease.
     pub downtimes_ms: BTreeMap<String, u64>,
 }

@@ -295,14 +295,14 @@ impl Controller {
         }
     }
 
-    /// Returns how long ago the node `id` last reported a valid lease, or `None` on a follower.
+    /// Returns how long ago the node `id` last reported a valid lease. It is `None` on a follower, and
+    /// while the node is connected and sends heartbeats.
     pub fn get_downtime(&self, now: Time, id: NodeId) -> Option<Duration> {
-        Some(
-            self.leader
-                .as_ref()?
-                .get_observations()
-                .get_downtime(now, id),
-        )
+        let observations = self.leader.as_ref()?.get_observations();
+        let node = self.map.as_ref()?.get_node(id)?;
+        let is_running = self.peers.contains(&node.name)
+            && observations.is_responsive(now, node.get_latest_incarnation());
+        (!is_running).then(|| observations.get_downtime(now, id))
     }
 
     /// Returns why this controller would not act on its map. A follower's map may merely lag.

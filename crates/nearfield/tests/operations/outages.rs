@@ -391,3 +391,23 @@ fn removing_the_stand_ins_leaves_no_outage() {
         cluster.run_command(&["status", "--wait=1m"]).map(drop)
     });
 }
+
+#[test]
+fn running_node_whose_status_is_unreachable_hides_no_failed_runs() {
+    run_with_program("false", |cluster| {
+        fail_runs_on_two_nodes(cluster)?;
+        // The node keeps its address, but commands now dial a listener that never answers.
+        let listener = std::net::TcpListener::bind("127.0.0.1:0")?;
+        let config = cluster.load_config()?;
+        let node = config.find_node(COMPUTE_NODES[0]).context("no node")?;
+        let path = cluster.get_directory().join("cluster.toml");
+        let text = fs::read_to_string(&path)?;
+        fs::write(
+            path,
+            text.replace(&node.http_address, &listener.local_addr()?.to_string()),
+        )?;
+        wait_until("the failed runs are an outage", TIMEOUT, || {
+            Ok(has_outage(&get_overview(cluster)?, "the last 3 runs"))
+        })
+    });
+}
