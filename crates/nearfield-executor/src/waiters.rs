@@ -289,7 +289,7 @@ impl Waiters {
     pub fn add_submission(&mut self, description: &Description) {
         let rank = Rank {
             priority: description.priority,
-            is_child: false,
+            is_child: description.depth > 0,
         };
         self.detached_flow = Some(Flow {
             rank,

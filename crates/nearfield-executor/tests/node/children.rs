@@ -1,6 +1,6 @@
 //! Parents that fill a node's slots never keep the children that they wait for from running.
 
-use nearfield_wire::{Identity, InterestFlags, Priority};
+use nearfield_wire::*;
 
 use crate::cluster::*;
 
@@ -98,4 +98,33 @@ fn child_runs_although_it_merges_with_a_job_that_another_node_has_queued() {
     send_child_call(&mut cluster, &child);
     cluster.advance_time(10);
     assert_eq!(cluster.hosts[1].executions.last().unwrap().identity, child);
+}
+
+#[test]
+fn submitted_child_that_restarts_from_its_copy_takes_a_child_slot() {
+    let mut cluster = Cluster::with_slots(1);
+    for index in 0..NODE_COUNT {
+        let parent = create_json_identity(WITH_BLOBS, &format!(r#"{{"n":{index}}}"#));
+        cluster.send_call(index, &parent, Call::new());
+    }
+    let child = create_plain_identity(1);
+    let interest = OutgoingInterest {
+        token: &u64::MAX.to_be_bytes(),
+        flags: InterestFlags::MAY_QUEUE | InterestFlags::CHILD,
+        options: InterestOptions {
+            method: Method::Submit,
+            depth: 1,
+            ..InterestOptions::default()
+        },
+        identity: child.as_ref(),
+        digest: &compute_parameters_digest(child.as_ref().params),
+        lifetime_ms: Some(4000),
+    };
+    cluster.hosts[0].push_frame(ROUTER, |buffer| interest.encode(buffer));
+    cluster.advance_time(100);
+    assert_eq!(cluster.count_executions(), NODE_COUNT + 1);
+    let failure = ExecutionResult::Transient("the database is down".into());
+    cluster.end_execution(0, &child, failure);
+    cluster.advance_time(5000);
+    assert_eq!(cluster.count_executions(), NODE_COUNT + 2);
 }
