@@ -17,15 +17,21 @@ pub struct RetirementLease {
     pub version: String,
     /// Zero releases the lease.
     pub duration_ms: u32,
+    /// Also asks for the pending requests whose bindings name the version.
+    #[serde(default)]
+    pub lists_callers: bool,
 }
 
 impl RetirementLease {
     fn covers_identity(&self, identity: &Identity) -> bool {
-        let identity = identity.as_ref();
-        strip_binding(identity.version) == self.version.as_bytes()
-            && format_name(identity.function) == self.function
-            || list_callees(&String::from_utf8_lossy(identity.version))
-                .any(|callee| callee == (&self.function, &self.version))
+        strip_binding(identity.as_ref().version) == self.version.as_bytes()
+            && format_name(identity.as_ref().function) == self.function
+            || self.is_callee_of(identity)
+    }
+
+    fn is_callee_of(&self, identity: &Identity) -> bool {
+        list_callees(&String::from_utf8_lossy(identity.as_ref().version))
+            .any(|callee| callee == (&self.function, &self.version))
     }
 }
 
@@ -48,11 +54,16 @@ impl<S: Storage> Executor<S> {
         });
     }
 
-    /// Returns the keys of this node's submissions that run or call the version of `lease`.
+    /// Returns the keys of this node's submissions that run or call the version of `lease`, and of
+    /// the requests that it asks for.
     pub fn set_retirement_lease(&mut self, now: Time, lease: RetirementLease) -> Vec<Key> {
         let submissions = (self.submissions.iter_submissions())
             .filter(|submission| lease.covers_identity(&submission.description.identity));
-        let keys = submissions.map(|submission| submission.key).collect();
+        let callers = (self.jobs.iter_jobs())
+            .filter(|(_, job)| lease.lists_callers && lease.is_callee_of(&job.identity));
+        let keys = (submissions.map(|submission| submission.key))
+            .chain(callers.map(|(key, _)| key))
+            .collect();
         (self.retirement_leases)
             .retain(|held| held.lease.command_id != lease.command_id && now < held.expiry);
         let expiry = now + Duration::from_millis(lease.duration_ms.into());

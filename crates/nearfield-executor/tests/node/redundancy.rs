@@ -412,6 +412,7 @@ fn no_job_is_accepted_during_a_retirement_lease() {
             function: PLAIN.into(),
             version: "1".into(),
             duration_ms: 1000,
+            lists_callers: false,
         };
         let executor = host.node.get_executor_mut().unwrap();
         let keys = executor.set_retirement_lease(cluster.now, lease);

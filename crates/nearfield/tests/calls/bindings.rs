@@ -1,6 +1,7 @@
 //! A version covers the functions that it calls.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 use std::{fs, thread};
 
 use anyhow::Result;
@@ -147,6 +148,39 @@ fn a_run_and_its_rerun_keep_their_binding_across_an_activation() -> Result<()> {
     })?;
     assert_eq!(result, ("1,/child@1".into(), "one".into()));
     assert_eq!(project.count_lines("nodes"), 2);
+    Ok(())
+}
+
+#[test]
+fn the_retirement_of_a_callee_waits_for_the_running_and_queued_callers() -> Result<()> {
+    let project = &start_with_children(&[])?;
+    let script = format!("echo >> $SHARED/runs\nwait_for_file released\n{CALL_CHILD}");
+    let keys = format!("{CALLS_CHILD}\nconcurrency = 1\nnodes = ['compute-0']");
+    project.deploy_program("/parent", "1", &keys, &script)?;
+    thread::scope(|scope| {
+        let calls = [r#"{"n":1}"#, r#"{"n":2}"#].map(|params| {
+            scope.spawn(move || project.get_result("call/parent?version=1,/child@1", params))
+        });
+        wait_until("the run", TIMEOUT, || Ok(project.count_lines("runs") == 1))?;
+        for params in [r#"{"n":1}"#, r#"{"n":2}"#] {
+            wait_until("the call is pending", TIMEOUT, || {
+                Ok(project.send_request("lookup/parent", params)?.status == 202)
+            })?;
+        }
+        project.run_command("function activate /child 2")?;
+        let retirement = scope.spawn(|| project.run_command("function retire /child 1"));
+        // A command that does not wait has committed by then.
+        let _ = wait_until("the retirement", Duration::from_secs(3), || {
+            Ok(retirement.is_finished())
+        });
+        fs::write(project.get_shared_path("released"), "")?;
+        for call in calls {
+            assert_eq!(call.join().unwrap()?.1, "one");
+        }
+        retirement.join().unwrap()
+    })?;
+    let reply = project.send_request("call/child?version=1", r#"{"n":3}"#)?;
+    assert_failure(&reply, "unknown-function", "");
     Ok(())
 }
 

@@ -172,6 +172,7 @@ impl ControllerClient {
             },
         };
         if checks_jobs {
+            self.wait_for_callers(&function, version).await?;
             self.retire_without_jobs(&function, version, change).await?;
         } else {
             self.change_function(&function, change).await?;

@@ -1,4 +1,4 @@
-//! Keeps the retirement of a version from ending accepted jobs.
+//! Keeps the retirement of a version from ending accepted jobs, or failing pending calls.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -61,6 +61,47 @@ impl ControllerClient {
             .await
     }
 
+    /// Waits for the requests that are pending now and may call `version` of `function`. Later ones
+    /// are bound to it only if they name it, and could delay the command for ever.
+    pub(super) async fn wait_for_callers(
+        &self,
+        function: &str,
+        version: &str,
+    ) -> anyhow::Result<()> {
+        let lease = RetirementLease {
+            lists_callers: true,
+            ..create_lease(function, version, Duration::ZERO)
+        };
+        let (mut callers, mut answered_at) = (None::<BTreeSet<String>>, Instant::now());
+        loop {
+            let progress = match self.send_lease(&self.read_map().await?, &lease).await {
+                Ok(keys) => {
+                    answered_at = Instant::now();
+                    let callers = callers.get_or_insert_with(|| keys.clone());
+                    callers.retain(|key| keys.contains(key));
+                    if callers.is_empty() {
+                        return Ok(());
+                    }
+                    format!(
+                        "waiting for {} requests that call version {version:?} of {function}",
+                        callers.len()
+                    )
+                }
+                Err(error) => {
+                    let problem = format!(
+                        "cannot count the requests that call version {version:?} of {function}: {error:#}"
+                    );
+                    ensure!(
+                        answered_at.elapsed() < NODE_TIMEOUT,
+                        "{problem}; repeat the command"
+                    );
+                    problem
+                }
+            };
+            self.report_and_wait(progress).await;
+        }
+    }
+
     async fn check_jobs(&self, lease: &RetirementLease) -> anyhow::Result<()> {
         let RetirementLease {
             function, version, ..
@@ -68,10 +109,11 @@ impl ControllerClient {
         let start = Instant::now();
         loop {
             let (problem, timeout) = match self.send_lease(&self.read_map().await?, lease).await {
-                Ok(0) => return Ok(()),
-                Ok(count) => (
+                Ok(keys) if keys.is_empty() => return Ok(()),
+                Ok(keys) => (
                     format!(
-                        "{count} accepted jobs that need version {version:?} of {function} have neither finished nor been cancelled"
+                        "{} accepted jobs that need version {version:?} of {function} have neither finished nor been cancelled",
+                        keys.len()
                     ),
                     JOB_END_TIMEOUT,
                 ),
@@ -90,8 +132,12 @@ impl ControllerClient {
         }
     }
 
-    /// Sends `lease` to each live compute node, and returns the number of jobs that it covers.
-    async fn send_lease(&self, map: &ClusterMap, lease: &RetirementLease) -> anyhow::Result<usize> {
+    /// Sends `lease` to each live compute node, and returns the keys of the jobs that it covers.
+    async fn send_lease(
+        &self,
+        map: &ClusterMap,
+        lease: &RetirementLease,
+    ) -> anyhow::Result<BTreeSet<String>> {
         let nodes = (map.get_nodes().iter()).filter(|node| node.get_live_incarnation().is_some());
         let requests = stream::iter(nodes).map(async |node| {
             let config = (self.config.find_node(&node.name))
@@ -116,7 +162,7 @@ impl ControllerClient {
             keys.extend(response?);
         }
         check_job_holders(map)?;
-        Ok(keys.len())
+        Ok(keys)
     }
 }
 
@@ -138,6 +184,7 @@ fn create_lease(function: &str, version: &str, duration: Duration) -> Retirement
         function: function.into(),
         version: version.into(),
         duration_ms: duration.as_millis() as u32,
+        lists_callers: false,
     }
 }
 
