@@ -57,7 +57,7 @@ pub struct VersionStatus {
     pub dead_workers: u32,
     pub worker_restarts: u64,
     pub dropped_log_lines: u64,
-    /// The version is the active one, or the canary.
+    /// The version is the active one, or the canary, and no other installation serves it instead.
     pub gets_requests: bool,
     pub running: u64,
     pub queued: u64,
@@ -121,6 +121,30 @@ impl FunctionsStatus {
                 .filter(|status| status.ready_workers == 0)
         });
         unready.min_by_key(|status| status.error.is_some())
+    }
+
+    /// Iterates over the installations of `version` of `function` that are not draining, oldest first.
+    pub fn iter_installations(
+        &self,
+        function: &str,
+        version: &str,
+    ) -> impl Iterator<Item = &VersionStatus> {
+        self.versions.iter().filter(move |status| {
+            status.function == function
+                && status.version == version
+                && status.phase != VersionPhase::Draining
+        })
+    }
+
+    /// Returns the installation of `version` of `function` with the highest fraction of ready workers.
+    /// During a change of settings, the newest one may be unable to start.
+    pub fn find_usable_version(&self, function: &str, version: &str) -> Option<&VersionStatus> {
+        let installations = self.iter_installations(function, version);
+        (installations.max_by_key(|status| {
+            let ready_percentage = 100 * status.ready_workers / status.expected_workers.max(1);
+            (ready_percentage, status.is_fallback)
+        }))
+        .or_else(|| self.find_version(function, version))
     }
 
     /// Returns the newest installation of `version` of `function`.

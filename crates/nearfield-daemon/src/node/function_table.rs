@@ -128,6 +128,7 @@ impl FunctionTable {
             status.success_age_ms = entry.last_success.as_ref().map(compute_age_ms);
             status.failure_ages_ms = entry.last_failures.iter().map(compute_age_ms).collect();
             status.gets_requests = status.phase != VersionPhase::Draining
+                && (entry.is_offered || !self.is_offered(&status))
                 && map.is_some_and(|map| map.gets_requests(&status.function, &status.version));
             if let Some(index) = entry.function_index {
                 let (workers, counters) = (runner.get_status(index), runner.get_counters(index));
@@ -162,11 +163,8 @@ impl FunctionTable {
         if self.planned_map_version == 0 || self.awaits_pinning {
             return Some("the cluster map has not pinned the node's functions yet".into());
         }
-        let is_offered = |status: &VersionStatus| {
-            (self.entries.values()).any(|other| other.is_offered && other.is_version_of(status))
-        };
         let status = (self.entries.values().map(|entry| &entry.status)).find(|status| {
-            map.gets_requests(&status.function, &status.version) && !is_offered(status)
+            map.gets_requests(&status.function, &status.version) && !self.is_offered(status)
         })?;
         let VersionStatus {
             function,
@@ -245,12 +243,30 @@ impl FunctionTable {
         )
     }
 
-    /// Returns whether an earlier entry serves the version of entry `id`, or is starting to.
-    pub(super) fn has_predecessor(&self, id: u64) -> bool {
-        self.entries.range(..id).any(|(_, other)| {
-            other.status.phase != VersionPhase::Draining
-                && other.is_version_of(&self.entries[&id].status)
+    /// Returns whether entry `id` may replace the earlier entries of its version. Its workers must be
+    /// ready, or unused. Confirmed settings serve for as long as they work, because the failures of
+    /// unconfirmed ones would stay saved after a failed deployment.
+    pub(super) fn may_offer(&self, id: u64, runner: &Runner) -> bool {
+        let get_workers = |entry: &Entry| Some(runner.get_status(entry.function_index?));
+        let entry = &self.entries[&id];
+        let is_ready =
+            get_workers(entry).is_some_and(|workers| workers.ready > 0 && workers.starting == 0);
+        let mut predecessors = (self.entries.range(..id).map(|(_, other)| other)).filter(|other| {
+            other.status.phase != VersionPhase::Draining && other.is_version_of(&entry.status)
+        });
+        predecessors.all(|other| {
+            let has_failed = get_workers(other).map_or(other.status.error.is_some(), |workers| {
+                workers.dead > 0 && workers.count_usable() == 0
+            });
+            match other.status.is_fallback {
+                true => is_ready && has_failed,
+                false => is_ready || entry.status.is_stopped,
+            }
         })
+    }
+
+    fn is_offered(&self, status: &VersionStatus) -> bool {
+        (self.entries.values()).any(|entry| entry.is_offered && entry.is_version_of(status))
     }
 }
 

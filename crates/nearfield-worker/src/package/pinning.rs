@@ -3,6 +3,7 @@
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::time::Duration;
 
 use nearfield_membership::function::FunctionConfig;
 use nearfield_membership::{
@@ -55,7 +56,7 @@ pub struct Assignment {
 #[derive(Debug, Default)]
 pub struct FunctionPlan {
     pub assignments: Vec<Assignment>,
-    /// The last confirmed settings of packages. They serve until the node offers the new ones.
+    /// The last confirmed settings of packages. They serve until the new ones are confirmed.
     pub fallbacks: Vec<Assignment>,
     pub proposals: Vec<VersionProposal>,
     /// Each way in which the node differs from the map, and so does not serve a version.
@@ -359,16 +360,22 @@ pub fn plan_functions(
         for version in versions
             .filter(|version| version.is_package() && version.state != VersionState::Retired)
         {
+            let mut confirmed_max_runtime = Duration::ZERO;
             if let Some(confirmed) = map.find_confirmed_settings(name, version)
                 && let Ok(config) = decode_declaration(&confirmed)
-                && config.is_placed_on(node)
             {
-                let origin = Origin::Package(version.files_digest);
-                plan.fallbacks
-                    .push(Assignment::new(config, version, origin));
+                if config.is_placed_on(node) {
+                    let origin = Origin::Package(version.files_digest);
+                    plan.fallbacks
+                        .push(Assignment::new(config, version, origin));
+                } else {
+                    // This node serves before the confirmation, and its timeouts would stay saved.
+                    confirmed_max_runtime = config.max_runtime;
+                }
             }
             match decode_declaration(version) {
-                Ok(config) if config.is_placed_on(node) => {
+                Ok(mut config) if config.is_placed_on(node) => {
+                    config.max_runtime = config.max_runtime.max(confirmed_max_runtime);
                     let origin = Origin::Package(version.files_digest);
                     plan.assignments
                         .push(Assignment::new(config, version, origin));

@@ -4,7 +4,7 @@ use std::process::{Child, Stdio};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use nearfield_daemon::monitor::functions::{FUNCTIONS_PATH, FunctionsStatus};
+use nearfield_daemon::monitor::functions::{FUNCTIONS_PATH, FunctionsStatus, VersionStatus};
 use nearfield_testkit::local::FaultAction::Restart;
 use nearfield_testkit::local::harness::{LocalCluster, send_get, wait_until};
 
@@ -142,5 +142,129 @@ fn deployment_does_not_publish_the_settings_of_an_overlapping_one() -> Result<()
         "it published the other command's settings"
     );
     assert_eq!(list_versions(&cluster)?[0]["state"], "deploying");
+    Ok(())
+}
+
+/// Deploys the project's file, and kills the command once `condition` holds for an installation on `node`.
+fn interrupt_deployment(
+    project: &Project,
+    cluster: &LocalCluster,
+    node: &str,
+    condition: fn(&VersionStatus) -> bool,
+) -> Result<()> {
+    let mut deployment = start_deployment(project, cluster)?;
+    let staging = wait_until("the node has the new settings", TIMEOUT, || {
+        Ok(get_functions(cluster, node)?.versions.iter().any(condition))
+    });
+    deployment.kill()?;
+    ensure!(!deployment.wait()?.success());
+    staging
+}
+
+/// Rolls back to version 1 after an interrupted deployment that has given it `keys`, with which no
+/// worker starts on `node`.
+fn check_rollback(later_versions: &[&str], keys: &str, node: &str) -> Result<()> {
+    let (project, cluster) = deploy_worker("[ $NEARFIELD_NODE = compute-0 ] || exit 1; sleep 1")?;
+    for version in later_versions {
+        project.write_declaration(&format!(
+            "version = '{version}'\nkind = 'program'\ncommand = ['true']"
+        ))?;
+        project.deploy(&cluster)?;
+        cluster.run_command(&["function", "activate", FUNCTION, version])?;
+    }
+    wait_until("only an unused version is stopped", TIMEOUT, || {
+        let status = get_functions(&cluster, NODES[0])?;
+        Ok((status.find_version(FUNCTION, "1"))
+            .is_some_and(|status| status.is_stopped == (later_versions.len() > 1)))
+    })?;
+    project.write_declaration(keys)?;
+    interrupt_deployment(&project, &cluster, node, |status| status.dead_workers > 0)?;
+
+    cluster.run_command(&["function", "activate", FUNCTION, "1"])?;
+    assert_answers(&cluster, 1..4, "1", "old");
+    assert_eq!(list_versions(&cluster)?[0]["ready_workers"], 1);
+    if node == NODES[0] {
+        cluster.run_command(&["status", "--wait", "60s"])?;
+    }
+    Ok(())
+}
+
+#[test]
+fn interrupted_change_of_settings_does_not_block_a_rollback() -> Result<()> {
+    let keys = format_worker_keys(NODES[0]) + "startup_timeout = '100ms'";
+    check_rollback(&["2"], &keys, NODES[0])
+}
+
+#[test]
+fn unused_version_keeps_its_confirmed_settings() -> Result<()> {
+    let keys = format_worker_keys(NODES[0]) + "startup_timeout = '100ms'";
+    check_rollback(&["2", "3"], &keys, NODES[0])
+}
+
+#[test]
+fn interrupted_move_does_not_block_a_rollback() -> Result<()> {
+    check_rollback(&["2"], &format_worker_keys(NODES[1]), NODES[1])
+}
+
+#[test]
+fn shorter_max_runtime_applies_only_once_it_is_confirmed() -> Result<()> {
+    let (project, cluster) = deploy_worker("")?;
+    let call_slowly = |index: usize| {
+        let params = format!("{{\"slow\": {index}}}");
+        anyhow::Ok(
+            cluster
+                .call(&format!("edge-{}", index % 3), FUNCTION, &params)?
+                .get_text(),
+        )
+    };
+    let keys = format!(
+        "version = '1'\nconcurrency = 1\nnodes = ['compute-0', 'compute-1']\nmax_runtime = '1s'\n{WORKER_KEYS}"
+    );
+    let other = "[[function]]\nname = '/test/other'\nkind = 'worker'\ncommand = ['sleep', '600']";
+    project.write_declaration(&format!("{keys}{other}"))?;
+    interrupt_deployment(&project, &cluster, NODES[1], |status| {
+        status.function == "/test/other"
+    })?;
+    for node in &NODES[..2] {
+        wait_until("the new worker is ready", TIMEOUT, || {
+            let status = get_functions(&cluster, node)?;
+            Ok((status.find_version(FUNCTION, "1"))
+                .is_some_and(|status| !status.is_fallback && status.ready_workers == 1))
+        })?;
+    }
+    for index in 0..3 {
+        assert_eq!(call_slowly(index)?, "old");
+    }
+
+    project.write_declaration(&keys)?;
+    project.deploy(&cluster)?;
+    for index in 3..5 {
+        assert!(call_slowly(index)?.contains("max_runtime"));
+    }
+    Ok(())
+}
+
+#[test]
+fn new_settings_replace_confirmed_ones_whose_workers_cannot_start() -> Result<()> {
+    let keys = format_worker_keys(NODES[0]);
+    let project = Project::new(&format!("{keys}startup_timeout = '10s'"))?;
+    let script = std::fs::read_to_string(project.get_path("worker.sh"))?;
+    let delay_path = project.get_path("delay");
+    project.write_file(
+        "worker.sh",
+        format!("[ -e {delay_path:?} ] && sleep 11\n{script}"),
+    )?;
+    let cluster = start_cluster(&[])?;
+    project.deploy(&cluster)?;
+    project.write_file("delay", "")?;
+    cluster.apply_fault(Restart, NODES[0])?;
+    wait_until("the worker exceeds startup_timeout", TIMEOUT, || {
+        let versions = get_functions(&cluster, NODES[0])?.versions;
+        Ok(versions.iter().any(|status| status.dead_workers > 0))
+    })?;
+    project.write_declaration(&keys)?;
+    let path = project.get_path("functions.toml");
+    cluster.run_command(&["function", "deploy", &path.to_string_lossy(), "--activate"])?;
+    assert_answers(&cluster, 0..3, "1", "old");
     Ok(())
 }

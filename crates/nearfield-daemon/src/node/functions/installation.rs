@@ -39,6 +39,8 @@ impl FunctionHost {
             self.manage_workers(id).await
         };
         tokio::select! {
+            // Settings that have been taken back must not be offered.
+            biased;
             _ = stopped => self.drain_version(id).await,
             () = serve => {}
         }
@@ -77,15 +79,10 @@ impl FunctionHost {
             entry.config = config;
             anyhow::Ok(index)
         })?;
-        // A version that nothing uses stops before its first worker has started.
-        self.reactor
-            .with(|driver, now, _| update_workers(driver, now, id));
-        // While earlier workers serve the version, the new ones take over only once they are ready.
-        while self.reactor.inspect(|driver| {
-            let workers = driver.runner.get_status(index);
-            driver.functions.has_predecessor(id)
-                && !driver.functions.entries[&id].status.is_stopped
-                && (workers.ready == 0 || workers.starting > 0)
+        while !self.reactor.with(|driver, now, _| {
+            // A version that nothing uses stops before its first worker has started.
+            update_workers(driver, now, id);
+            driver.functions.may_offer(id, &driver.runner)
         }) {
             sleep(POLL_INTERVAL).await;
         }

@@ -91,7 +91,7 @@ impl ControllerClient {
         version: &str,
     ) -> Vec<&'a NodeConfig> {
         let nodes = statuses.iter().filter(|(_, status)| {
-            (status.find_version(function, version)).is_some_and(|status| status.is_stopped)
+            (status.iter_installations(function, version)).any(|status| status.is_stopped)
         });
         let requests = nodes.map(async |(node, _)| {
             let reply: Result<(), _> = self
@@ -209,11 +209,22 @@ impl ControllerClient {
         share_ppm: u32,
     ) -> anyhow::Result<()> {
         let function = config.name.to_string();
+        let confirmed = (map.find_version(&function, version))
+            .and_then(|pinned| map.find_confirmed_settings(&function, pinned))
+            .and_then(|confirmed| FunctionConfig::from_declaration(&confirmed.declaration).ok());
         loop {
             let statuses = self.poll_functions(map).await?;
             let starting_count = (statuses.iter())
                 .filter(|(_, status)| has_starting_workers(status, &function, version))
                 .count();
+            // The nodes of the confirmed placement serve even if those of a new one cannot.
+            if let Some(confirmed) = &confirmed {
+                let mut statuses = statuses.clone();
+                statuses.retain(|(node, _)| confirmed.is_placed_on(node));
+                if check_ready_workers(statuses, confirmed, version, share_ppm).is_ok() {
+                    return Ok(());
+                }
+            }
             match check_ready_workers(statuses, config, version, share_ppm) {
                 Err(_) if starting_count > 0 => self.report_starting_nodes(starting_count).await,
                 result => return result,
@@ -228,14 +239,12 @@ impl ControllerClient {
 }
 
 fn has_starting_workers(status: &FunctionsStatus, function: &str, version: &str) -> bool {
-    status
-        .find_version(function, version)
-        .is_some_and(|status| {
-            status.phase == VersionPhase::Running
-                && status.ready_workers < status.expected_workers
-                && status.error.is_none()
-                && !status.is_stopped
-        })
+    status.iter_installations(function, version).any(|status| {
+        status.phase == VersionPhase::Running
+            && status.ready_workers < status.expected_workers
+            && status.error.is_none()
+            && !status.is_stopped
+    })
 }
 
 /// Each node that should run the version counts with the fraction of its workers that is ready.
@@ -248,7 +257,7 @@ fn check_ready_workers(
     let function = config.name.to_string();
     let (mut node_count, mut ready_nodes, mut cause) = (0, 0.0, None);
     for (node, status) in statuses {
-        let problem = match status.find_version(&function, version) {
+        let problem = match status.find_usable_version(&function, version) {
                 Some(status) => {
                     ready_nodes += f64::from(status.ready_workers) / f64::from(status.expected_workers);
                     (status.ready_workers < status.expected_workers)

@@ -17,15 +17,19 @@ use nearfield_membership::{
 use nearfield_wire::FunctionName;
 use nearfield_wire::config::NodeConfig;
 use nearfield_worker::package::{ChunkLocation, FileScanner, Manifest};
+use tokio::time::{sleep, timeout};
 
 use super::retention::RetentionChange;
 use super::scanning::scan_package;
 use super::{ControllerClient, FULL_SHARE_PPM};
 use crate::config::load_functions_file;
+use crate::controller::commands::client::POLL_INTERVAL;
 use crate::monitor::functions::{FunctionsStatus, VersionPhase};
 
 /// Nodes retry a published version, so their errors may predate this command's upload.
 const STALE_ERROR_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long the nodes may take to replace the previous workers with the ready ones.
+const SWITCH_TIMEOUT: Duration = Duration::from_secs(30);
 
 struct Deployment {
     name: String,
@@ -296,11 +300,34 @@ impl ControllerClient {
     async fn confirm_settings(&self, deployment: &Deployment) -> anyhow::Result<()> {
         if deployment.confirmed.declaration != deployment.version.declaration {
             let change = deployment.create_replacement(&deployment.confirmed);
-            (self.advance_deployment(deployment, change).await).with_context(|| {
+            let map = (self.advance_deployment(deployment, change).await).with_context(|| {
                 format!("cannot confirm the settings of {}", deployment.describe())
             })?;
+            if timeout(SWITCH_TIMEOUT, self.wait_for_switch(deployment, &map))
+                .await
+                .is_err()
+            {
+                eprintln!(
+                    "warning: some nodes may still use the previous settings of {}",
+                    deployment.describe()
+                );
+            }
         }
         Ok(())
+    }
+
+    /// Returns once every running node serves the settings that `map` has confirmed.
+    async fn wait_for_switch(&self, deployment: &Deployment, map: &ClusterMap) {
+        let has_switched = |(_, status): &(&NodeConfig, FunctionsStatus)| {
+            let installations =
+                status.iter_installations(&deployment.name, &deployment.version.version);
+            status.map_version >= map.get_version() && installations.count() <= 1
+        };
+        while !(self.poll_functions(map).await)
+            .is_ok_and(|statuses| statuses.iter().all(has_switched))
+        {
+            sleep(POLL_INTERVAL).await;
+        }
     }
 
     /// Commits `change`, unless a concurrent command has completed the same deployment.

@@ -147,7 +147,7 @@ impl ControllerClient {
             for pinned in &function.versions {
                 let statuses = statuses
                     .iter()
-                    .filter_map(|(_, status)| status.find_version(name, &pinned.version));
+                    .filter_map(|(_, status)| status.find_usable_version(name, &pinned.version));
                 summaries.push(VersionSummary::new(
                     &map,
                     &graph,
