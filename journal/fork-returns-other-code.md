@@ -19,8 +19,10 @@ conflict, and does not count for that map in the choice of a base.
 **Cost.** One optional field in the map. Such a node reads all its outcomes once before it serves. A node that returns with a newer map
 after `bootstrap --recover --offline` now stops the controllers until another recovery.
 
-**Limit.** A recovery by a release up to 0.5.0 recorded no base. Its map still counts every version up to that base's number as an
-ancestor. A node of such a release deletes nothing.
+**Limit.** A recovery by a release up to 0.5.0 recorded no base. Its map still counts a fork with a version up to that base's number as
+an ancestor, unless the fork has a running incarnation or a deployed version that it lacks. So if most nodes restart before the
+recovery, it can undo an activation, a setting or a deletion;
+`known_issues` in the membership crate's `lineage.rs` shows the first. A node of such a release deletes nothing.
 
 **Tests.** `a_disk_from_a_fork_keeps_only_the_outcomes_of_the_same_code`,
 `a_fork_with_a_recovery_does_not_replace_the_map_of_most_nodes`,

@@ -13,13 +13,38 @@ pub(super) const VERSION_GAP: u64 = 1_000_000;
 /// The same for a node's generations.
 const GENERATION_GAP: u32 = 1_000;
 
+/// Returns whether the reported map is an ancestor of `map`, or a fork that a recovery has merged. If a
+/// release up to 0.5.0 has left that open, a running incarnation or a deployed version that `map` lacks
+/// shows that it is neither.
+fn supersedes_report(map: &ClusterMap, report: &MapReport) -> bool {
+    let Some(other) = &report.map else {
+        return false;
+    };
+    let position = other.get_position();
+    let has_incarnation = |incarnation| {
+        let get_launch = |map: &ClusterMap| Some(map.get_record(incarnation)?.launch);
+        get_launch(map) == get_launch(other)
+    };
+    let has_deployed_versions = |(name, function): (&String, &Arc<Function>)| {
+        (function.versions.iter())
+            .filter(|version| version.is_package() && version.state != VersionState::Staged)
+            .all(|version| {
+                (map.find_version(name, &version.version))
+                    .is_some_and(|own| own.digest == version.digest)
+            })
+    };
+    map.supersedes_position(position)
+        && (map.has_ancestor(position)
+            || precedes_any_map(position, &map.merged_forks)
+            || report.incarnation.is_none_or(has_incarnation)
+                && other.functions.iter().all(has_deployed_versions))
+}
+
 /// Returns the map that the most nodes hold or precede. A fork's version number says nothing.
 pub(crate) fn choose_base_map(reports: &BTreeMap<String, MapReport>) -> Option<&Arc<ClusterMap>> {
     let maps = reports.values().filter_map(|report| report.map.as_ref());
-    maps.clone().max_by_key(|map| {
-        let ancestors = maps
-            .clone()
-            .filter(|other| map.supersedes_position(other.get_position()));
+    maps.max_by_key(|map| {
+        let ancestors = (reports.values()).filter(|report| supersedes_report(map, report));
         (ancestors.count(), map.version)
     })
 }
@@ -30,11 +55,10 @@ pub(crate) fn rebuild_map(
     reports: &BTreeMap<String, MapReport>,
     branch: BranchId,
 ) -> ClusterMap {
-    let maps = reports.values().filter_map(|report| report.map.as_deref());
-    let forks: Vec<_> = maps
-        .filter(|map| {
-            map.cluster_id == base.cluster_id && !base.supersedes_position(map.get_position())
-        })
+    let forks: Vec<_> = (reports.values())
+        .filter(|report| !supersedes_report(base, report))
+        .filter_map(|report| report.map.as_deref())
+        .filter(|map| map.cluster_id == base.cluster_id)
         .collect();
     let mut map = base.clone();
     map.version = forks

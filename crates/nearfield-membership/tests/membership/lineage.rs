@@ -503,3 +503,52 @@ fn a_leader_without_a_recent_quorum_advises_no_recovery() {
         assert!(!format!("{action:?}").contains("--recover"), "{action:?}");
     }
 }
+
+/// Restores the nodes 1 to 5 and applies `edit`. Node 0 then returns with a map that release 0.5.0 has
+/// recovered from a higher version than theirs. With `restarts_nodes`, all nodes report from their disks.
+fn recover_from_fork_of_0_5_0(restarts_nodes: bool, edit: impl FnOnce(&mut Cluster)) -> Cluster {
+    let mut cluster = Cluster::start(6, 3);
+    let (map, disks) = (copy_map(&cluster), copy_disks(&cluster));
+    (0..20).for_each(|index| activate_version(&mut cluster, &format!("lost-{index}")));
+    cluster.restart_controller(None);
+    recover_map(&mut cluster, &[]).unwrap();
+    restore_disks(&mut cluster, map, &disks);
+    edit(&mut cluster);
+    let stored_map = &mut cluster.hosts[0].config.stored_map;
+    let mut fields = serde_json::json!(stored_map);
+    fields["recovery_bases"] = serde_json::json!([]);
+    *stored_map = serde_json::from_value(fields).unwrap();
+    reconnect_host(&mut cluster, 0);
+    if restarts_nodes {
+        (1..6).for_each(|index| cluster.restart_host(index));
+    }
+    recover_map(&mut cluster, &[]).unwrap();
+    cluster
+}
+
+#[test]
+fn a_fork_that_0_5_0_has_recovered_does_not_undo_a_deployment_of_most_nodes() {
+    let cluster = recover_from_fork_of_0_5_0(true, |cluster| set_retention(cluster, "/g", 90));
+    assert!(cluster.get_map().require_published("/g", "1").is_ok());
+}
+
+fn check_activation_after_fork_of_0_5_0(restarts_nodes: bool) {
+    let cluster = recover_from_fork_of_0_5_0(restarts_nodes, |cluster| {
+        activate_version(cluster, "restored")
+    });
+    let active_version = &cluster.get_map().get_active_versions()["/f"];
+    assert_eq!(active_version, "restored", "the activation is lost");
+}
+
+#[test]
+fn a_fork_that_0_5_0_has_recovered_does_not_undo_an_activation_of_running_nodes() {
+    check_activation_after_fork_of_0_5_0(false);
+}
+
+mod known_issues {
+    #[test]
+    #[should_panic(expected = "the activation is lost")]
+    fn a_fork_that_0_5_0_has_recovered_does_not_undo_an_activation_of_restarted_nodes() {
+        super::check_activation_after_fork_of_0_5_0(true);
+    }
+}
