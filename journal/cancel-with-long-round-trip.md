@@ -8,3 +8,7 @@ connection whenever a probe between calls took 1 s, whatever the link's round tr
 **Fix.** The query for the confirmation restarts the 3 s, and the probe's timeout adds the last round trip.
 
 **Tests.** `cancellation_waits_for_two_round_trips_of_two_seconds` and `keeps_its_only_connection_if_every_probe_takes_over_a_second`.
+
+**A regression,** found by a developer (a model) with `job-faults` seeds 2704 and 3860: the confirmation restarted the cancel's
+timer on any link, so the notice of a lost reply came late. Reporting it as progress made the routers' notices early instead, in 12
+of 15,000 seeds. It now restarts the timer only on a link whose round trip may be 1 s or more.

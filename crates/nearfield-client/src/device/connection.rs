@@ -14,6 +14,8 @@ pub(super) const MAX_URGENT_BYTES: usize = 8 << 10;
 const REDIAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// After a silence this long, overload is an unlikely cause, and pending calls have 1 s left to move.
 pub(super) const HANG_TIMEOUT: Duration = Duration::from_secs(2);
+/// Two round trips of this length leave the cluster only a third of the progress timeout.
+pub(super) const LONG_ROUND_TRIP: Duration = Duration::from_secs(1);
 /// A round trip is slow if it exceeds twice that to another edge router by this much.
 const MIN_ROUND_TRIP_GAIN: Duration = Duration::from_millis(20);
 /// What a slow probe adds to [`Connection::slowness`]. A prompt one subtracts 1.
@@ -127,6 +129,12 @@ impl Connection {
 
     pub fn was_prompt(&self) -> bool {
         (self.last_sample).is_none_or(|(_, round_trip)| round_trip < self.probe_timeout)
+    }
+
+    /// The last sample may be outdated while a probe is unanswered.
+    pub fn may_have_long_round_trip(&self) -> bool {
+        self.is_probed
+            || (self.last_sample).is_none_or(|(_, round_trip)| round_trip >= LONG_ROUND_TRIP)
     }
 
     pub fn is_slow(&self) -> bool {

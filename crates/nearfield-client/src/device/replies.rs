@@ -14,7 +14,7 @@ use nearfield_wire::{
 };
 
 use super::call::{Call, Download, NOTICE_MARGIN};
-use super::connection::Connection;
+use super::connection::{Connection, LONG_ROUND_TRIP};
 use super::{Device, Event, ReplyOrigin, send_withdrawal};
 use crate::{CallResult, Progress, RequestStatus, VersionedStatus};
 
@@ -253,8 +253,11 @@ impl Device {
                 {
                     // An earlier edge router may still deliver `cancelled`.
                     call.pending_edges &= 1 << source.edge;
-                    if call.request.method == Method::Cancel {
-                        // The reply takes a second round trip.
+                    // The reply takes a second round trip. On a faster link both fit the timeout.
+                    if call.request.method == Method::Cancel
+                        && now - call.started_at >= LONG_ROUND_TRIP
+                        && open.may_have_long_round_trip()
+                    {
                         call.last_progress = now;
                     }
                     let pending_call = PendingCall {

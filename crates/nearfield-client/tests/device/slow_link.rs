@@ -157,6 +157,19 @@ fn cancellation_waits_for_two_round_trips_of_two_seconds() {
 }
 
 #[test]
+fn confirmation_on_a_fast_link_does_not_delay_the_failure_of_a_cancellation() {
+    let (mut harness, face) = Harness::start();
+    harness.submit(
+        1,
+        build_request().with_method(nearfield_wire::Method::Cancel),
+    );
+    harness.advance_with_delays(&[(face, 0)], 1_500);
+    harness.send_message(face, LinkMessage::CheckWaiter(1));
+    harness.advance_with_delays(&[(face, 0)], 3_200);
+    assert!(harness.take_reply().is_some());
+}
+
+#[test]
 fn keeps_its_only_connection_if_every_probe_takes_over_a_second() {
     let (mut harness, face) = Harness::start_with_edges(&["a"]);
     harness.close_face(face);
