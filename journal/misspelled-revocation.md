@@ -18,3 +18,6 @@ a correct name that is older than the list and has sent no logged request. The s
 
 **Tests.** `revoke_refuses_a_misspelled_name`, `revoke_reports_a_misspelled_name_in_a_restored_directory` and
 `revoke_reports_a_misspelled_name_in_a_directory_of_an_earlier_release`.
+
+**A gap,** found by an independent tester (a model): any token on a line of `--names-file` confirmed the name. Now the token must
+verify and have that name. `revoke_reports_a_misspelled_name_in_a_directory_of_an_earlier_release` covers it.

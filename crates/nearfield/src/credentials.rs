@@ -176,20 +176,20 @@ impl AccessArguments {
 }
 
 impl Names {
-    /// Applies `sign` to every name, and whether its line has a token. An error names that line.
+    /// Applies `sign` to every name, and the token on its line, if any. An error names that line.
     fn sign_each(
         &self,
-        mut sign: impl FnMut(&str, bool) -> anyhow::Result<String>,
+        mut sign: impl FnMut(&str, Option<&str>) -> anyhow::Result<String>,
     ) -> anyhow::Result<Vec<String>> {
         let mut seen = HashSet::new();
-        let mut sign_unique = |name: &str, has_token| {
+        let mut sign_unique = |name: &str, token: Option<&str>| {
             ensure!(seen.insert(name.to_owned()), "name {name:?} is repeated");
-            sign(name, has_token)
+            sign(name, token)
         };
         let mut signed = self
             .names
             .iter()
-            .map(|name| sign_unique(name, false))
+            .map(|name| sign_unique(name, None))
             .collect::<anyhow::Result<Vec<_>>>()?;
         if let Some(path) = &self.names_file {
             let text = std::fs::read_to_string(path)
@@ -198,13 +198,19 @@ impl Names {
                 .trim_start_matches('\u{feff}')
                 .lines()
                 .flat_map(|line| line.split('\r'))
-                .map(|line| (strip_token(line).trim(), strip_token(line) != line))
+                .map(|line| {
+                    let name = strip_token(line);
+                    (
+                        name.trim(),
+                        line[name.len()..].strip_prefix(',').map(str::trim),
+                    )
+                })
                 .zip(1..);
-            for ((name, has_token), line_number) in
+            for ((name, token), line_number) in
                 lines.filter(|((line, _), _)| !line.is_empty() && !line.starts_with('#'))
             {
                 signed.push(
-                    sign_unique(name, has_token)
+                    sign_unique(name, token)
                         .with_context(|| format!("{}:{line_number}", path.display()))?,
                 );
             }
@@ -231,8 +237,9 @@ fn revoke_tokens(
     let lock = directory.lock_revocations()?;
     let (mut issuer, admin_names) = (directory.load_token_issuer()?, directory.list_admin_names());
     let issued = directory.read_issued_names()?;
+    let verifier = directory.load_token_verifier()?;
     let (mut node_name, mut unrecorded_names) = (None, Vec::new());
-    let revocations = names.sign_each(|name, has_token| {
+    let revocations = names.sign_each(|name, token| {
         node_name = node_name.or(config.find_node(name).map(|node| &node.name));
         if let Some((file_name, _)) = admin_names.iter().find(|(_, admin)| admin == name) {
             bail!("{name:?} is the name in {file_name}; first put an --admin credential of another name in that file");
@@ -245,7 +252,8 @@ fn revoke_tokens(
             };
             bail!("nothing is revoked, because this credentials directory has issued no token to {name:?}; {remedy}");
         }
-        if is_unrecorded && !has_token {
+        let is_own_token = |token| verifier.verify_token(token).is_ok_and(|grant| grant.name == name);
+        if is_unrecorded && !token.is_some_and(is_own_token) {
             unrecorded_names.push(name.to_owned());
         }
         Ok(issuer.issue_revocation(name)?)

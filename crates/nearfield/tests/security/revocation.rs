@@ -301,7 +301,6 @@ fn revoke_reports_a_misspelled_name_in_a_directory_of_an_earlier_release() -> Re
         "crane-18,{}",
         cluster.issue_token("crane-18", "--prefix=/test")?
     );
-    std::fs::write(directory.join("tokens.csv"), line)?;
     std::fs::remove_file(directory.join("credentials/issued-names.txt"))?;
     cluster.issue_token("crane-19", "--prefix=/test")?;
     cluster.send_request(EDGE, CALL, &token)?.into_result()?;
@@ -316,6 +315,13 @@ fn revoke_reports_a_misspelled_name_in_a_directory_of_an_earlier_release() -> Re
         assert!(error.contains("\"crane17\" may be misspelled"), "{error}");
     }
     let option = format!("--names-file={}", directory.join("tokens.csv").display());
+    std::fs::write(
+        directory.join("tokens.csv"),
+        line.replace("crane-18,", "crane18,"),
+    )?;
+    let error = run_revoke(&option).unwrap_err().to_string();
+    assert!(error.contains("\"crane18\" may be misspelled"), "{error}");
+    std::fs::write(directory.join("tokens.csv"), line)?;
     for argument in ["crane-17", &option, "crane-19", "monitor"] {
         run_revoke(argument)?;
     }
