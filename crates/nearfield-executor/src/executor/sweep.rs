@@ -48,6 +48,7 @@ impl<S: Storage> Executor<S> {
         self.repeat_inconclusive_queries(now, out);
         self.sweep_submissions(now, out);
         self.process_events(now, out);
+        self.record_task_progress(now);
         self.report_progress(now, out);
         self.expire_waiters(now, out);
         self.look_up_queued_jobs(now);
@@ -93,6 +94,24 @@ impl<S: Storage> Executor<S> {
                 }
                 _ => {}
             }
+        }
+    }
+
+    /// A task only computes, for a time that the size of its input bounds.
+    fn record_task_progress(&mut self, now: Time) {
+        let has_task = |job: &Job| {
+            matches!(
+                job.phase,
+                Phase::Hashing { .. }
+                    | Phase::Uploading {
+                        step: UploadStep::Parsing(_),
+                        ..
+                    }
+            )
+        };
+        for key in self.jobs.list_keys(has_task) {
+            self.jobs.get_job_mut(key).record_advance(now, None);
+            self.engine.report_upload_progress(now, key);
         }
     }
 

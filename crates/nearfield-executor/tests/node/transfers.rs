@@ -196,6 +196,32 @@ fn large_parameters_are_not_claimed_until_a_task_has_parsed_them() {
 }
 
 #[test]
+fn parsing_and_hashing_count_as_progress() {
+    let mut cluster = Cluster::new();
+    cluster.hosts[0].are_tasks_paused = true;
+    let params = create_large_params();
+    offer_blob(&mut cluster, &params);
+    let identity = create_identity(PLAIN, &BlobReference::from_content(&params).encode());
+    let token = cluster.send_interest(0, &identity);
+    let run_slow_task = |cluster: &mut Cluster| {
+        cluster.advance_time(4000);
+        cluster.hosts[0].progress.clear();
+        cluster.advance_time(1000);
+        let report = cluster.hosts[0].progress.last().expect("no progress");
+        assert!(report.token == token && report.age_ms < 1000, "{report:?}");
+        let task = cluster.hosts[0].tasks.pop().unwrap();
+        cluster.hosts[0].run_task(cluster.now, task);
+        cluster.advance_time(10);
+    };
+    run_slow_task(&mut cluster);
+    let result = [7; 300_000];
+    cluster.finish_execution(0, Ok(&result));
+    run_slow_task(&mut cluster);
+    let reference = BlobReference::from_content(&result);
+    assert_eq!(cluster.get_reply(token), Some(Reply::Reference(reference)));
+}
+
+#[test]
 fn uploads_of_a_slow_device_leave_memory_for_another_device() {
     let mut cluster = Cluster::with_slots(16);
     cluster.hosts[0].are_uploads_paused = true;

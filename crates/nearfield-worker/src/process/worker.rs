@@ -145,7 +145,8 @@ impl Worker {
     pub async fn encode_batch(&self, candidates: Vec<Run>) -> Option<EncodedBatch> {
         let mut members = Vec::with_capacity(candidates.len());
         for run in candidates {
-            match super::convert_params_to_json(run.params.clone()).await {
+            let conversion = super::convert_params_to_json(run.params.clone());
+            match run.report_during(conversion).await {
                 Ok(params_json) => members.push((run, params_json)),
                 Err(message) => run.end(ExecutionResult::NotStarted(message.into())),
             }
