@@ -17,6 +17,7 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant, ReadPolicy};
 use serde::{Deserialize, Serialize};
 
+use super::activation_order::ACTIVATION_ORDER_PATH;
 use super::rpc_server::serve_rpc;
 use crate::config::ClusterConfig;
 use crate::controller::process::Process;
@@ -54,6 +55,9 @@ pub async fn handle_request(process: Rc<Process>, request: Request) -> Response 
         (&Method::POST, RECOVER_PATH) => create_response(recover_map(&process, request).await),
         (&Method::POST, VOTERS_PATH) => create_response(request_voters(&process, request).await),
         (&Method::GET, MAP_PATH) => create_response(read_map(&process).await),
+        (&Method::POST, ACTIVATION_ORDER_PATH) => {
+            create_response(order_activation(&process, request).await)
+        }
         (&Method::POST, OPERATIONS_PATH) => {
             create_response(submit_operation(&process, request).await)
         }
@@ -230,6 +234,13 @@ async fn read_map(process: &Process) -> Result<Arc<ClusterMap>, Failure> {
         .ok()
         .and(process.get_map())
         .ok_or_else(|| create_unavailable_failure(process))
+}
+
+async fn order_activation(process: &Process, request: Request) -> Result<bool, Failure> {
+    let request = http::read_json(request).await?;
+    read_map(process).await?;
+    let leader_vote = process.leader_vote.borrow().clone();
+    Ok(process.activation_order.check_request(leader_vote, request))
 }
 
 async fn submit_operation(process: &Process, request: Request) -> Result<(), Failure> {

@@ -4,6 +4,7 @@
 //! It may depend on the control logic, the configuration, the node runtime and the monitor, and is
 //! never on a request's path.
 
+mod activation_order;
 mod api;
 mod commands;
 mod group;

@@ -83,6 +83,36 @@ fn an_activation_waits_for_the_workers_that_a_call_has_started() -> Result<()> {
 }
 
 #[test]
+fn an_activation_that_waits_for_workers_does_not_undo_a_later_one() -> Result<()> {
+    let (project, cluster) = (Project::new("")?, start_cluster(&[])?);
+    let script = std::fs::read_to_string(project.get_path("worker.sh"))?;
+    let (hold_path, starts_path) = (project.get_path("hold"), project.get_path("starts"));
+    project.write_file(
+        "worker.sh",
+        format!(
+            "while [ -e {hold_path:?} ]; do echo >> {starts_path:?}; sleep 0.1; done\n{script}"
+        ),
+    )?;
+    for version in ["1", "2", "3", "4", "5"] {
+        project.deploy_model(&cluster, version, version)?;
+    }
+    wait_for_worker_counts(&cluster, [3, 0, 0, 0, 3])?;
+    project.write_file("hold", "")?;
+    let activate = |version| cluster.run_command(&["function", "activate", FUNCTION, version]);
+    std::thread::scope(|scope| {
+        let earlier = scope.spawn(|| activate("2"));
+        let later = wait_until("a worker starts", TIMEOUT, || Ok(starts_path.exists()))
+            .and_then(|()| activate("1"));
+        std::fs::remove_file(&hold_path)?;
+        later?;
+        assert_fails_with(earlier.join().unwrap(), "superseded");
+        anyhow::Ok(())
+    })?;
+    assert_answers(&cluster, 0..3, "1", "1");
+    Ok(())
+}
+
+#[test]
 fn of_concurrent_activations_the_last_wins_and_the_others_end() -> Result<()> {
     let (project, cluster) = (Project::new("")?, start_cluster(&[])?);
     let versions = ["0", "1", "2", "3", "4"];

@@ -14,6 +14,7 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::config::ClusterConfig;
+use crate::controller::activation_order::{ACTIVATION_ORDER_PATH, ActivationRequest};
 use crate::controller::api::{
     BOOTSTRAP_PATH, BootstrapResponse, MAP_PATH, OPERATIONS_PATH, RECOVER_PATH, VOTERS_PATH,
 };
@@ -127,6 +128,29 @@ impl ControllerClient {
         })
         .await?;
         sleep(POLL_INTERVAL).await;
+        Ok(())
+    }
+
+    /// Fails if the leader knows an activation that has started after that of `request`.
+    pub(super) async fn order_activation(&self, request: &ActivationRequest) -> anyhow::Result<()> {
+        let is_latest = self.query_leader(async |controller| {
+            match self
+                .admin
+                .post_json(controller, ACTIVATION_ORDER_PATH, request)
+                .await
+            {
+                // Releases up to 0.5.0 keep no order.
+                Err(AdminError::Refused { failure, .. }) if failure.code == ErrorCode::NotFound => {
+                    Ok(true)
+                }
+                reply => reply,
+            }
+        });
+        ensure!(
+            is_latest.await?,
+            "a later activation of {} has superseded this one",
+            request.function
+        );
         Ok(())
     }
 

@@ -7,6 +7,7 @@ use nearfield_wire::FunctionName;
 use nearfield_wire::config::NodeConfig;
 
 use super::{ControllerClient, FULL_SHARE_PPM};
+use crate::controller::activation_order::ActivationRequest;
 use crate::monitor::functions::{FunctionsStatus, START_WORKERS_PATH, VersionPhase};
 
 /// The part of its workers that a version needs ready to take all requests. It is below 1, so that
@@ -35,19 +36,33 @@ impl ControllerClient {
         version: &str,
         share_ppm: u32,
         force: bool,
-        expected: Option<Traffic>,
+        mut expected: Option<Traffic>,
     ) -> anyhow::Result<Traffic> {
         let function = name.to_string();
         let map = self.read_map().await?;
         let pinned = map
             .require_published(&function, version)
             .map_err(anyhow::Error::msg)?;
+        let create_request = |is_start| ActivationRequest {
+            function: function.clone(),
+            version: version.into(),
+            share_ppm,
+            is_start,
+        };
+        if expected.is_none() {
+            self.order_activation(&create_request(true)).await?;
+        }
         if !force && share_ppm > 0 {
             let config = FunctionConfig::from_declaration(&pinned.declaration)?;
             self.wait_for_stopped_workers(&map, &function, version)
                 .await?;
             self.wait_for_ready_workers(&map, &config, version, share_ppm)
                 .await?;
+            if expected.is_none() {
+                // A later activation either has started by the check, or follows this traffic.
+                expected = Some(Traffic::from_map(&self.read_map().await?, &function));
+                self.order_activation(&create_request(false)).await?;
+            }
         }
         let canary = map.get_functions()[&function].canary.as_ref();
         let traffic = match share_ppm {
@@ -159,7 +174,9 @@ impl ControllerClient {
             .as_ref()
             .is_some_and(|canary| canary.version == version)
         {
-            self.activate_function(name, version, 0, force).await?;
+            let expected = Traffic::from_map(&map, &function);
+            self.set_share(name, version, 0, force, Some(expected))
+                .await?;
         }
         let change = match pinned.state {
             VersionState::Staged => FunctionChange::Discard {
