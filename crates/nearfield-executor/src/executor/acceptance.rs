@@ -201,7 +201,9 @@ impl<S: Storage> Executor<S> {
             .list_contents(job.identity.as_ref())
             .into_iter()
             .unzip();
-        let lineage = job.waiters.compute_lineage(inputs.is_private);
+        let lineage = job
+            .waiters
+            .compute_lineage(inputs.are_private(&job.waiters));
         let description = Description {
             identity: job.identity.clone(),
             digests,

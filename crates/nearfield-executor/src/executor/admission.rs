@@ -9,6 +9,7 @@ use nearfield_wire::{
 
 use super::Executor;
 use super::phases::create_timeout_reply;
+use crate::inputs::find_sole_caller;
 use crate::job::{Phase, Work};
 use crate::reply::{Refusal, Reply};
 use crate::scheduler::Admission;
@@ -162,12 +163,23 @@ impl<S: Storage> Executor<S> {
         };
         let blob_fields = &self.catalog.get_installed(index).blobs;
         let inputs = are_references_valid
-            .then(|| (self.inputs).assemble_inputs(identity, blob_fields, attachments, referenced))
+            .then(|| {
+                (self.inputs).assemble_inputs(
+                    identity,
+                    &job.waiters,
+                    blob_fields,
+                    attachments,
+                    referenced,
+                )
+            })
             .flatten();
         let is_private = job.waiters.has_had_private_inputs();
         // Later requests bring only small inputs along again.
-        if !is_private && (inputs.is_none() || attachments.count_bytes() > MAX_REATTACHED_BYTES) {
-            self.inputs.cache_valid_blobs(attachments.iter());
+        if !is_private
+            && (inputs.is_none() || attachments.count_bytes() > MAX_REATTACHED_BYTES)
+            && let Some(owner) = find_sole_caller(&job.waiters)
+        {
+            self.inputs.cache_valid_blobs(owner, attachments.iter());
         }
         let mut inputs = inputs?;
         inputs.is_private |= is_private;

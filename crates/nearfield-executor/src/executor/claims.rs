@@ -150,10 +150,12 @@ impl<S: Storage> Executor<S> {
         let mut work = self.take_work(now, key, out);
         let class = self.catalog.get_installed(work.function_index).class;
         if !work.inputs.verify_attached_blobs() {
-            if !work.inputs.is_private {
+            if let Some(owner) = work.inputs.owner.filter(|_| !work.inputs.is_private) {
                 let blobs = work.inputs.blobs.iter();
-                (self.inputs)
-                    .cache_valid_blobs(blobs.map(|(digest, content)| (digest, &content[..])));
+                (self.inputs).cache_valid_blobs(
+                    owner,
+                    blobs.map(|(digest, content)| (digest, &content[..])),
+                );
             }
             self.engine.cancel_operation(now, key);
             self.start_upload(now, key, work.function_index);

@@ -224,7 +224,9 @@ impl<S: Storage> Executor<S> {
             blobs: work.inputs.blobs.clone(),
             attempt,
             predecessor: None,
-            lineage: job.waiters.compute_lineage(work.inputs.is_private),
+            lineage: job
+                .waiters
+                .compute_lineage(work.inputs.are_private(&job.waiters)),
         };
         let running = Running {
             work,

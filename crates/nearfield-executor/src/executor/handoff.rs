@@ -208,7 +208,9 @@ impl<S: Storage> Executor<S> {
         }
         let mut flags = InterestFlags::NATIVE | InterestFlags::PROGRESS | InterestFlags::MAY_QUEUE;
         flags |= compute_scheduling_flags(&job.waiters);
-        let lineage = job.waiters.compute_lineage(work.inputs.is_private);
+        let lineage = job
+            .waiters
+            .compute_lineage(work.inputs.are_private(&job.waiters));
         flags.set(InterestFlags::PRIVATE_INPUTS, lineage.has_private_inputs);
         let interest = OutgoingInterest {
             token: &token.to_be_bytes(),

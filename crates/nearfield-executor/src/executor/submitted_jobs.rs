@@ -289,6 +289,7 @@ impl<S: Storage> Executor<S> {
             .inputs
             .restore_inputs(identity, submission.iter_inputs())?;
         inputs.is_private = submission.description.has_private_inputs;
+        inputs.owner = Some(submission.description.caller);
         Some(Work::new(index, inputs))
     }
 

@@ -188,12 +188,10 @@ impl<S: Storage> Executor<S> {
         out: &mut impl Outbox,
     ) -> Result<(), Reply> {
         self.record_fetch_advance(now, key);
-        let is_private = self.jobs.get_job(key).waiters.has_had_private_inputs();
         let Some(UploadStep::FetchingBlobs(fetch)) = self.jobs.find_upload_step(key) else {
             return self.accept_params(now, key, content, out);
         };
-        self.inputs
-            .accept_blob(fetch, digest, content, is_private)?;
+        fetch.accept_blob(digest, content);
         self.request_blobs(now, key, out)
     }
 

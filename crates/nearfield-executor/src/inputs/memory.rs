@@ -65,17 +65,20 @@ impl Drop for Reservation {
     }
 }
 
+/// The caller that has uploaded a blob, and its digest. A digest is no secret, so it alone finds nothing.
+pub(super) type BlobKey = (u64, Sha256Digest);
+
 #[derive(Clone)]
 pub(super) struct BlobWeighter;
 
-impl Weighter<Sha256Digest, Bytes> for BlobWeighter {
-    fn weight(&self, _digest: &Sha256Digest, content: &Bytes) -> u64 {
+impl Weighter<BlobKey, Bytes> for BlobWeighter {
+    fn weight(&self, _key: &BlobKey, content: &Bytes) -> u64 {
         CACHE_ENTRY_BYTES + content.len() as u64
     }
 }
 
 /// Verified blobs, bounded by their total size.
-pub(super) type BlobCache = Cache<Sha256Digest, Bytes, BlobWeighter, FixedState>;
+pub(super) type BlobCache = Cache<BlobKey, Bytes, BlobWeighter, FixedState>;
 
 pub(super) fn create_blob_cache(capacity_bytes: u64) -> BlobCache {
     let estimated_blob_count = (capacity_bytes / (64 << 10)) as usize;

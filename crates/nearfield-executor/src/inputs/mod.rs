@@ -39,6 +39,8 @@ pub(crate) struct Inputs {
     /// A blob may be a referenced result. Whatever passes the inputs on sets
     /// [`InterestFlags::PRIVATE_INPUTS`](nearfield_wire::InterestFlags::PRIVATE_INPUTS).
     pub is_private: bool,
+    /// The caller that has supplied every blob, if that is certain.
+    pub owner: Option<u64>,
     /// The number of trailing `blobs` that came with an Interest and have not been hashed.
     unverified_count: usize,
     blob_bytes: usize,
@@ -52,6 +54,17 @@ impl Inputs {
         let is_valid = self.has_valid_blobs();
         self.unverified_count = 0;
         is_valid
+    }
+
+    /// Returns whether no node may cache the blobs for the caller to which the job of `waiters` is
+    /// charged. That caller may have merged with their owner's request.
+    pub fn are_private(&self, waiters: &Waiters) -> bool {
+        self.is_private || (!self.blobs.is_empty() && self.owner != Some(get_caller(waiters)))
+    }
+
+    /// Call it before a blob of `supplier` is added.
+    fn record_supplier(&mut self, supplier: Option<u64>) {
+        self.owner = supplier.filter(|_| self.blobs.is_empty() || self.owner == supplier);
     }
 
     pub fn has_valid_blobs(&self) -> bool {
@@ -96,6 +109,15 @@ impl Inputs {
     }
 }
 
+fn get_caller(waiters: &Waiters) -> u64 {
+    waiters.compute_options().flow.caller
+}
+
+/// Returns the caller behind all `waiters`, which thus supplies whatever they upload.
+pub(crate) fn find_sole_caller(waiters: &Waiters) -> Option<u64> {
+    Some(get_caller(waiters)).filter(|&caller| waiters.is_requested_only_by(caller))
+}
+
 /// Inputs whose blobs are being pulled.
 #[derive(Debug)]
 pub(crate) struct BlobFetch {
@@ -103,6 +125,8 @@ pub(crate) struct BlobFetch {
     /// Blobs whose fetch has not started.
     pending_digests: Vec<Sha256Digest>,
     active_count: usize,
+    /// It joins `inputs` in [`InputStore::request_blobs`], which knows its supplier.
+    received_blob: Option<(Sha256Digest, Bytes)>,
 }
 
 impl BlobFetch {
@@ -111,7 +135,14 @@ impl BlobFetch {
             inputs,
             pending_digests: digests,
             active_count: 0,
+            received_blob: None,
         }
+    }
+
+    /// Takes a blob whose SHA-256 the fetcher has verified. Call [`InputStore::request_blobs`] next.
+    pub fn accept_blob(&mut self, digest: Sha256Digest, content: Bytes) {
+        self.active_count -= 1;
+        self.received_blob = Some((digest, content));
     }
 
     pub fn is_complete(&self) -> bool {
@@ -140,7 +171,9 @@ impl InputStore {
     pub fn are_shared(&self, inputs: &Inputs) -> bool {
         inputs.blob_bytes > MAX_REATTACHED_BYTES
             && inputs.unverified_count == 0
-            && (inputs.blobs.iter()).all(|(digest, _)| self.cache.contains_key(digest))
+            && inputs.owner.is_some_and(|owner| {
+                (inputs.blobs.iter()).all(|(digest, _)| self.cache.contains_key(&(owner, *digest)))
+            })
     }
 
     pub fn get_used_bytes(&self) -> u64 {
@@ -165,11 +198,13 @@ impl InputStore {
     /// Keeps the usable part of a job's attachments, so that no upload pulls it again.
     pub fn cache_valid_blobs<'a>(
         &mut self,
+        owner: u64,
         blobs: impl Iterator<Item = (&'a Sha256Digest, &'a [u8])>,
     ) {
         for (digest, content) in blobs {
-            if !self.cache.contains_key(digest) && compute_sha256(content) == *digest {
-                self.cache.insert(*digest, Bytes::copy_from_slice(content));
+            if !self.cache.contains_key(&(owner, *digest)) && compute_sha256(content) == *digest {
+                self.cache
+                    .insert((owner, *digest), Bytes::copy_from_slice(content));
             }
         }
     }
@@ -179,6 +214,7 @@ impl InputStore {
     pub fn assemble_inputs(
         &self,
         identity: IdentityRef<'_>,
+        waiters: &Waiters,
         blob_fields: &[String],
         attachments: Attachments<'_>,
         referenced: Option<&ReferencedResults>,
@@ -198,18 +234,20 @@ impl InputStore {
         if blob_fields.is_empty() && reference.is_none() {
             return Some(inputs);
         }
-        let mut attached = Vec::new();
+        let (caller, mut attached) = (get_caller(waiters), Vec::new());
+        inputs.record_supplier(Some(caller));
         for digest in list_blob_digests(params, blob_fields).ok()? {
             if inputs.add_referenced_blob(digest, referenced).ok()? {
                 continue;
             }
-            match self.cache.get(&digest) {
+            match self.cache.get(&(caller, digest)) {
                 Some(content) => inputs.add_blob(digest, content.clone()).ok()?,
                 None => attached.push(find_attachment(digest)?),
             }
         }
         inputs.unverified_count = attached.len();
         for (digest, content) in attached {
+            inputs.record_supplier(find_sole_caller(waiters));
             (inputs.add_blob(*digest, Bytes::copy_from_slice(content))).ok()?;
         }
         Some(inputs)
@@ -240,6 +278,7 @@ impl InputStore {
             params,
             blobs: Vec::new(),
             is_private: false,
+            owner: None,
             unverified_count: 0,
             blob_bytes: 0,
             memory,
@@ -270,7 +309,10 @@ impl InputStore {
             return Ok(Some(Bytes::copy_from_slice(identity.params)));
         };
         check_params_reference(reference, reference.length as usize)?;
-        let content = self.cache.get(&reference.sha256).cloned();
+        let content = self
+            .cache
+            .get(&(get_caller(waiters), reference.sha256))
+            .cloned();
         if content.is_none() {
             let (digest, length) = (reference.sha256, reference.length.into());
             self.start_fetch(now, key, digest, length, waiters, out);
@@ -289,7 +331,7 @@ impl InputStore {
     ) {
         let sources = waiters.iter_sources();
         (self.fetcher).start(now, key, digest, max_length, sources, &mut send_to(out));
-        (self.fetcher).set_caller(&key, waiters.compute_options().flow.caller);
+        (self.fetcher).set_caller(&key, get_caller(waiters));
     }
 
     /// Takes pending blobs from the cache, and starts to pull as many of the others as it may.
@@ -302,13 +344,25 @@ impl InputStore {
         referenced: Option<&ReferencedResults>,
         out: &mut impl Outbox,
     ) -> Result<(), Reply> {
+        if let Some((digest, content)) = fetch.received_blob.take() {
+            let supplier = find_sole_caller(waiters);
+            let is_private = waiters.has_had_private_inputs();
+            fetch.inputs.is_private |= is_private;
+            if let Some(owner) = supplier.filter(|_| !is_private) {
+                self.cache.insert((owner, digest), content.clone());
+            }
+            fetch.inputs.record_supplier(supplier);
+            fetch.inputs.add_blob(digest, content)?;
+        }
+        let caller = get_caller(waiters);
         while fetch.active_count < MAX_PARALLEL_FETCHES
             && let Some(digest) = fetch.pending_digests.pop()
         {
             if fetch.inputs.add_referenced_blob(digest, referenced)? {
                 continue;
             }
-            if let Some(content) = self.cache.get(&digest) {
+            if let Some(content) = self.cache.get(&(caller, digest)) {
+                fetch.inputs.record_supplier(Some(caller));
                 fetch.inputs.add_blob(digest, content.clone())?;
             } else {
                 fetch.active_count += 1;
@@ -316,22 +370,6 @@ impl InputStore {
             }
         }
         Ok(())
-    }
-
-    /// Takes a blob whose SHA-256 the fetcher has verified.
-    pub fn accept_blob(
-        &mut self,
-        fetch: &mut BlobFetch,
-        digest: Sha256Digest,
-        content: Bytes,
-        is_private: bool,
-    ) -> Result<(), Reply> {
-        fetch.active_count -= 1;
-        fetch.inputs.is_private |= is_private;
-        if !is_private {
-            self.cache.insert(digest, content.clone());
-        }
-        fetch.inputs.add_blob(digest, content)
     }
 }
 

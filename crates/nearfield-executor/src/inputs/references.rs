@@ -1,6 +1,6 @@
 //! The results that a job's references name, and the reads that jobs share.
 //!
-//! Their bytes never enter the blob cache, which serves any request that knows a digest. That would
+//! Their bytes never enter the blob cache, which serves a caller's later requests by digest. That would
 //! outlast a deletion, and bypass the edge router's authorization. They make the job's inputs
 //! private, so that no other node caches them either.
 

@@ -130,3 +130,54 @@ fn attached_blob_that_later_requests_do_not_bring_is_cached() {
     assert_eq!(cluster.hosts[0].upload_count, 0);
     assert!(cluster.hosts[0].executions[1].blobs == inputs);
 }
+
+fn create_call(caller: u64) -> Call<'static> {
+    Call {
+        caller,
+        ..Call::new()
+    }
+}
+
+#[test]
+fn cached_blob_serves_only_the_caller_that_uploaded_it() {
+    let mut cluster = Cluster::new();
+    let [(digest, content), _] = create_chunks();
+    cluster.hosts[0]
+        .blobs
+        .insert(digest, Some(content.to_vec()));
+    cluster.send_call(0, &create_blob_identity(&[digest]), create_call(1));
+    cluster.finish_execution(0, Ok(b""));
+    cluster.hosts[0].blobs.remove(&digest);
+    let identity = create_blob_identity(&[digest, digest]);
+    let token = cluster.send_call(0, &identity, create_call(2));
+    assert_eq!(
+        cluster.get_reply(token),
+        Some(Reply::Failure(ErrorCode::MissingBlob))
+    );
+    cluster.send_call(0, &identity, create_call(1));
+    assert_eq!(cluster.count_executions(), 2);
+}
+
+#[test]
+fn merging_with_an_upload_gives_neither_the_caller_nor_its_children_the_blob() {
+    let mut cluster = Cluster::new();
+    let [(digest, content), _] = create_chunks();
+    cluster.hosts[0]
+        .blobs
+        .insert(digest, Some(content.to_vec()));
+    cluster.hosts[0].are_uploads_paused = true;
+    for caller in [2, 1] {
+        cluster.send_call(0, &create_blob_identity(&[digest]), create_call(caller));
+    }
+    cluster.hosts[0].serve_range_requests();
+    cluster.hosts[0].are_uploads_paused = false;
+    cluster.advance_time(10);
+    assert!(cluster.hosts[0].executions[0].lineage.has_private_inputs);
+    cluster.finish_execution(0, Ok(b""));
+    cluster.hosts[0].blobs.remove(&digest);
+    let token = cluster.send_call(0, &create_blob_identity(&[digest, digest]), create_call(2));
+    assert_eq!(
+        cluster.get_reply(token),
+        Some(Reply::Failure(ErrorCode::MissingBlob))
+    );
+}

@@ -11,7 +11,7 @@ use nearfield_wire::transfer::{send_to, serve_range};
 use nearfield_wire::{Attachments, FaceId, Outbox, Role, Sha256Digest};
 
 use crate::ForwarderConfig;
-use crate::table::blob_store::BlobStore;
+use crate::table::blob_store::{BlobKey, BlobStore};
 use crate::table::entry::Entry;
 
 pub type Inputs = Vec<(Sha256Digest, Bytes)>;
@@ -24,9 +24,9 @@ pub struct BlobCache {
     store: BlobStore,
     capacity_bytes: usize,
     /// The blob of each transfer that the store serves, or that has filled it.
-    digests: BTreeMap<TransferKey, Sha256Digest>,
-    /// The segments so far of each relayed blob that will be stored, and its total length.
-    assemblies: BTreeMap<TransferKey, (Vec<u8>, usize)>,
+    blob_keys: BTreeMap<TransferKey, BlobKey>,
+    /// The segments so far of each relayed blob that will be stored, its total length and its key.
+    assemblies: BTreeMap<TransferKey, (Vec<u8>, usize, BlobKey)>,
     /// The sum of those lengths. It may reach `capacity_bytes`.
     assembly_bytes: usize,
 }
@@ -40,7 +40,7 @@ impl BlobCache {
         Self {
             store: BlobStore::new(capacity_bytes, FixedState::with_seed(config.seed)),
             capacity_bytes,
-            digests: BTreeMap::new(),
+            blob_keys: BTreeMap::new(),
             assemblies: BTreeMap::new(),
             assembly_bytes: 0,
         }
@@ -57,22 +57,24 @@ impl BlobCache {
         &mut self,
         attachments: Attachments<'_>,
         uploads: &[(Sha256Digest, Bytes)],
+        caller: u64,
         is_private: bool,
     ) -> Option<Inputs> {
         let mut inputs = uploads.to_vec();
         for (digest, content) in attachments.iter() {
             let content = match Attachments::is_offer(digest, content) {
-                true => self.store.find(digest)?.clone(),
+                true => self.store.find(&(caller, *digest))?.clone(),
                 false => Bytes::copy_from_slice(content),
             };
             inputs.push((*digest, content));
         }
         let is_pulled = Attachments::new(&inputs).is_none_or(|attachments| {
             attachments.count_bytes() > MAX_REATTACHED_BYTES
-                && (inputs.iter()).all(|(digest, content)| self.store.find(digest) == Some(content))
+                && (inputs.iter())
+                    .all(|(digest, content)| self.store.find(&(caller, *digest)) == Some(content))
         });
         for (digest, content) in inputs.iter().filter(|_| !is_private) {
-            self.store.insert(*digest, content);
+            self.store.insert((caller, *digest), content);
         }
         if is_pulled {
             inputs.clear();
@@ -91,7 +93,7 @@ impl BlobCache {
                 .any(|(digest, search)| {
                     search.is_exhausted
                         && (extension.inputs.uploads.contains_key(digest)
-                            || self.store.find(digest).is_some()
+                            || self.find_blob(entry, digest).is_some()
                             || entry.select_blob_source(digest).is_some())
                 })
         });
@@ -103,38 +105,45 @@ impl BlobCache {
         has_new_source
     }
 
+    /// Returns the copy of `digest` that one of the callers of `entry` has uploaded.
+    fn find_blob(&self, entry: &Entry, digest: &Sha256Digest) -> Option<(BlobKey, Bytes)> {
+        let mut keys = entry.iter_waiters().map(|waiter| (waiter.caller, *digest));
+        keys.find_map(|key| Some((key, self.store.find(&key)?.clone())))
+    }
+
     pub(super) fn discard_assembly(&mut self, key: TransferKey) -> Option<Vec<u8>> {
-        let (content, total_length) = self.assemblies.remove(&key)?;
+        let (content, total_length, _) = self.assemblies.remove(&key)?;
         self.assembly_bytes -= total_length;
         Some(content)
     }
 
     pub(super) fn handle_close(&mut self, face: FaceId) {
-        self.digests.retain(|key, _| key.0 != face);
+        self.blob_keys.retain(|key, _| key.0 != face);
     }
 
     /// Returns false if the store lacks the blob.
     pub(super) fn serve_blob(
         &mut self,
         face: FaceId,
+        entry: &Entry,
         request: &RangeRequest,
         out: &mut impl Outbox,
     ) -> bool {
         let key = (face, request.transfer);
-        let Some(content) = self.store.find(&request.digest) else {
-            self.digests.remove(&key);
+        let Some((blob_key, content)) = self.find_blob(entry, &request.digest) else {
+            self.blob_keys.remove(&key);
             return false;
         };
-        self.digests.insert(key, request.digest);
-        serve_range(face, request, Some(content), &mut send_to(out));
+        self.blob_keys.insert(key, blob_key);
+        serve_range(face, request, Some(&content), &mut send_to(out));
         true
     }
 
-    /// Copies a relayed segment of the blob `digest`, and stores the blob after its last one.
+    /// Copies a relayed segment of a blob, and stores the blob after its last one.
     pub(super) fn assemble_segment(
         &mut self,
         key: TransferKey,
-        digest: Sha256Digest,
+        find_blob_key: impl FnOnce() -> Option<BlobKey>,
         segment: &Segment<'_>,
     ) {
         let total_length = segment.total_length as usize;
@@ -142,12 +151,15 @@ impl BlobCache {
             && segment.total_length <= self.store.get_max_blob_bytes()
             && self.assembly_bytes + total_length <= self.capacity_bytes
             && !self.assemblies.contains_key(&key)
+            && let Some(blob_key) = find_blob_key()
         {
             self.assembly_bytes += total_length;
-            self.assemblies
-                .insert(key, (Vec::with_capacity(total_length), total_length));
+            self.assemblies.insert(
+                key,
+                (Vec::with_capacity(total_length), total_length, blob_key),
+            );
         }
-        let Some((content, total_length)) = self.assemblies.get_mut(&key) else {
+        let Some((content, total_length, blob_key)) = self.assemblies.get_mut(&key) else {
             return;
         };
         if segment.offset != content.len() as u64
@@ -157,20 +169,21 @@ impl BlobCache {
             return;
         }
         content.extend_from_slice(segment.bytes);
+        let blob_key = *blob_key;
         if content.len() == *total_length
             && let Some(content) = self.discard_assembly(key)
         {
-            self.digests.insert(key, digest);
-            self.store.insert(digest, &Bytes::from(content));
+            self.blob_keys.insert(key, blob_key);
+            self.store.insert(blob_key, &Bytes::from(content));
         }
     }
 
     /// Removes a blob that the fetcher has found corrupt, so that its next transfer asks a device.
     pub(super) fn close_transfer(&mut self, key: TransferKey, reason: CloseReason) {
-        if let Some(digest) = self.digests.remove(&key)
+        if let Some(blob_key) = self.blob_keys.remove(&key)
             && reason == CloseReason::Corrupt
         {
-            self.store.remove(&digest);
+            self.store.remove(&blob_key);
         }
     }
 }

@@ -130,7 +130,9 @@ impl BlobRelay {
             serve_range(face, request, Some(&upload.content), &mut send_to(out));
             return;
         }
-        if existing_id.is_none() && entry.is_some() && self.cache.serve_blob(face, request, out) {
+        if existing_id.is_none()
+            && entry.is_some_and(|id| self.cache.serve_blob(face, pit.get(id), request, out))
+        {
             return;
         }
         let Some(relay_id) =
@@ -204,9 +206,15 @@ impl BlobRelay {
                 relay.requested_end = relay.requested_end.min(segment.total_length);
                 relay.reported_at = now;
                 let (digest, (face, transfer)) = (relay.digest, relay.upstream);
-                if !pit.get(relay.entry).has_private_inputs() {
-                    self.cache
-                        .assemble_segment((face, transfer), digest, &segment);
+                let (entry, source) = (pit.get(relay.entry), Some(relay.source));
+                if !entry.has_private_inputs() {
+                    let find_blob_key = || {
+                        let waiter = entry
+                            .iter_waiters()
+                            .find(|waiter| waiter.get_link() == source);
+                        Some((waiter?.caller, digest))
+                    };
+                    (self.cache).assemble_segment((face, transfer), find_blob_key, &segment);
                 }
                 send_to(out)(
                     face,

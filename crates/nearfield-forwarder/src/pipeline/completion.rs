@@ -6,7 +6,8 @@ use nearfield_wire::limits::PROGRESS_TIMEOUT;
 use nearfield_wire::link::{CANNOT_SERVE, ProgressReport, StatusReply, decode_token};
 use nearfield_wire::transfer::send_to;
 use nearfield_wire::{
-    Capabilities, Content, Data, ErrorCode, Failure, Method, Nack, Outbox, Time, Trace,
+    Capabilities, Content, Data, ErrorCode, Failure, InterestFlags, Method, Nack, Outbox, Time,
+    Trace,
 };
 
 use super::Forwarder;
@@ -244,7 +245,7 @@ impl<O: Observer> Forwarder<O> {
                 expiry,
             );
         }
-        let mut uploads = Vec::new();
+        let (mut uploads, mut uploaders) = (Vec::new(), Vec::new());
         let mut merged_waiters = Vec::new();
         let mut references = Box::default();
         if let Some(extension) = entry.extension {
@@ -260,6 +261,7 @@ impl<O: Observer> Forwarder<O> {
             for (digest, upload) in extension.inputs.uploads {
                 self.faces.release_usage(&upload.owner, upload.get_usage());
                 uploads.push((digest, upload.content));
+                uploaders.push(upload.owner.caller);
             }
             references = extension.inputs.references;
             merged_waiters = extension.merged.waiters;
@@ -269,7 +271,7 @@ impl<O: Observer> Forwarder<O> {
         }
         let created_at =
             (entry.first_waiter.as_ref()).map_or(Time::ZERO, |waiter| waiter.arrived_at);
-        for waiter in entry.first_waiter.into_iter().chain(merged_waiters) {
+        for mut waiter in entry.first_waiter.into_iter().chain(merged_waiters) {
             self.waiter_count -= 1;
             waiter.face.remove_request(waiter.get_key(id));
             let cancellation = match reply {
@@ -285,6 +287,10 @@ impl<O: Observer> Forwarder<O> {
                 _ => self.find_successor_target(&waiter, request, reply),
             };
             if let Some(target) = &successor {
+                // No cache may keep another device's upload for this one.
+                if uploaders.iter().any(|&caller| caller != waiter.face.caller) {
+                    waiter.flags |= InterestFlags::PRIVATE_INPUTS;
+                }
                 let arrived_at = waiter.arrived_at;
                 let incoming = IncomingRequest {
                     waiter,

@@ -160,7 +160,12 @@ impl<O: Observer> Forwarder<O> {
         let inputs = match pending {
             None if waiter.method.may_start_work() && scope != Scope::Shed => {
                 let is_private = waiter.has_private_inputs();
-                (self.blob_relay.cache).collect_attachments(attachments, &uploads, is_private)
+                (self.blob_relay.cache).collect_attachments(
+                    attachments,
+                    &uploads,
+                    waiter.caller,
+                    is_private,
+                )
             }
             _ => Some(Inputs::new()),
         };

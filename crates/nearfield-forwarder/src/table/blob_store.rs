@@ -14,17 +14,20 @@ const ENTRY_BYTES: u64 = 256;
 /// The share of the store for blobs that were used again. The rest holds the most recent ones.
 const REUSED_SHARE: f64 = 0.25;
 
+/// The caller that has uploaded a blob, and its digest. A digest is no secret, so it alone finds nothing.
+pub type BlobKey = (u64, Sha256Digest);
+
 #[derive(Clone)]
 struct BlobWeighter;
 
-impl Weighter<Sha256Digest, Bytes> for BlobWeighter {
-    fn weight(&self, _digest: &Sha256Digest, content: &Bytes) -> u64 {
+impl Weighter<BlobKey, Bytes> for BlobWeighter {
+    fn weight(&self, _key: &BlobKey, content: &Bytes) -> u64 {
         ENTRY_BYTES + content.len() as u64
     }
 }
 
 #[derive(Debug)]
-pub struct BlobStore(Cache<Sha256Digest, Bytes, BlobWeighter, FixedState>);
+pub struct BlobStore(Cache<BlobKey, Bytes, BlobWeighter, FixedState>);
 
 impl BlobStore {
     pub fn new(capacity_bytes: usize, hasher: FixedState) -> Self {
@@ -51,18 +54,18 @@ impl BlobStore {
         ((self.0.capacity() as f64 * REUSED_SHARE) as u64).saturating_sub(ENTRY_BYTES)
     }
 
-    pub fn find(&self, digest: &Sha256Digest) -> Option<&Bytes> {
-        self.0.get(digest)
+    pub fn find(&self, key: &BlobKey) -> Option<&Bytes> {
+        self.0.get(key)
     }
 
-    /// The first content for a digest stays, so no device can replace another's blob.
-    pub fn insert(&mut self, digest: Sha256Digest, content: &Bytes) {
-        if content.len() as u64 <= self.get_max_blob_bytes() && self.0.peek(&digest).is_none() {
-            self.0.insert(digest, content.clone());
+    /// The first content for a key stays, so a transfer never mixes two.
+    pub fn insert(&mut self, key: BlobKey, content: &Bytes) {
+        if content.len() as u64 <= self.get_max_blob_bytes() && self.0.peek(&key).is_none() {
+            self.0.insert(key, content.clone());
         }
     }
 
-    pub fn remove(&mut self, digest: &Sha256Digest) {
-        self.0.remove(digest);
+    pub fn remove(&mut self, key: &BlobKey) {
+        self.0.remove(key);
     }
 }

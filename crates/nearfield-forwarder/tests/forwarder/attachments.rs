@@ -113,3 +113,49 @@ fn forged_blob_in_the_store_does_not_fail_another_device() {
         });
     assert!(result == Ok(content));
 }
+
+#[test]
+fn blob_in_the_store_serves_only_the_device_that_uploaded_it() {
+    let (mut network, zone) = create_zone(1, 1);
+    let other_device = network.add_devices(&zone, 1)[0];
+    let (attached, pulled) = (create_input(1000), create_input(300_000));
+    let job = network.start_job(&zone, &create_call(1, &attached));
+    let result = Download::start(&mut network, job.node, (job.face, job.token), &pulled.1)
+        .wait_for_result(&mut network, |network| {
+            network.serve_content(zone.devices[0], Some(&pulled.1));
+        });
+    assert!(result.is_ok());
+
+    network.send_call(other_device, &create_call(2, &(attached.0, Bytes::new())));
+    network.assert_failure(other_device, ErrorCode::MissingBlob);
+    network.send_call(other_device, &Call::new(3));
+    let job = expect_one(network.take_jobs(&zone.computes));
+    for (_, content) in [attached, pulled] {
+        let result = Download::start(&mut network, job.node, (job.face, job.token), &content)
+            .wait_for_result(&mut network, |network| {
+                network.serve_content(other_device, None);
+            });
+        assert!(result.is_err());
+    }
+}
+
+#[test]
+fn call_that_is_repeated_after_a_cancellation_does_not_own_the_upload_of_another() {
+    let (mut network, zone) = create_zone(1, 1);
+    let (digest, content) = create_input(1000);
+    network.submit_local(zone.edges[0], &encode_params(1), &[content]);
+    let job = expect_one(network.take_jobs(&zone.computes));
+    network.send_call(zone.devices[0], &Call::new(1));
+    let failure = nearfield_wire::Failure {
+        cancelled_caller: Some(job.caller),
+        ..nearfield_wire::Failure::new(ErrorCode::Cancelled, "scripted")
+    };
+    network.send_nack(&job, &failure, None);
+    let job = expect_one(network.take_jobs(&zone.computes));
+    assert!(
+        job.flags
+            .contains(nearfield_wire::InterestFlags::PRIVATE_INPUTS)
+    );
+    network.send_call(zone.devices[0], &create_call(2, &(digest, Bytes::new())));
+    network.assert_failure(zone.devices[0], ErrorCode::MissingBlob);
+}

@@ -41,3 +41,38 @@ fn a_child_gets_its_parents_blobs_through_every_transport() -> Result<()> {
     }
     Ok(())
 }
+
+/// Returns the first output, or the last error, of calls that name a blob of another device.
+fn call_with_foreign_blob() -> Result<Result<String>> {
+    let project = Project::start(&["--secure"])?;
+    let keys = "nodes = ['compute-0']\nblobs = ['image']";
+    project.deploy_program("/echo", "1", keys, "cat $NEARFIELD_BLOB_DIRECTORY/*")?;
+    let [blob_path, token_path] = ["image", "token"].map(|name| project.get_shared_path(name));
+    fs::write(&blob_path, "image")?;
+    let line = project.run_command("credentials issue --prefix=/echo other")?;
+    fs::write(&token_path, line.trim().trim_start_matches("other,"))?;
+    let digest = hex::encode(compute_sha256(b"image"));
+    let run_call = |key: u32, option: String| {
+        project.run_command(&format!(
+            r#"call /echo --params {{"image":"{digest}","key":{key}}} {option}"#
+        ))
+    };
+    // A blob is cached only on its own call's path, and the routers may choose another for the next.
+    let mut reply = Ok(String::new());
+    for key in (0..40).step_by(2) {
+        run_call(key, format!("--blob={}", blob_path.display()))?;
+        reply = run_call(key + 1, format!("--token-file={}", token_path.display()));
+        if reply.is_ok() {
+            break;
+        }
+    }
+    Ok(reply)
+}
+
+#[test]
+fn digest_alone_gives_no_access_to_another_devices_blob() {
+    match call_with_foreign_blob().unwrap() {
+        Ok(output) => panic!("the function ran on another device's blob: {output}"),
+        Err(error) => assert!(error.to_string().contains("missing-blob"), "{error}"),
+    }
+}

@@ -6,7 +6,6 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use nearfield_testkit::local::FaultAction;
 use nearfield_testkit::local::harness::{HttpReply, wait_for_value, wait_until};
-use nearfield_wire::compute_sha256;
 
 use crate::support::*;
 
@@ -206,40 +205,4 @@ fn error_of_a_corrupt_worker_does_not_outlast_its_replacement() {
         })?;
         wait_for_outcome(project, "call/worker", TIMEOUT)
     });
-}
-
-/// Returns the first output, or the last error, of calls that name a blob of another device.
-fn call_with_foreign_blob() -> Result<Result<String>> {
-    let project = Project::start(&["--secure"])?;
-    let keys = "nodes = ['compute-0']\nblobs = ['image']";
-    project.deploy_program("/echo", "1", keys, "cat $NEARFIELD_BLOB_DIRECTORY/*")?;
-    let [blob_path, token_path] = ["image", "token"].map(|name| project.get_shared_path(name));
-    fs::write(&blob_path, "image")?;
-    let line = project.run_command("credentials issue --prefix=/echo other")?;
-    fs::write(&token_path, line.trim().trim_start_matches("other,"))?;
-    let digest = hex::encode(compute_sha256(b"image"));
-    let run_call = |key: u32, option: String| {
-        project.run_command(&format!(
-            r#"call /echo --params {{"image":"{digest}","key":{key}}} {option}"#
-        ))
-    };
-    // A blob is cached only on its own call's path, and the routers may choose another for the next.
-    let mut reply = Ok(String::new());
-    for key in (0..40).step_by(2) {
-        run_call(key, format!("--blob={}", blob_path.display()))?;
-        reply = run_call(key + 1, format!("--token-file={}", token_path.display()));
-        if reply.is_ok() {
-            break;
-        }
-    }
-    Ok(reply)
-}
-
-#[test]
-#[should_panic(expected = "the function ran on another device's blob")]
-fn digest_alone_gives_no_access_to_another_devices_blob() {
-    match call_with_foreign_blob().unwrap() {
-        Ok(output) => panic!("the function ran on another device's blob: {output}"),
-        Err(error) => assert!(error.to_string().contains("missing-blob"), "{error}"),
-    }
 }
