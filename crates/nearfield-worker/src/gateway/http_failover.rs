@@ -55,7 +55,7 @@ impl Failover {
     }
 
     /// Adds an unused edge router if one fails, is silent, or refuses because it is draining. A silent
-    /// one may only be slow, so its attempt continues.
+    /// one may only be slow, so its attempt continues, even after another's retryable refusal.
     pub async fn send_request(&mut self) -> Result<EdgeResponse, Failure> {
         let mut attempts = FuturesUnordered::new();
         let mut outcome = Err(refuse_unreachable("the cluster file has none"));
@@ -73,10 +73,12 @@ impl Failover {
             next_edge = tokio::select! {
                 Some(attempt_outcome) = attempts.next() => {
                     outcome = attempt_outcome;
-                    if is_final(&outcome) {
-                        return outcome;
+                    match &outcome {
+                        Ok(response) if is_drain_refusal(response) => self.select_edge(),
+                        Ok(response) if is_retryable(response) && !attempts.is_empty() => None,
+                        Ok(_) => return outcome,
+                        Err(_) => self.select_edge(),
                     }
-                    self.select_edge()
                 }
                 edge = self.wait_for_better_edge() => Some(edge),
             };
@@ -109,8 +111,9 @@ async fn send_attempt(edge: Rc<Edge>, request: BufferedRequest) -> Result<EdgeRe
     (edge.fail_on_silence(edge.call_pool.send_request(&edge, request))).await
 }
 
-fn is_final(outcome: &Result<EdgeResponse, Failure>) -> bool {
-    (outcome.as_ref()).is_ok_and(|response| !is_drain_refusal(response))
+/// Whether `response` has the status of a [retryable](nearfield_wire::ErrorCode::is_retryable) code.
+fn is_retryable(response: &EdgeResponse) -> bool {
+    matches!(response.status().as_u16(), 424 | 429 | 503 | 504)
 }
 
 fn is_drain_refusal(response: &EdgeResponse) -> bool {

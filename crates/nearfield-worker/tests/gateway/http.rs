@@ -284,6 +284,23 @@ fn a_call_older_than_500_ms_leaves_a_silent_edge_router() {
 }
 
 #[test]
+fn a_refusal_of_the_second_attempt_does_not_end_the_first() {
+    for status in [429, 503] {
+        run_test(async |fixture| {
+            let mut function = send_call(fixture, "").await;
+            let mut second_edge = accept_call(&fixture.edges[1]).await;
+            let refusal = format!("HTTP/1.1 {status} Refused\r\ncontent-length: 4\r\n\r\ndone");
+            second_edge.write_all(refusal.as_bytes()).await.unwrap();
+            let mut first_edge = accept_call(&fixture.edges[0]).await;
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            let _ = first_edge.write_all(RESULT).await;
+            let reply = read_until(&mut function, "done").await;
+            assert!(reply.starts_with("HTTP/1.1 200"), "{reply}");
+        });
+    }
+}
+
+#[test]
 fn a_call_that_moves_states_its_age() {
     run_test(async |fixture| {
         let _function = send_call(fixture, "").await;
