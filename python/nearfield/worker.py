@@ -478,7 +478,8 @@ def _encode_outcome(outcome: object) -> bytes | Exception:
         except Exception as error:
             outcome = error
     traceback.print_exception(outcome)
-    if any(_is_process_corrupt(cause) for cause in _list_causes(outcome)):
+    # A crash can end in a saved error, which a transient error must not.
+    if any(map(_is_process_corrupt, _list_causes(outcome))) and not _is_transient(outcome):
         # As after any crash, the node replaces the worker and runs the request once more.
         sys.stdout.flush()
         print("exiting, because later requests would fail too", file=sys.stderr, flush=True)
@@ -729,7 +730,7 @@ def _encode_error(request_id: int, error: Exception) -> bytes:
     # A message may quote a file name with lone surrogates, which the node's parser refuses.
     text = f"{type(error).__name__}: {error}"[:_MAX_MESSAGE_LENGTH]
     message = {"type": "error", "id": request_id, "message": text.encode(errors="replace").decode()}
-    if any(_is_local_fault(cause) for cause in _list_causes(error)):
+    if any(_is_local_fault(cause) or _is_process_corrupt(cause) for cause in _list_causes(error)):
         message["local_fault"] = True
     return _encode_line(message | {"transient": True} if _is_transient(error) else message)
 

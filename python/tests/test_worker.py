@@ -300,6 +300,28 @@ def test_a_lock_that_fails_a_virtual_table_is_transient(node: Node, tmp_path: Pa
     assert message.startswith("transient OperationalError"), message
 
 
+def test_a_transient_error_that_was_raised_from_a_broken_executor_is_answered() -> None:
+    script = """
+import os
+from concurrent.futures import BrokenExecutor, ProcessPoolExecutor
+from nearfield import worker
+
+@worker.function
+def handle_request(request):
+    try:
+        with ProcessPoolExecutor(1) as pool:
+            return pool.submit(os._exit if request.params["crashes"] else str, 1).result()
+    except BrokenExecutor as error:
+        raise worker.TransientError("the decoder has crashed") from error
+
+handle_request.serve()
+"""
+    with start_worker(script) as node:
+        reply = node.run_request(crashes=True)
+        assert reply == "transient local TransientError: the decoder has crashed"
+        assert node.run_request(crashes=False) == b"1"
+
+
 @pytest.mark.parametrize(
     "statement",
     [
