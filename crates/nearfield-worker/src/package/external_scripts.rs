@@ -62,6 +62,50 @@ const OWN_PATH_EXPRESSIONS: [&str; 14] = [
     "require_relative",
 ];
 const SHELL_PATH_COMMANDS: [&str; 3] = ["dirname", "readlink", "realpath"];
+const OWN_PATH_ASSIGNMENTS: [&str; 4] = ["=$0", "=${0}", "=\"$0", "=\"${0}"];
+/// Each of these takes a Python path up by one directory.
+const PARENT_DIRECTORY_WORDS: [&str; 3] = ["parent", "dirname", "with_name"];
+/// These can take a Python path up by any number of directories.
+const ANCESTOR_EXPRESSIONS: [&str; 7] = [
+    ".parents",
+    "pardir",
+    "path.split(",
+    "\"..\"",
+    "'..'",
+    "../",
+    "/..",
+];
+/// With these, Python code reads the data files of a package.
+const RESOURCE_WORDS: [&str; 5] = [
+    "resources",
+    "importlib_resources",
+    "pkg_resources",
+    "pkgutil",
+    "__path__",
+];
+/// These import the package that their first argument names.
+const RESOURCE_FUNCTIONS: [&str; 9] = [
+    "files(",
+    "get_data(",
+    "open_binary(",
+    "open_text(",
+    "read_binary(",
+    "read_text(",
+    "resource_filename(",
+    "resource_stream(",
+    "resource_string(",
+];
+/// These import the modules that a pickle names.
+const UNPICKLING_EXPRESSIONS: [&str; 8] = [
+    "pickle.load",
+    "from pickle import",
+    "Unpickler",
+    "read_pickle",
+    "allow_pickle=True",
+    "dill.load",
+    "joblib.load",
+    "torch.load",
+];
 /// These runtimes resolve the modules of a script from its path, by rules that are not followed here.
 const PATH_RESOLVING_RUNTIMES: [&str; 6] = ["js", "mjs", "node", "php", "jl", "julia"];
 const MODULE_KEYWORDS: [&str; 5] = [
@@ -96,8 +140,8 @@ impl ExternalFiles {
                 script.display()
             ))
         });
-        for script in scripts {
-            match list_script_files(&config.directory, script) {
+        for script in &scripts {
+            match list_script_files(&config.directory, script, &scripts) {
                 Ok(sources) => files.sources.extend(sources),
                 Err(error) => {
                     files.refusal.get_or_insert(PackageError::Invalid(format!(
@@ -220,6 +264,7 @@ fn is_redirection(prefix: &str) -> bool {
 fn list_script_files(
     directory: &Path,
     script: &Path,
+    all_scripts: &[&Path],
 ) -> Result<BTreeMap<String, PathBuf>, PackageError> {
     let source = directory.join(script);
     // Python searches the directory of a link's target.
@@ -230,12 +275,14 @@ fn list_script_files(
     let mut files = BTreeMap::from([(PathBuf::from(name), resolved.clone())]);
     let mut unread_paths = vec![resolved.clone()];
     let mut module_names = BTreeSet::new();
+    let mut texts = BTreeMap::new();
     while let Some(path) = unread_paths.pop() {
         let content = std::fs::read(&path).map_err(describe_io(&path))?;
         let text = String::from_utf8_lossy(&content);
-        // A package is copied with its data.
-        if !path.with_file_name("__init__.py").exists() || path.parent() == Some(root) {
-            check_path_independence(&path, &text)?;
+        match find_package(root, &path) {
+            // A package is copied with its data. `check_package_paths` covers its uses of `__file__`.
+            Some(_) => check_path_independence(&path, &text.replace("__file__", ""))?,
+            None => check_path_independence(&path, &text)?,
         }
         for module in list_imported_modules(&text) {
             if !module_names.insert(module.to_owned()) {
@@ -257,8 +304,26 @@ fn list_script_files(
                 }
             }
         }
+        texts.insert(path, text.into_owned());
     }
+    check_package_paths(root, &texts)?;
+    check_omitted_files(root, &texts, &module_names, &files, &mut private_paths)?;
     let copy_directory = get_copy_directory(script).expect("`command` is text");
+    let has_other_root = |other: &&&Path| {
+        get_copy_directory(other).as_ref() == Some(&copy_directory)
+            && (directory.join(other).canonicalize()).is_ok_and(|path| path.parent() != Some(root))
+    };
+    if let Some(other) = all_scripts
+        .iter()
+        .find(has_other_root)
+        .filter(|_| files.len() > 1)
+    {
+        return Err(PackageError::Invalid(format!(
+            "its copy would share the modules of {} with that of {}, whose original is in another directory",
+            root.display(),
+            other.display()
+        )));
+    }
     let check_file = |(relative, source): (PathBuf, PathBuf)| {
         if private_paths.is_private(&source) {
             return Err(PackageError::Private(source));
@@ -270,6 +335,95 @@ fn list_script_files(
     files.into_iter().map(check_file).collect()
 }
 
+/// Returns the top-level package with `__init__.py` below `root` that contains `path`.
+fn find_package(root: &Path, path: &Path) -> Option<PathBuf> {
+    let package = root.join(path.strip_prefix(root).ok()?.iter().next()?);
+    package.join("__init__.py").exists().then_some(package)
+}
+
+/// Fails if a package in `texts` takes its own path, and may derive from it a path outside the package.
+fn check_package_paths(root: &Path, texts: &BTreeMap<PathBuf, String>) -> Result<(), PackageError> {
+    let self_locating_packages: BTreeSet<_> = (texts.iter())
+        .filter(|(_, text)| text.contains("__file__") || text.contains("__path__"))
+        .filter_map(|(path, _)| find_package(root, path))
+        .collect();
+    let may_leave_directory = |line: &&str| {
+        let code = strip_comment(line);
+        let words = split_identifiers(code).filter(|word| PARENT_DIRECTORY_WORDS.contains(word));
+        // The first step from `__file__` gives the module's own directory.
+        words.count() > usize::from(code.contains("__file__"))
+            || (ANCESTOR_EXPRESSIONS.iter()).any(|expression| code.contains(expression))
+    };
+    for (path, text) in texts {
+        if find_package(root, path).is_some_and(|package| self_locating_packages.contains(&package))
+            && let Some(line) = text.lines().find(may_leave_directory)
+        {
+            return Err(PackageError::Invalid(format!(
+                "{} has `{}`, and so may need files above its package",
+                path.display(),
+                line.trim()
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// Fails if the import system may give `texts` a file below `root` that `files` lacks.
+fn check_omitted_files(
+    root: &Path,
+    texts: &BTreeMap<PathBuf, String>,
+    module_names: &BTreeSet<String>,
+    files: &BTreeMap<PathBuf, PathBuf>,
+    private_paths: &mut PrivatePaths,
+) -> Result<(), PackageError> {
+    let mut check_globs = |globs: &[&str], reason: &str| {
+        for glob in globs {
+            for relative in expand_glob(root, glob, private_paths)? {
+                let path = root.join(&relative);
+                if !files.contains_key(&relative) && !texts.contains_key(&path) {
+                    let message = format!("it may need {}, {reason}", path.display());
+                    return Err(PackageError::Invalid(message));
+                }
+            }
+        }
+        Ok(())
+    };
+    let mut words = texts.values().flat_map(|text| split_identifiers(text));
+    if words.any(|word| RESOURCE_WORDS.contains(&word)) {
+        let names = module_names.iter().map(String::as_str);
+        let packages = Vec::from_iter(names.filter(|name| root.join(name).is_dir()));
+        check_globs(&packages, "a data file of a package without `__init__.py`")?;
+    }
+    if texts.values().any(|text| has_computed_import(text)) {
+        let globs = ["*.py", "*/__init__.py"];
+        check_globs(&globs, "since it unpickles, or imports by a computed name")?;
+    }
+    Ok(())
+}
+
+fn has_computed_import(text: &str) -> bool {
+    (UNPICKLING_EXPRESSIONS.iter()).any(|expression| text.contains(expression))
+        || ["import_module(", "__import__("].iter().any(|call| {
+            (text.split(call).skip(1)).any(|rest| !rest.trim_start().starts_with(['"', '\'']))
+        })
+}
+
+/// Returns the Python `line` up to its first `#` outside a string.
+fn strip_comment(line: &str) -> &str {
+    let mut open_quote = None;
+    let mut characters = line.char_indices();
+    while let Some((index, character)) = characters.next() {
+        match (character, open_quote) {
+            ('\\', _) => _ = characters.next(),
+            ('#', None) => return &line[..index],
+            ('"' | '\'', None) => open_quote = Some(character),
+            _ if open_quote == Some(character) => open_quote = None,
+            _ => {}
+        }
+    }
+    line
+}
+
 fn split_identifiers(text: &str) -> impl Iterator<Item = &str> + Clone {
     text.split(|character: char| !character.is_alphanumeric() && character != '_')
         .filter(|word| !word.is_empty())
@@ -279,8 +433,8 @@ fn split_identifiers(text: &str) -> impl Iterator<Item = &str> + Clone {
 fn list_imported_modules(text: &str) -> Vec<&str> {
     let mut modules = Vec::new();
     let mut is_continued = false;
-    for statement in text.split(['\n', ';']) {
-        let code = statement.split('#').next().unwrap_or_default().trim_end();
+    for statement in (text.split('\n')).flat_map(|line| strip_comment(line).split(';')) {
+        let code = statement.trim_end();
         let words = split_identifiers(code);
         let is_import = is_continued
             || (words.clone())
@@ -292,6 +446,11 @@ fn list_imported_modules(text: &str) -> Vec<&str> {
         }
         is_continued = is_import && code.ends_with(['\\', '(']);
     }
+    for call in RESOURCE_FUNCTIONS {
+        let arguments = text.split(call).skip(1);
+        let literals = arguments.filter_map(|rest| rest.trim_start().strip_prefix(['"', '\'']));
+        modules.extend(literals.filter_map(|literal| split_identifiers(literal).next()));
+    }
     modules
 }
 
@@ -302,6 +461,8 @@ fn check_path_independence(path: &Path, text: &str) -> Result<(), PackageError> 
         .into_iter()
         .chain(split_identifiers(shebang.unwrap_or_default()))
         .any(|word| PATH_RESOLVING_RUNTIMES.contains(&word));
+    let assigns_own_path =
+        (OWN_PATH_ASSIGNMENTS.iter()).any(|assignment| text.contains(assignment));
     let find_expression = |line: &str| {
         let find_word = |words: &[&'static str]| {
             (words.iter().copied()).find(|word| split_identifiers(line).any(|other| other == *word))
@@ -310,8 +471,10 @@ fn check_path_independence(path: &Path, text: &str) -> Result<(), PackageError> 
             .into_iter()
             .find(|expression| line.contains(expression)))
         .or_else(|| {
-            find_word(&SHELL_PATH_COMMANDS).filter(|_| line.contains("$0") || line.contains("${0}"))
+            find_word(&SHELL_PATH_COMMANDS)
+                .filter(|_| assigns_own_path || line.contains("$0") || line.contains("${0}"))
         })
+        .or_else(|| Some("%/").filter(|suffix| assigns_own_path && line.contains(suffix)))
         .or_else(|| find_word(&MODULE_KEYWORDS).filter(|_| resolves_modules))
     };
     match text.lines().find_map(find_expression) {

@@ -364,6 +364,91 @@ fn an_external_script_is_refused_if_its_copy_could_lack_files() {
 }
 
 #[test]
+fn an_external_script_is_refused_only_if_its_modules_can_reach_a_file_that_is_not_copied() {
+    let mut failures = Vec::new();
+    for (name, text, problem) in [
+        ("app/paths.py", "Path(__file__).parent / 'table.csv'", None),
+        ("app/paths.py", "from .. import x\nx(__file__, ...)", None),
+        ("app/paths.py", "node.parent.parent", None),
+        (
+            "app/paths.py",
+            "Path(__file__).parent.parent",
+            Some("above"),
+        ),
+        ("app/paths.py", "Path(__file__).parents[1]", Some("above")),
+        ("app/paths.py", "dirname(dirname(__file__))", Some("above")),
+        (
+            "app/paths.py",
+            "join(dirname(__file__), '..')",
+            Some("above"),
+        ),
+        (
+            "app/paths.py",
+            "x = dirname(__file__)\ndirname(x)",
+            Some("above"),
+        ),
+        ("app/paths.py", "sys.path[0]", Some("sys.path[0]")),
+        ("main.py", "import tables", None),
+        ("main.py", "import app\nresources.files(app)", None),
+        (
+            "main.py",
+            "import tables\nresources.files(tables)",
+            Some("__init__.py"),
+        ),
+        (
+            "main.py",
+            "pkgutil.get_data('tables', 't.csv')",
+            Some("__init__.py"),
+        ),
+        ("main.py", "pickle.load(file)", Some("computed name")),
+        ("main.py", "import_module(name)", Some("computed name")),
+        ("main.py", "import_module('app')", None),
+        ("main.py", "import app, other\npickle.load(file)", None),
+        ("main.py", "self=$0\necho \"$self\"", None),
+        ("main.py", "self=$0\ndirname \"$self\"", Some("dirname")),
+        ("main.py", "self=\"$0\"\ncd \"${self%/*}\"", Some("%/")),
+    ] {
+        let root = create_directory(&[
+            "code/run.sh",
+            "lib/app/__init__.py",
+            "lib/other.py",
+            "lib/tables/t.csv",
+        ]);
+        fs::write(root.path().join("lib/main.py"), "import app").unwrap();
+        fs::write(root.path().join("lib").join(name), text).unwrap();
+        match (pin_command(root.path(), "env,ROOT/lib/main.py"), problem) {
+            (Ok(_), None) => {}
+            (Err(error), Some(problem)) if error.contains(problem) => {}
+            (outcome, _) => failures.push((text, outcome)),
+        }
+    }
+    assert!(failures.is_empty(), "{failures:#?}");
+}
+
+#[test]
+fn an_import_after_a_quoted_hash_sign_is_pinned() {
+    let root = create_directory(&["code/run.sh", "other.py", "unused.py"]);
+    let text = "if '#' in text: import other # unused";
+    fs::write(root.path().join("main.py"), text).unwrap();
+    let (sources, _) = pin_command(root.path(), "python3,ROOT/main.py").unwrap();
+    assert_eq!(sources, "main.py other.py");
+}
+
+#[test]
+fn linked_scripts_cannot_share_the_modules_of_different_directories() {
+    let root = create_directory(&["code/run.sh", "a/settings.py", "b/settings.py"]);
+    for name in ["a", "b"] {
+        let script = root.path().join(name).join("main.py");
+        fs::write(&script, "import settings").unwrap();
+        symlink(script, root.path().join(format!("{name}.py"))).unwrap();
+    }
+    let error = pin_command(root.path(), "cat,ROOT/a.py,ROOT/b.py").unwrap_err();
+    assert!(error.contains("share"), "{error}");
+    let (sources, _) = pin_command(root.path(), "cat,ROOT/a/main.py,ROOT/b/main.py").unwrap();
+    assert_eq!(sources, "a/main.py a/settings.py b/main.py b/settings.py");
+}
+
+#[test]
 fn a_version_that_was_pinned_without_its_external_script_still_matches() {
     let root = create_directory(&["code/settings"]);
     for command in [&["sh", "../job"][..], &["sh", "../job", "settings"]] {
