@@ -26,10 +26,13 @@ const SYS_SETXATTRAT: c_long = 463;
 const SYS_REMOVEXATTRAT: c_long = 466;
 const MAX_ATTRIBUTE_BYTES: u64 = 65536;
 /// Links whose target depends on the process, and that target within `/proc/PID`.
-const PROCESS_LINKS: [(&str, &str); 3] = [
+const PROCESS_LINKS: [(&str, &str); 6] = [
     ("/proc/self", ""),
     ("/proc/thread-self", ""),
     ("/dev/fd", "fd"),
+    ("/dev/stdin", "fd/0"),
+    ("/dev/stdout", "fd/1"),
+    ("/dev/stderr", "fd/2"),
 ];
 
 pub(crate) struct ModeGuard {
@@ -233,7 +236,10 @@ impl Caller {
         // The C library implements `lchmod` with `/proc/self/fd`.
         let own_path = PROCESS_LINKS.iter().find_map(|(link, target)| {
             let suffix: &Path = path.strip_prefix(link).ok()?;
-            Some(self.process_directory.join(target).join(suffix))
+            let mut own_path = self.process_directory.join(target);
+            // Joining an empty `suffix` would add a slash, which requires a directory.
+            own_path.extend(suffix);
+            Some(own_path)
         });
         open_flags.set(OFlag::O_NOFOLLOW, flags & libc::AT_SYMLINK_NOFOLLOW != 0);
         open(

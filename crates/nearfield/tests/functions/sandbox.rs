@@ -340,11 +340,21 @@ file = open("directory/file", "w")
 os.symlink("directory/file", "link")
 os.chmod("directory/closed", 0)
 parent = os.open("directory", os.O_PATH)
+def change_mode_of_stream(descriptor, path, mode):
+    original = os.dup(descriptor)
+    os.dup2(file.fileno(), descriptor)
+    try:
+        os.chmod(path, mode)
+    finally:
+        os.dup2(original, descriptor)
 for change in [
     lambda: os.chmod("link", 0o640),
     lambda: os.chmod(file.fileno(), 0o641),
     lambda: os.chmod("file", 0o642, dir_fd=parent),
     lambda: os.chmod(f"/dev/fd/{file.fileno()}", 0o643),
+    lambda: change_mode_of_stream(0, "/dev/stdin", 0o650),
+    lambda: change_mode_of_stream(1, "/dev/stdout", 0o651),
+    lambda: change_mode_of_stream(2, "/dev/stderr", 0o652),
     lambda: os.chmod("file", 0o644, dir_fd=parent, follow_symlinks=False),
     lambda: os.chmod("link", 0o600, follow_symlinks=False),
     lambda: os.chmod("", 0o600),
