@@ -404,7 +404,12 @@ fn check_omitted_files(
 fn has_computed_import(text: &str) -> bool {
     (UNPICKLING_EXPRESSIONS.iter()).any(|expression| text.contains(expression))
         || ["import_module(", "__import__("].iter().any(|call| {
-            (text.split(call).skip(1)).any(|rest| !rest.trim_start().starts_with(['"', '\'']))
+            text.split(call).skip(1).any(|rest| {
+                let line = rest.trim_start().lines().next().unwrap_or_default();
+                // A relative import stays within its package, which is copied whole.
+                let is_relative = line.contains("__name__") || line.contains("__package__");
+                !is_relative && !line.starts_with(['"', '\''])
+            })
         })
 }
 

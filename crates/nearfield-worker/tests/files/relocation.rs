@@ -403,6 +403,7 @@ fn an_external_script_is_refused_only_if_its_modules_can_reach_a_file_that_is_no
         ("main.py", "pickle.load(file)", Some("computed name")),
         ("main.py", "import_module(name)", Some("computed name")),
         ("main.py", "import_module('app')", None),
+        ("app/paths.py", "import_module(name, __package__)", None),
         ("main.py", "import app, other\npickle.load(file)", None),
         ("main.py", "self=$0\necho \"$self\"", None),
         ("main.py", "self=$0\ndirname \"$self\"", Some("dirname")),
