@@ -15,3 +15,5 @@ the probe may be queued on the uplink. On real processes both calls now succeed,
 
 **Cost.** In the simulated CPU overload, the results in its four phases went from 43.7, 72.4, 14.9 and 37.8% to 44.4, 73.6, 14.5 and
 36.0%, with one seed. A pause of a sole edge router for over 2.2 s makes its busy devices reconnect, and fails a pending `cancel`.
+
+The replacement of a sole connection [was undone](sole-connection-aborted.md).

@@ -12,8 +12,6 @@ pub(super) const MAX_URGENT_BYTES: usize = 8 << 10;
 /// A connection that stays silent this long is closed and dialed again, because TCP's
 /// retransmission back-off would notice a healed partition much later.
 const REDIAL_TIMEOUT: Duration = Duration::from_secs(5);
-/// After a silence this long, overload is an unlikely cause, and pending calls have 1 s left to move.
-pub(super) const HANG_TIMEOUT: Duration = Duration::from_secs(2);
 /// Two round trips of this length leave the cluster only a third of the progress timeout.
 pub(super) const LONG_ROUND_TRIP: Duration = Duration::from_secs(1);
 /// A round trip is slow if it exceeds twice that to another edge router by this much.
@@ -56,15 +54,11 @@ pub(super) struct Connection {
     /// The same, after the device has left it for slowness.
     pub slow_until: Time,
     pub redial_time: Time,
-    /// The device has no other edge router, so only a new connection can save its calls.
-    is_only_edge: bool,
-    /// When a suspected connection that was prompt is replaced, unless any frame arrives.
-    hang_time: Option<Time>,
     pub activity_limiter: ActivityLimiter,
 }
 
 impl Connection {
-    pub fn new(face: FaceId, probe_timeout: Duration, is_only_edge: bool) -> Self {
+    pub fn new(face: FaceId, probe_timeout: Duration) -> Self {
         Self {
             face,
             silence: SilenceDetector::new(probe_timeout),
@@ -80,8 +74,6 @@ impl Connection {
             avoid_until: Time::ZERO,
             slow_until: Time::ZERO,
             redial_time: Time::MAX,
-            is_only_edge,
-            hang_time: None,
             activity_limiter: ActivityLimiter::default(),
         }
     }
@@ -168,16 +160,7 @@ impl Connection {
     pub fn record_reply(&mut self, now: Time, sent_at: Time) {
         self.silence.record_reply(now, sent_at);
         (self.liveness, self.is_probed) = (Liveness::Responsive, false);
-        (self.redial_time, self.hang_time) = (Time::MAX, None);
-    }
-
-    /// Records that the link works towards the device. The probe may be queued on the uplink.
-    pub fn record_frame(&mut self, now: Time) {
-        self.hang_time = self.hang_time.map(|_| now + HANG_TIMEOUT);
-    }
-
-    fn get_redial_time(&self) -> Time {
-        self.redial_time.min(self.hang_time.unwrap_or(Time::MAX))
+        self.redial_time = Time::MAX;
     }
 
     /// `other_sample` is the fastest one of another edge router. Returns whether this one was slow.
@@ -207,8 +190,8 @@ impl Connection {
     }
 
     pub fn handle_timeout(&mut self, now: Time, is_waiting: bool, out: &mut impl Outbox) {
-        if self.get_redial_time() <= now {
-            (self.redial_time, self.hang_time) = (Time::MAX, None);
+        if self.redial_time <= now {
+            self.redial_time = Time::MAX;
             return out.abort(self.face);
         }
         if self.get_stall_time() <= now {
@@ -223,12 +206,9 @@ impl Connection {
             // The edge router acknowledges the upload ahead of the probe.
             self.silence.record_reply(now, Time::ZERO);
             self.silence.record_probe(now);
-            (self.redial_time, self.hang_time) = (Time::MAX, None);
+            self.redial_time = Time::MAX;
         } else if event == SilenceEvent::Suspect {
             self.redial_time = self.redial_time.min(now + REDIAL_TIMEOUT);
-            if self.is_only_edge && self.last_sample.is_some() && self.was_prompt() {
-                (self.hang_time).get_or_insert(now + HANG_TIMEOUT);
-            }
         }
     }
 
@@ -236,7 +216,7 @@ impl Connection {
     pub fn poll_timeout(&self, earliest_probe: Time) -> Time {
         (self.silence.poll_timeout(true).max(earliest_probe))
             .min(self.get_stall_time())
-            .min(self.get_redial_time())
+            .min(self.redial_time)
     }
 
     fn get_stall_time(&self) -> Time {

@@ -10,7 +10,7 @@ use foldhash::quality::FixedState;
 use nearfield_wire::limits::{MAX_ATTACHED_BYTES, PROGRESS_TIMEOUT};
 use nearfield_wire::{FaceId, Outbox, RetryBudget, Time};
 
-use super::connection::{Connection, HANG_TIMEOUT, is_slower};
+use super::connection::{Connection, is_slower};
 use super::pool::Pool;
 use super::prober::{Prober, RETENTION_PERIOD};
 use crate::Edge;
@@ -21,6 +21,8 @@ const DIAL_INTERVAL: Duration = Duration::from_millis(50);
 /// The interval while the edge router is reachable. It may be overloaded, and the others with it. For
 /// the same reason, slowness causes no dial for this long after a busy reply.
 const OVERLOAD_DIAL_INTERVAL: Duration = Duration::from_secs(4);
+/// After a silence this long, overload is an unlikely cause, and pending calls have 1 s left to move.
+const HANG_TIMEOUT: Duration = Duration::from_secs(2);
 /// The interval from `HANG_TIMEOUT` into the edge router's silence until its calls would fail.
 const HANG_DIAL_INTERVAL: Duration = Duration::from_millis(300);
 /// A device returns to an edge router that has been healthy for one to four times this long.
@@ -64,7 +66,7 @@ impl Links {
         else {
             return out.close(face);
         };
-        let mut open = Connection::new(face, self.prober.probe_timeout, self.pool.edges.len() == 1);
+        let mut open = Connection::new(face, self.prober.probe_timeout);
         open.silence.start_waiting(now);
         open.send_probe(now, out);
         self.pool.connections[edge] = Some(open);

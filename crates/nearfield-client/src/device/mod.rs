@@ -364,9 +364,6 @@ impl Endpoint for Device {
         let Some(edge) = self.links.pool.find_edge(face) else {
             return;
         };
-        if let Some(open) = self.links.pool.get_connection_mut(edge) {
-            open.record_frame(now);
-        }
         self.handle_packet(now, Source { edge, face }, frame, out);
         self.route_calls(now, out);
     }
