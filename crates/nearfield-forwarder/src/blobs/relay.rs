@@ -378,6 +378,7 @@ impl BlobRelay {
             let inputs = &mut pit.get_mut(relay.entry).ensure_extension().inputs;
             let stall_count = inputs.stall_counts.entry(relay.source).or_default();
             *stall_count = stall_count.saturating_add(1);
+            inputs.stall_start = inputs.stall_start.max(relay.reported_at);
         }
         match reason {
             CloseReason::Finished => {}

@@ -222,7 +222,12 @@ impl<O: Observer> Forwarder<O> {
     ) {
         face.is_native.set(true);
         match (message, face.hop) {
-            (LinkMessage::Probe(value), _) => self.answer_probe(now, face, value, out),
+            (LinkMessage::Probe(value), _) => {
+                if face.is_device() {
+                    face.probed_at.set(now);
+                }
+                self.answer_probe(now, face, value, out)
+            }
             (LinkMessage::ProbeReply(value), Some(hop)) => {
                 let sent_at = Time::from_nanos(value).min(now);
                 (self.liveness).handle_probe_reply(

@@ -390,7 +390,7 @@ impl Entry {
     }
 
     /// Selects the earliest waiter among those that have stalled least: on the blob `digest`, and
-    /// then on any blob.
+    /// then on any blob. Among those, devices that have probed since the latest stall began come first.
     pub fn select_blob_source(&self, digest: &Sha256Digest) -> Option<(FaceId, u64)> {
         let inputs = self.extension.as_ref().map(|extension| &extension.inputs);
         let search = inputs.and_then(|inputs| inputs.blob_searches.get(digest));
@@ -400,7 +400,12 @@ impl Entry {
             let stall_count = inputs.and_then(|inputs| inputs.stall_counts.get(link).copied());
             (get_penalty(link), stall_count)
         };
-        let links = || self.iter_waiters().filter_map(Waiter::get_link);
+        let stall_start = inputs.map_or(Time::ZERO, |inputs| inputs.stall_start);
+        let links = || {
+            let probing_waiters = (self.iter_waiters())
+                .filter(move |waiter| waiter.face.probed_at.get() >= stall_start);
+            (probing_waiters.chain(self.iter_waiters())).filter_map(Waiter::get_link)
+        };
         let fastest_link = inputs.and_then(|inputs| inputs.sampler.as_ref()?.get_fastest_source());
         (fastest_link.filter(|&fastest| links().any(|link| link == fastest)))
             .into_iter()

@@ -6,7 +6,7 @@ use std::rc::{Rc, Weak};
 
 use hashbrown::HashMap;
 use nearfield_wire::transfer::ActivityLimiter;
-use nearfield_wire::{FaceId, Peer, Role, compute_caller_id};
+use nearfield_wire::{FaceId, Peer, Role, Time, compute_caller_id};
 use slotmap::{SecondaryMap, SlotMap};
 
 use super::entry_id::EntryId;
@@ -41,6 +41,8 @@ pub struct Face {
     /// The length of the last large result that was queued whole.
     pub large_reply_bytes: Cell<usize>,
     pub activity_limiter: ActivityLimiter,
+    /// When a device's last probe arrived. A native device that waits sends at least one per second.
+    pub probed_at: Cell<Time>,
     /// The identifier under which compute nodes share capacity among devices.
     pub caller: u64,
     /// The entries in which the peer waits, by [`Waiter::get_key`](super::waiter::Waiter::get_key).
@@ -186,6 +188,7 @@ impl FaceTable {
             admitted_offer_count: Cell::new(0),
             large_reply_bytes: Cell::new(0),
             activity_limiter: ActivityLimiter::default(),
+            probed_at: Cell::new(Time::ZERO),
             usage,
         })
     }

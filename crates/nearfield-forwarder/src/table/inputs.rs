@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use nearfield_wire::transfer::SourceSampler;
-use nearfield_wire::{FaceId, Sha256Digest};
+use nearfield_wire::{FaceId, Sha256Digest, Time};
 
 use super::face::{Face, Usage};
 
@@ -24,6 +24,8 @@ pub struct InputState {
     pub blob_searches: BTreeMap<Sha256Digest, BlobSearch>,
     /// How often each waiter's link has stalled, on any blob.
     pub stall_counts: BTreeMap<(FaceId, u64), u32>,
+    /// When the latest stall began. A device that has not probed since may be silent too.
+    pub stall_start: Time,
     pub relay_ids: Vec<u64>,
     /// Present from the first relay.
     pub sampler: Option<Box<SourceSampler<FaceId>>>,

@@ -5,7 +5,7 @@ use nearfield_wire::link::{LinkMessage, RangeRequest, TransferMessage};
 use nearfield_wire::transfer::{
     FetchError, FetchEvent, Fetcher, WINDOW_BYTES, send_to, serve_range,
 };
-use nearfield_wire::{ErrorCode, FaceId, compute_sha256};
+use nearfield_wire::{ErrorCode, FaceId, Peer, Role, compute_sha256};
 
 use crate::network::{Network, NodeId, parse_link_message};
 use crate::peers::*;
@@ -272,4 +272,46 @@ fn device_that_stalled_on_one_blob_is_asked_last_for_the_next() {
         network.serve_content(devices[0], Some(&blob));
     });
     assert!(result == Ok(blob));
+}
+
+/// Sends one call from a device at each of `edges`. Only the fourth sends a probe and serves the blob.
+fn assert_prompt_takeover(mut network: Network, zone: &Zone, edges: [NodeId; 5]) {
+    let blob = create_content(1000);
+    let mut devices = Vec::new();
+    for (index, edge) in edges.into_iter().enumerate() {
+        devices.push(network.add_peer(Peer::new_device(format!("crane-{index}")), &[edge]));
+        network.send_call(devices[index], &Call::new(1));
+    }
+    let job = expect_one(network.take_jobs(&zone.computes));
+    let mut download = Download::start(&mut network, job.node, (job.face, job.token), &blob);
+    let (start, face) = (network.now, network.list_faces(devices[3])[0]);
+    network.advance_ms(500);
+    LinkMessage::Probe(0).send(face, &mut network.out);
+    let result = download.wait_for_result(&mut network, |network| {
+        let elapsed_ms = (network.now - start).as_millis();
+        assert!(elapsed_ms < 2_500, "the healthy device was not asked");
+        network.serve_content(devices[3], Some(&blob));
+    });
+    assert!(result == Ok(blob));
+}
+
+#[test]
+fn device_that_has_probed_during_a_stall_is_asked_before_silent_ones() {
+    let (network, zone) = create_zone(2, 1);
+    assert_prompt_takeover(network, &zone, [zone.edges[0]; 5]);
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the healthy device was not asked")]
+    fn upload_skips_three_edge_routers_whose_devices_are_silent() {
+        let (mut network, zone) = create_zone(2, 1);
+        let edges = std::array::from_fn(|index| {
+            let peer = Peer::new_node(format!("edge-{index}"), Role::Edge, "quay");
+            network.add_peer(peer, &zone.routers)
+        });
+        assert_prompt_takeover(network, &zone, edges);
+    }
 }
