@@ -41,11 +41,7 @@ impl Registration {
 }
 
 /// Returns the default for a message that ends before the field.
-pub(crate) fn deserialize_appended_field<
-    'de,
-    D: Deserializer<'de>,
-    T: Deserialize<'de> + Default,
->(
+pub fn deserialize_appended_field<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
     deserializer: D,
 ) -> Result<T, D::Error> {
     Ok(T::deserialize(deserializer).unwrap_or_default())

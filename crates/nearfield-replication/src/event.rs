@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use nearfield_membership::Step;
-use nearfield_wire::{BlobReference, Key, Time};
+use nearfield_wire::{BlobReference, Key, Priority, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::{MAX_ATTEMPTS, Outcome};
@@ -99,6 +99,8 @@ pub enum Notice {
 pub enum UploadEvent {
     /// Another node's pull advanced at this time.
     Advanced(Time),
+    /// Another node has the inputs, and waits for a slot with this priority.
+    Queued(Priority),
     /// No node is left to wait for. This node must repeat its lookup before it pulls.
     WaitEnded,
     /// Another node has the inputs, and runs the function.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use nearfield_membership::{ClusterMap, Configuration, Copyset, Incarnation, NodeId, Step};
 use nearfield_wire::link::RangeRequest;
-use nearfield_wire::{Key, Shard, decode_message};
+use nearfield_wire::{Key, Priority, Shard, decode_message};
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
@@ -79,6 +79,10 @@ pub(crate) enum UploadMessage {
     /// The sender's pull advanced `age` ago.
     Progress {
         age: Duration,
+        /// The sender has the inputs, and waits for a slot with this priority. Releases up to 0.5.0
+        /// omit this.
+        #[serde(deserialize_with = "nearfield_membership::deserialize_appended_field")]
+        queued_priority: Option<Priority>,
     },
     /// The sender is not in the election. With `has_claim`, it runs the function.
     Left {
@@ -433,6 +437,17 @@ mod tests {
             Message::Claim(key, create_reply(Vote::Committed(record))),
             Message::CatchUp(0, outcomes),
         ]
+    }
+
+    #[test]
+    fn upload_progress_of_an_earlier_release_has_no_priority() {
+        let progress = UploadMessage::Progress {
+            age: Duration::from_millis(5),
+            queued_priority: None,
+        };
+        let message = Message::Upload(Key([0; 32]), progress);
+        let bytes = postcard::to_stdvec(&message).unwrap();
+        assert_eq!(postcard::from_bytes(&bytes[..bytes.len() - 1]), Ok(message));
     }
 
     #[test]

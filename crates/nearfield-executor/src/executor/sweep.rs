@@ -77,7 +77,8 @@ impl<S: Storage> Executor<S> {
                         job.record_advance(now - MAX_QUEUED_ADVANCE_AGE.min(now - time), None);
                     }
                     // Nodes that wait for this one's upload keep waiting, and upload nothing.
-                    self.engine.report_upload_progress(now, key);
+                    let priority = job.waiters.compute_options().flow.rank.priority;
+                    self.engine.report_queued_upload(now, key, priority);
                     self.review_queued_job(now, key, out);
                 }
                 Phase::Parked(_) if job.waiters.is_detached() => self.readmit_job(now, key, out),

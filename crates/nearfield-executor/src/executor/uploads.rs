@@ -91,7 +91,12 @@ impl<S: Storage> Executor<S> {
         } else if let Some(failure) = failure {
             return self.reject_inputs(now, key, failure, out);
         }
-        *step = UploadStep::FetchingParams;
+        self.pull_inputs(now, key, out);
+    }
+
+    fn pull_inputs(&mut self, now: Time, key: Key, out: &mut impl Outbox) {
+        let step = self.jobs.find_upload_step(key);
+        *step.expect("only an uploading job pulls inputs") = UploadStep::FetchingParams;
         self.engine.report_upload_start(now, key);
         let Job {
             identity, waiters, ..
@@ -148,12 +153,19 @@ impl<S: Storage> Executor<S> {
                 self.engine.leave_upload_election(key, false);
                 self.enter_lookup_phase(now, key, None);
             }
+            // A child's parent may hold the slot that the queued job needs.
+            (UploadEvent::Queued(priority), UploadStep::AwaitingPeer { failure: None }) => {
+                let rank = self.jobs.get_job(key).waiters.compute_options().flow.rank;
+                if rank.is_child || rank.priority > priority {
+                    self.pull_inputs(now, key, out);
+                }
+            }
             _ => {}
         }
         match event {
             UploadEvent::Advanced(time) => self.jobs.get_job_mut(key).record_advance(time, None),
             UploadEvent::Claimed => self.jobs.get_job_mut(key).record_advance(now, None),
-            UploadEvent::WaitEnded => {}
+            UploadEvent::WaitEnded | UploadEvent::Queued(_) => {}
         }
     }
 

@@ -2,7 +2,7 @@
 
 use nearfield_wire::link::{LinkMessage, TransferMessage};
 use nearfield_wire::transfer::{SEGMENT_BYTES, WINDOW_BYTES};
-use nearfield_wire::{BlobReference, ErrorCode, Identity, InterestFlags, compute_sha256};
+use nearfield_wire::{BlobReference, ErrorCode, Identity, InterestFlags, Priority, compute_sha256};
 
 use crate::cluster::*;
 use crate::transfers::{create_blob_identity, create_large_params};
@@ -280,6 +280,52 @@ fn frame_that_a_busy_node_has_pulled_runs_on_an_idle_one_without_another_upload(
             cluster.get_reply(token),
             Some(Reply::Result(b"label".into()))
         );
+    }
+}
+
+#[test]
+fn only_a_child_or_a_higher_priority_pulls_beside_a_queued_puller() {
+    let with_priority = |priority| Call {
+        priority,
+        ..Call::new()
+    };
+    for (call, expected_pullers) in [
+        (with_priority(Priority::Normal), vec![0]),
+        (with_priority(Priority::Low), vec![0]),
+        (with_priority(Priority::High), vec![0, 1]),
+        (
+            with_priority(Priority::Low).with_flags(InterestFlags::CHILD),
+            vec![0, 1],
+        ),
+    ] {
+        let (mut cluster, identity) = create_cluster();
+        cluster.delivers_executor_messages = false;
+        cluster.send_interest(0, &create_plain_identity(1));
+        let tokens = [
+            cluster.send_call(0, &identity, Call::new()),
+            cluster.send_call(1, &identity, call),
+        ];
+        cluster.advance_time(400);
+        assert_eq!(list_pullers(&cluster), [0]);
+        serve_windows(&mut cluster, &[0], WINDOW_COUNT);
+        cluster.advance_time(2500);
+        assert_eq!(list_pullers(&cluster), expected_pullers);
+
+        let executor_index = expected_pullers.len() - 1;
+        serve_windows(&mut cluster, &[1], WINDOW_COUNT);
+        cluster.finish_execution(0, Ok(b""));
+        cluster.advance_time(300);
+        cluster.end_execution(
+            executor_index,
+            &identity,
+            ExecutionResult::Result("label".into()),
+        );
+        for token in tokens {
+            assert_eq!(
+                cluster.get_reply(token),
+                Some(Reply::Result(b"label".into()))
+            );
+        }
     }
 }
 

@@ -1,6 +1,6 @@
 //! The calls with which the executor takes part in an upload election.
 
-use nearfield_wire::{Key, Time};
+use nearfield_wire::{Key, Priority, Time};
 
 use super::election::{Election, Role};
 use super::{iter_replicas, send_to_nodes};
@@ -42,7 +42,14 @@ impl<S: Storage> Engine<S> {
 
     pub fn report_upload_progress(&mut self, now: Time, key: Key) {
         if let Some(election) = self.uploads.elections.get_mut(&key) {
-            election.record_advance(now);
+            election.record_advance(now, None);
+        }
+    }
+
+    /// Keeps the other nodes waiting while the job is queued here, unless theirs outrank it.
+    pub fn report_queued_upload(&mut self, now: Time, key: Key, priority: Priority) {
+        if let Some(election) = self.uploads.elections.get_mut(&key) {
+            election.record_advance(now, Some(priority));
         }
     }
 

@@ -4,7 +4,7 @@
 //! total order. So waits form no cycle.
 
 use nearfield_membership::NodeId;
-use nearfield_wire::{Key, Sha256Digest, Time, compute_sha256};
+use nearfield_wire::{Key, Priority, Sha256Digest, Time, compute_sha256};
 
 use crate::limits::{MAX_UPLOAD_WAIT, UPLOAD_PEER_TIMEOUT, UPLOAD_STALL_TIMEOUT};
 use crate::message::UploadStatus;
@@ -30,7 +30,8 @@ pub(super) struct Election {
     role: Role,
     /// When the role began, or this node's pull last advanced.
     active_at: Time,
-    unreported_advance: Option<Time>,
+    /// With the job's priority, if it has its inputs and is queued.
+    unreported_advance: Option<(Time, Option<Priority>)>,
     /// When any peer's pull last advanced.
     peer_advanced_at: Time,
     peers: Vec<Peer>,
@@ -59,17 +60,17 @@ impl Election {
         self.active_at = now;
     }
 
-    pub fn record_advance(&mut self, now: Time) {
+    pub fn record_advance(&mut self, now: Time, queued_priority: Option<Priority>) {
         self.active_at = now;
-        self.unreported_advance = Some(now);
+        self.unreported_advance = Some((now, queued_priority));
     }
 
     pub fn record_peer_advance(&mut self, time: Time) {
         self.peer_advanced_at = self.peer_advanced_at.max(time);
     }
 
-    /// Returns the time of the last advance, once.
-    pub fn take_unreported_advance(&mut self) -> Option<Time> {
+    /// Returns the last advance, once.
+    pub fn take_unreported_advance(&mut self) -> Option<(Time, Option<Priority>)> {
         self.unreported_advance.take()
     }
 

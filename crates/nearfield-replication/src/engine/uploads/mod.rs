@@ -71,12 +71,20 @@ impl Uploads {
             (UploadMessage::Status(status), Some(_)) => {
                 self.update_upload_peer(shared, key, sender, Some(status))
             }
-            (UploadMessage::Progress { age }, Some(election)) => {
+            (
+                UploadMessage::Progress {
+                    age,
+                    queued_priority,
+                },
+                Some(election),
+            ) => {
                 let time = shared.now - age;
                 election.record_peer_advance(time);
                 shared
                     .events
                     .push_back(Event::Upload(key, UploadEvent::Advanced(time)));
+                let queued = queued_priority.map(UploadEvent::Queued);
+                (shared.events).extend(queued.map(|event| Event::Upload(key, event)));
             }
             (UploadMessage::Left { has_claim }, Some(election)) => {
                 election.remove_peer(sender);
@@ -103,8 +111,11 @@ impl Uploads {
                 .get_index_mut(index)
                 .expect("`index` is in range");
             election.remove_silent_peers(now, |node| shared.links.is_disconnected(node));
-            if let Some(time) = election.take_unreported_advance() {
-                let message = UploadMessage::Progress { age: now - time };
+            if let Some((time, queued_priority)) = election.take_unreported_advance() {
+                let message = UploadMessage::Progress {
+                    age: now - time,
+                    queued_priority,
+                };
                 send_to_nodes(&mut shared.links, election.iter_peers(), key, &message);
             }
             send_status(&mut shared.links, now, key, election);
