@@ -10,8 +10,8 @@ use crate::{Storage, Table};
 /// Follows every expiry key, whose first byte is the highest of big-endian Unix seconds.
 const FAILURE_PREFIX: u8 = 0xfe;
 
-/// An identity that crashed nodes have exhausted, with the Unix second at which it was refused.
-/// Claim records hold no identity, so the coordinator keeps this.
+/// An identity that crashed nodes have exhausted or may exhaust, with the Unix second at which it
+/// was refused or its last attempt began. Claim records hold no identity, so the coordinator keeps this.
 pub(crate) type Exhaustion = (Identity, Option<u64>);
 
 fn encode_expiry_key(expires_at: u64, key: Key) -> Vec<u8> {

@@ -8,8 +8,8 @@ use super::downloads::{Consumer, Download, DownloadId};
 use crate::database::StorageResult;
 use crate::message::Request;
 use crate::operation::{LocatedOutcome, Operation, OperationKind, OperationResult};
-use crate::outcome::{Body, OutcomeHeader};
-use crate::{Event, FailureReason, MAX_ATTEMPTS, Outcome, Storage};
+use crate::outcome::Body;
+use crate::{Event, FailureReason, MAX_ATTEMPTS, Outcome, ResetResult, Storage};
 
 impl<S: Storage> Engine<S> {
     pub(super) fn handle_operation_result(
@@ -46,14 +46,12 @@ impl<S: Storage> Engine<S> {
                 key,
                 reason: FailureReason::Exhausted,
             },
+            OperationResult::Reset(ResetResult::Running) => Event::Reset {
+                key,
+                result: ResetResult::Running,
+            },
             OperationResult::Reset(result) => {
-                if !replica
-                    .database
-                    .read_outcome_header(key)?
-                    .is_some_and(OutcomeHeader::is_failure)
-                {
-                    replica.database.remove_failure(key)?;
-                }
+                self.remove_exhaustion(key)?;
                 Event::Reset { key, result }
             }
             // Requests may have joined the operation after the deletion was confirmed.
@@ -63,6 +61,9 @@ impl<S: Storage> Engine<S> {
                 Event::NotFound { key }
             }
             OperationResult::Saved { outcome, is_own } => {
+                if is_own && outcome.record.header.attempt == MAX_ATTEMPTS {
+                    self.remove_exhaustion(key)?;
+                }
                 let content = match &outcome.record.body {
                     Body::Inline(content) => Some(content),
                     Body::Segmented(_) => self.coordinator.get_content(key).filter(|_| is_own),
@@ -79,6 +80,26 @@ impl<S: Storage> Engine<S> {
         };
         self.end_operation(key, event);
         Ok(())
+    }
+
+    /// If this node crashes during the execution, only grants remain, and those name no identity.
+    pub(super) fn index_last_attempt(&mut self, key: Key) -> StorageResult {
+        if let Some(operation) = self.coordinator.get_operation(key) {
+            let replica = &mut self.acceptor.replica;
+            let time = replica.lifetimes.create_stamp(None).saved_at;
+            (replica.database).add_failure(key, Some((operation.get_identity().clone(), time)))?;
+            replica.database.schedule_sync();
+        }
+        Ok(())
+    }
+
+    /// Removes `key` from the index of failures, unless this replica stores one.
+    fn remove_exhaustion(&mut self, key: Key) -> StorageResult {
+        let database = &mut self.acceptor.replica.database;
+        match database.read_outcome_header(key)? {
+            Some(header) if header.is_failure() => Ok(()),
+            _ => database.remove_failure(key),
+        }
     }
 
     pub(super) fn start_download(

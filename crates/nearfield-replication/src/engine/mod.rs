@@ -270,6 +270,8 @@ impl<S: Storage> Engine<S> {
         loop {
             if let Some((key, operation_result)) = self.coordinator.operation_results.pop_front() {
                 self.handle_operation_result(key, operation_result)?;
+            } else if let Some(key) = self.coordinator.last_attempts.pop() {
+                self.index_last_attempt(key)?;
             } else if let Some((id, download)) = self.downloads.finished.pop() {
                 self.handle_finished_download(id, download)?;
             } else if let Some(message) = self.shared.links.pop_loopback() {

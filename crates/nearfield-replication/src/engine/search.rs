@@ -65,7 +65,8 @@ impl<S: Storage> Engine<S> {
     }
 
     /// Like [`search_outcomes`](Self::search_outcomes) for errors and crashed attempts, which are
-    /// indexed. It also finds the identities that this node has refused as exhausted.
+    /// indexed. It also finds the identities that this node has refused as exhausted, or
+    /// whose last attempt it has started without saving an outcome.
     pub fn search_failures(
         &mut self,
         selector: &Selector,

@@ -54,6 +54,48 @@ fn each_outcome_is_counted_once() {
 }
 
 #[test]
+fn exhausted_identity_that_nobody_has_requested_again_is_found() {
+    let mut cluster = Cluster::start(4);
+    // The first sweep creates the index.
+    cluster.run_for_millis(3000);
+    let executors = [cluster.get_replicas(0)[0], cluster.find_non_replica(1)];
+    for _ in 0..2 {
+        for (request, executor) in (0..).zip(executors) {
+            cluster.start_execution(executor, request, 60);
+            cluster.restart_node(executor);
+            cluster.wait_until_replicated();
+        }
+    }
+    assert_eq!(
+        find_failures(&mut cluster, &select_all()),
+        (0..2).map(create_identity).collect()
+    );
+    for (request, executor) in (0..).zip(executors) {
+        cluster.run_call(Call::Reset, executor, request);
+        cluster.history.allow_rerun(request);
+    }
+    assert_eq!(find_failures(&mut cluster, &select_all()), [].into());
+    cluster.expect_outcomes(Call::Claim, 0, 0..2);
+}
+
+#[test]
+fn second_attempt_that_succeeds_is_no_failure() {
+    let mut cluster = Cluster::start(4);
+    // The first sweep creates the index.
+    cluster.run_for_millis(3000);
+    for (request, executor) in [
+        (0, cluster.get_replicas(0)[0]),
+        (1, cluster.find_non_replica(1)),
+    ] {
+        cluster.start_execution(executor, request, 60);
+        cluster.restart_node(executor);
+        cluster.wait_until_replicated();
+        cluster.expect_outcome(Call::Claim, executor, request);
+    }
+    assert_eq!(find_failures(&mut cluster, &select_all()), [].into());
+}
+
+#[test]
 fn errors_and_exhausted_identities_are_found_until_they_are_reset() {
     let mut cluster = Cluster::start(4);
     cluster.expect_outcomes(Call::Claim, 0, 1000..1100);
@@ -91,5 +133,8 @@ fn errors_and_exhausted_identities_are_found_until_they_are_reset() {
 
     (0..1000).for_each(|request| cluster.start_call(Call::Reset, 1, request));
     cluster.wait_until_idle();
+    // Node 0 is no replica, so only its own reset removes the entry of its second attempt.
+    assert!(!cluster.get_replicas(0).contains(&0));
+    cluster.run_call(Call::Reset, 0, 0);
     assert_eq!(find_failures(&mut cluster, &select_all()), [].into());
 }

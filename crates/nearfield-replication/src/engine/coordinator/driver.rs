@@ -155,6 +155,8 @@ impl Coordinator {
                             (shared.now + MAX_CLAIM_OMISSION).round_up(TIMER_GRANULARITY),
                         );
                     }
+                    self.last_attempts
+                        .extend((attempt == crate::MAX_ATTEMPTS).then_some(key));
                     shared.counters.claims_granted += 1;
                     shared.events.push_back(Event::Granted { key, attempt });
                 }

@@ -57,6 +57,8 @@ pub(super) struct Coordinator {
     actions: Vec<Action>,
     /// The operations that have ended. Each stays until [`remove_operation`](Self::remove_operation).
     pub operation_results: VecDeque<(Key, OperationResult)>,
+    /// The keys whose last attempts have been granted, for the index of failures.
+    pub last_attempts: Vec<Key>,
     /// Those of claims, then those of stores.
     hedges: [HedgeQueue; 2],
     latencies: Latencies,
@@ -76,6 +78,7 @@ impl Coordinator {
             claiming_count: 0,
             actions: Vec::new(),
             operation_results: VecDeque::new(),
+            last_attempts: Vec::new(),
             hedges: Default::default(),
             latencies: Latencies::default(),
             permits: Permits::default(),
