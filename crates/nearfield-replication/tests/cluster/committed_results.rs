@@ -2,9 +2,14 @@
 
 use std::time::Duration;
 
-use nearfield_replication::{Event, FailureReason};
+use nearfield_membership::SHARD_COUNT;
+use nearfield_replication::{Event, FailureReason, MemoryStorage, Table};
+use nearfield_wire::Selector;
 
+use crate::deletion::delete_outcomes;
 use crate::harness::{Call, Cluster};
+use crate::node::create_identity;
+use crate::search::select_all;
 
 #[test]
 fn every_replica_answers_alone_and_sends_nothing() {
@@ -60,4 +65,67 @@ fn restarted_replicas_serve_no_expired_result() {
             Event::NotFound { .. }
         ));
     }
+}
+
+/// Restarts node 0 with its disk, and the other two with empty ones.
+fn restart_without_quorum(cluster: &mut Cluster) {
+    (0..3).for_each(|node| cluster.kill_node(node));
+    (1..3).for_each(|node| cluster.nodes[node].disk = MemoryStorage::new());
+    (0..3).for_each(|node| cluster.start_node(node));
+    cluster.run_for_millis(5000);
+    assert_eq!(cluster.get_map().count_unavailable_shards(), SHARD_COUNT);
+}
+
+/// Expects every node to serve request 0, but not request 1, whose result is on the disk of node 0 too.
+#[track_caller]
+fn expect_withheld_result(cluster: &mut Cluster) {
+    for node in 0..3 {
+        cluster.expect_outcome(Call::Claim, node, 0);
+        cluster.expect_failure(node, 1, FailureReason::Unavailable);
+    }
+    let storage = cluster.get_engine(0).get_storage();
+    assert_eq!(storage.get_entry_count(Table::Outcomes), 2);
+}
+
+#[test]
+fn shard_without_a_quorum_serves_no_deleted_result() {
+    let mut cluster = Cluster::start(3);
+    cluster.expect_outcomes(Call::Claim, 0, 0..2);
+    cluster.run_for_millis(1500);
+    restart_without_quorum(&mut cluster);
+    cluster.expect_outcome(Call::Claim, 1, 1);
+    let selector = Selector {
+        params_sha256: Some(create_identity(1).as_ref().compute_params_sha256()),
+        ..select_all()
+    };
+    // Node 1 misses the deletion, so only the voter can withhold the result.
+    cluster.nodes[1].is_isolated = true;
+    delete_outcomes(&mut cluster, selector);
+    expect_withheld_result(&mut cluster);
+}
+
+#[test]
+fn shard_without_a_quorum_serves_no_expired_result() {
+    let mut cluster = Cluster::start(3);
+    cluster.expect_outcome(Call::Claim, 0, 0);
+    cluster.function.retention = Some(Duration::from_secs(30));
+    cluster.expect_outcome(Call::Claim, 0, 1);
+    cluster.run_for_millis(1500);
+    restart_without_quorum(&mut cluster);
+    cluster.expect_outcome(Call::Claim, 1, 1);
+    cluster.run_for_millis(25_000);
+    expect_withheld_result(&mut cluster);
+}
+
+#[test]
+fn shard_without_a_quorum_serves_no_uncommitted_result() {
+    let mut cluster = Cluster::start(3);
+    cluster.expect_outcome(Call::Claim, 0, 0);
+    cluster.start_execution(0, 1, 1);
+    cluster.network.blocked_links.extend([(0, 1), (0, 2)]);
+    cluster.run_for_millis(1500);
+    cluster.kill_node(0);
+    cluster.network.blocked_links.clear();
+    restart_without_quorum(&mut cluster);
+    expect_withheld_result(&mut cluster);
 }

@@ -11,7 +11,7 @@ use crate::harness::{Call, Cluster};
 use crate::node::{compute_key, create_identity};
 use crate::search::select_all;
 
-fn delete_outcomes(cluster: &mut Cluster, selector: Selector) {
+pub fn delete_outcomes(cluster: &mut Cluster, selector: Selector) {
     let map_version = cluster.get_map().get_version();
     cluster
         .submit_operation(Operation::Delete {
