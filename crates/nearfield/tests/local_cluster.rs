@@ -2,7 +2,7 @@
 
 use std::io::ErrorKind;
 use std::net::{TcpListener, TcpStream};
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -138,6 +138,13 @@ fn up_keeps_running_until_both_empty_disks_are_accepted() -> Result<()> {
         .run_command(&reset)
         .expect_err("the absent disks may hold failures");
     assert!(format!("{error:#}").contains("remain"), "{error:#}");
+    let delete = ["delete", OCR_FUNCTION, "--older-than=0s"];
+    let output = cluster
+        .build_command(&delete)
+        .stdin(Stdio::null())
+        .output()?;
+    let prompt = String::from_utf8(output.stderr)?;
+    assert!(prompt.contains("Delete at least "), "{prompt}");
     for node in empty_nodes {
         assert!(cluster.run_command(&["status", "--wait", "1s"]).is_err());
         cluster.run_command(&["node", "accept-disk", node])?;

@@ -63,10 +63,13 @@ impl Arguments {
         }
         selector.includes_undated = self.include_undated;
 
-        let name_check = check_selector_names(&client.read_map().await?, &selector);
+        let map = client.read_map().await?;
+        let name_check = check_selector_names(&map, &selector);
         let deadline =
             (self.yes && name_check.is_ok()).then(|| Instant::now() + NONINTERACTIVE_COUNT_TIMEOUT);
         let mut counts = client.count_outcomes(&selector, deadline).await;
+        // A restarted node serves the results of a shard without a quorum, but does not count them.
+        counts.is_partial |= map.count_unavailable_shards() > 0;
         if counts.dated + counts.undated == 0 {
             name_check.context("nothing was deleted")?;
         }
