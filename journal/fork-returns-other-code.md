@@ -10,7 +10,7 @@ and the lost code answered every request. Controllers with such a map also overr
 every lower version as an ancestor, on any branch.
 
 **Fix.** A node that gets a map which does not descend from its stored one deletes its outcomes of each version that has another digest
-there, or none, and those bound to such a callee. It does so before it stores the new map or answers a peer. A recovery keeps a deployed
+there, or none, and those bound to such a callee. It does so when it starts, before it stores the new map or answers a peer. A recovery keeps a deployed
 version that only a fork has as retired, so its results stay. The map records the forks that it has merged. Any other fork is a
 conflict, and does not count for that map in the choice of a base.
 

@@ -43,10 +43,11 @@ pub use self::operation::{Operation, OperationError};
 pub use self::planner::Planner;
 pub use self::precondition::{Precondition, Traffic};
 pub use self::verification::MapProblem;
-use self::verification::Verification;
+use self::verification::{Verification, has_conflicting_digest};
 use crate::rules::Rule;
 use crate::{
-    BranchId, ClusterMap, ControlMessage, ControlSettings, ControllerSet, Incarnation, NodeId,
+    BranchId, ClusterMap, ControlMessage, ControlSettings, ControllerSet, Incarnation, MapReport,
+    NodeId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -203,7 +204,10 @@ impl Controller {
     /// Handles a message from the authenticated compute node named `from`.
     pub fn handle_message(&mut self, now: Time, from: &str, message: ControlMessage) {
         let position = match message {
-            ControlMessage::MapReport(report) => return self.recovery.handle_report(from, report),
+            ControlMessage::MapReport(report) => {
+                self.evict_fork_with_other_code(from, &report);
+                return self.recovery.handle_report(from, report);
+            }
             ControlMessage::ClockQuery { sent_at_nanos } => {
                 return self.send_clock_reading(now, from, sent_at_nanos);
             }
@@ -229,6 +233,11 @@ impl Controller {
             {
                 self.actions
                     .send(from, ControlMessage::MapProblem(problem.to_string()));
+                if matches!(message, ControlMessage::Heartbeat(_))
+                    && self.find_majority_map().is_some()
+                {
+                    self.actions.send(from, ControlMessage::RequestMap);
+                }
             }
             return;
         };
@@ -364,6 +373,25 @@ impl Controller {
 
     pub fn poll_action(&mut self) -> Option<ControllerAction> {
         self.actions.0.pop_front()
+    }
+
+    /// Returns this controller's map if most compute nodes have exactly that one.
+    fn find_majority_map(&self) -> Option<&ClusterMap> {
+        (self.map.as_deref()).filter(|map| self.verification.is_held_by_majority(map))
+    }
+
+    /// Restarts a node whose map gives a version other code than that of most nodes, since it would
+    /// serve that code's results. The restart is equivalent to a crash, and changes no map.
+    fn evict_fork_with_other_code(&mut self, from: &str, report: &MapReport) {
+        if let (Some(incarnation), Some(fork)) = (report.incarnation, &report.map)
+            && let Some(map) = self.find_majority_map()
+            && map.conflicts_with(fork.get_position())
+            && !fork.has_ancestor(map.get_position())
+            && has_conflicting_digest(map, fork)
+        {
+            self.actions
+                .send(from, ControlMessage::Evicted(incarnation));
+        }
     }
 
     fn send_clock_reading(&mut self, now: Time, to: &str, sent_at_nanos: u64) {

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::rules::Rule;
-use crate::{ClusterId, ClusterMap, MapPosition, Node, NodeState, REPLICA_COUNT};
+use crate::{ClusterId, ClusterMap, MapPosition, Node, NodeState, REPLICA_COUNT, VersionState};
 
 /// Why a controller renews no lease and changes no map.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -83,6 +83,14 @@ impl Verification {
             && Rule::CheckMapLineage.is_enforced()
     }
 
+    /// Returns whether most members of `map` have last reported its exact position.
+    pub fn is_held_by_majority(&self, map: &ClusterMap) -> bool {
+        let members = (map.get_nodes().iter()).filter(|node| node.state == NodeState::Member);
+        let holders = (members.clone())
+            .filter(|node| self.positions.get(&node.name) == Some(&Some(map.get_position())));
+        2 * holders.count() > members.count()
+    }
+
     /// A few nodes of another cluster are no evidence either way: their registrations are refused.
     pub fn find_problem(&self, map: Option<&ClusterMap>) -> Option<MapProblem> {
         if !Rule::CheckMapLineage.is_enforced() {
@@ -154,4 +162,17 @@ impl Verification {
             })
         }
     }
+}
+
+/// Returns whether both maps have published a version of the same name with different digests.
+pub(super) fn has_conflicting_digest(map: &ClusterMap, fork: &ClusterMap) -> bool {
+    fork.get_functions().iter().any(|(name, function)| {
+        function.versions.iter().any(|forked| {
+            map.find_version(name, &forked.version).is_some_and(|own| {
+                own.digest != forked.digest
+                    && own.state != VersionState::Staged
+                    && forked.state != VersionState::Staged
+            })
+        })
+    })
 }

@@ -135,9 +135,13 @@ fn delete_outcomes(cluster: &mut Cluster, function: &str, saved_before: Option<u
 }
 
 fn set_retention(cluster: &mut Cluster, function: &str, retention_seconds: u64) {
+    deploy_version(cluster, function, [1; 32], retention_seconds);
+}
+
+fn deploy_version(cluster: &mut Cluster, function: &str, digest: [u8; 32], retention_seconds: u64) {
     let version = FunctionVersion {
         version: "1".into(),
-        digest: [1; 32],
+        digest,
         declaration: String::new(),
         files_digest: None,
         retention: Some(seconds(retention_seconds)),
@@ -308,6 +312,53 @@ fn a_fork_that_was_offline_during_a_recovery_is_merged_by_another() {
     restart_exited_hosts(&mut cluster);
     cluster.run_until_healthy(seconds(5));
     assert!(cluster.get_map().find_version("/fork", "1").is_some());
+}
+
+/// Pauses node 0 with digest 1 of `/f`, while the others go back to older disks and deploy `digest`.
+fn create_paused_fork(digest: [u8; 32]) -> Cluster {
+    let mut cluster = Cluster::start(6, 3);
+    let (map, disks) = (copy_map(&cluster), copy_disks(&cluster));
+    deploy_version(&mut cluster, "/f", [1; 32], 90);
+    restore_disks(&mut cluster, map, &disks);
+    deploy_version(&mut cluster, "/f", digest, 90);
+    cluster
+}
+
+fn resume_fork(cluster: &mut Cluster) {
+    cluster.hosts[0].is_running = true;
+    (cluster.controller).handle_peer_up(cluster.now, "0");
+    cluster.run_for(seconds(5));
+}
+
+fn list_exited_hosts(cluster: &Cluster) -> Vec<usize> {
+    Vec::from_iter((0..6).filter(|index| cluster.hosts[*index].exit_reason.is_some()))
+}
+
+#[test]
+fn a_running_fork_restarts_only_if_it_has_other_code_than_most_nodes() {
+    for (digest, expected) in [([1; 32], &[][..]), ([2; 32], &[0])] {
+        let mut cluster = create_paused_fork(digest);
+        resume_fork(&mut cluster);
+        assert!(has_stale_map(&cluster));
+        assert_eq!(list_exited_hosts(&cluster), expected);
+
+        restart_exited_hosts(&mut cluster);
+        recover_map(&mut cluster, &[]).unwrap();
+        restart_exited_hosts(&mut cluster);
+        cluster.run_until_healthy(seconds(10));
+        let version = cluster.get_map().find_version("/f", "1").unwrap();
+        assert_eq!(version.digest, digest);
+    }
+}
+
+#[test]
+fn controllers_on_a_fork_with_other_code_restart_no_node() {
+    let mut cluster = create_paused_fork([2; 32]);
+    let abandoned_map = cluster.hosts[0].config.stored_map.clone();
+    cluster.restart_controller(abandoned_map);
+    resume_fork(&mut cluster);
+    assert!(has_stale_map(&cluster));
+    assert_eq!(list_exited_hosts(&cluster), Vec::<usize>::new());
 }
 
 #[test]
@@ -546,6 +597,15 @@ fn a_fork_that_0_5_0_has_recovered_does_not_undo_an_activation_of_running_nodes(
 }
 
 mod known_issues {
+    #[test]
+    #[should_panic(expected = "the fork's node still runs")]
+    fn a_running_fork_with_other_code_stops_without_a_controller() {
+        let mut cluster = super::create_paused_fork([2; 32]);
+        cluster.is_controller_running = false;
+        super::resume_fork(&mut cluster);
+        assert!(!cluster.hosts[0].is_running, "the fork's node still runs");
+    }
+
     #[test]
     #[should_panic(expected = "the activation is lost")]
     fn a_fork_that_0_5_0_has_recovered_does_not_undo_an_activation_of_restarted_nodes() {
