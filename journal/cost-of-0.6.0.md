@@ -1,0 +1,18 @@
+# What the fixes of 0.6.0 cost on the image request
+
+0.5.0 (38a830b) and 89f24ba7 alternated on an otherwise idle machine with 32 AMD EPYC cores, three runs each, built with thin LTO:
+
+```sh
+taskset -c 0-7 benchmarks/images/compare.py --sides nearfield --cases 4x16KiB --repeats 1 --seconds 6
+```
+
+That is 2,400 requests/s, half of them duplicates. No request failed or was wrong.
+
+| | 0.5.0 | 89f24ba7 | Ratio of medians |
+|---|---|---|---|
+| Server CPU for each distinct request, µs | 1,421, 1,326, 1,274 | 1,522, 1,433, 1,456 | 1.10 |
+| Client CPU for each distinct request, µs | 365, 333, 340 | 367, 356, 363 | 1.07 |
+| p50 beyond the work, ms | 2.41, 2.19, 2.20 | 2.64, 2.47, 2.47 | 1.12 |
+| p99 beyond the work, ms | 4.21, 3.68, 3.53 | 4.47, 4.14, 4.30 | 1.17 |
+
+The cost was not attributed to single fixes, and nothing was tuned. Each fix's own file has its cost in availability and formats.
