@@ -1,6 +1,8 @@
 //! A version covers the functions that it calls.
 
 use std::collections::BTreeSet;
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
 use std::time::Duration;
 use std::{fs, thread};
 
@@ -182,6 +184,32 @@ fn the_retirement_of_a_callee_waits_for_the_running_and_queued_callers() -> Resu
     let reply = project.send_request("call/child?version=1", r#"{"n":3}"#)?;
     assert_failure(&reply, "unknown-function", "");
     Ok(())
+}
+
+#[test]
+fn a_retirement_that_waits_for_callers_does_not_undo_a_later_canary() -> Result<()> {
+    let project = &start_with_children(&[])?;
+    let script = format!("echo >> $SHARED/runs\nwait_for_file released\n{CALL_CHILD}");
+    project.deploy_program("/parent", "1", CALLS_CHILD, &script)?;
+    thread::scope(|scope| {
+        let call = scope.spawn(|| project.get_result("call/parent", "{}"));
+        wait_until("the run", TIMEOUT, || Ok(project.count_lines("runs") == 1))?;
+        project.run_command("function activate /child 2")?;
+        let mut retirement = (project.cluster)
+            .build_command(&["function", "retire", "/child", "1"])
+            .stderr(Stdio::piped())
+            .spawn()?;
+        let mut lines = BufReader::new(retirement.stderr.take().unwrap()).lines();
+        let progress = lines.next().transpose();
+        let activation = project.run_command("function activate /child 1 --share 50%");
+        fs::write(project.get_shared_path("released"), "")?;
+        let error = lines.collect::<Result<String, _>>()?;
+        let status = retirement.wait()?;
+        assert!(progress?.is_some_and(|line| line.contains("waiting")));
+        activation?;
+        assert!(!status.success() && error.contains("superseded"), "{error}");
+        call.join().unwrap().map(drop)
+    })
 }
 
 #[test]

@@ -2,7 +2,9 @@
 
 use anyhow::{Context, ensure};
 use nearfield_membership::function::FunctionConfig;
-use nearfield_membership::{Canary, ClusterMap, FunctionChange, Traffic, VersionState};
+use nearfield_membership::{
+    Canary, ClusterMap, FunctionChange, Precondition, Traffic, VersionState,
+};
 use nearfield_wire::FunctionName;
 use nearfield_wire::config::NodeConfig;
 
@@ -190,6 +192,12 @@ impl ControllerClient {
         };
         if checks_jobs {
             self.wait_for_callers(&function, version).await?;
+            let traffic = Traffic::from_map(&self.read_map().await?, &function);
+            ensure!(
+                (traffic.canary.as_ref()).is_none_or(|canary| canary.version != version),
+                "a later command has superseded this one; version {version:?} of {name} is a canary"
+            );
+            let change = change.with_precondition(Precondition::Traffic(traffic));
             self.retire_without_jobs(&function, version, change).await?;
         } else {
             self.change_function(&function, change).await?;
