@@ -124,6 +124,7 @@ impl FunctionTable {
         let compute_age_ms = |time: &Time| (now - *time).as_millis() as u64;
         let versions = self.entries.values().map(|entry| {
             let mut status = entry.status.clone();
+            status.is_offered = entry.is_offered;
             status.uptime_ms = Some(compute_age_ms(&entry.added_at));
             status.success_age_ms = entry.last_success.as_ref().map(compute_age_ms);
             status.failure_ages_ms = entry.last_failures.iter().map(compute_age_ms).collect();

@@ -268,3 +268,18 @@ fn new_settings_replace_confirmed_ones_whose_workers_cannot_start() -> Result<()
     assert_answers(&cluster, 0..3, "1", "old");
     Ok(())
 }
+
+#[test]
+fn node_that_a_version_has_left_takes_no_request_after_the_deployment() -> Result<()> {
+    let project = Project::new(&format!(
+        "{}max_runtime = '1s'",
+        format_worker_keys(NODES[0])
+    ))?;
+    let cluster = start_cluster(&[])?;
+    project.deploy(&cluster)?;
+    project.write_declaration(&format_worker_keys(NODES[1]))?;
+    project.deploy(&cluster)?;
+    let reply = cluster.call("edge-0", FUNCTION, r#"{"slow": 1}"#)?;
+    assert_eq!(reply.get_text(), "old");
+    Ok(())
+}

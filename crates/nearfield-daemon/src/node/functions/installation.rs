@@ -111,8 +111,10 @@ impl FunctionHost {
         self.update_status(id, |status| status.phase = VersionPhase::Draining);
         if let Some(index) = self.get_function_index(id) {
             sleep(ROUTING_DELAY).await;
-            // Callers that keep naming the version cannot delay its end for longer than this.
-            let _ = timeout(DEFAULT_DEADLINE, self.wait_for_jobs(index)).await;
+            if !self.is_published(id) {
+                // Callers that keep naming the version cannot delay its end for longer than this.
+                let _ = timeout(DEFAULT_DEADLINE, self.wait_for_jobs(index)).await;
+            }
         }
         self.stop_workers(id).await;
         self.reactor
@@ -130,6 +132,17 @@ impl FunctionHost {
             driver.runner.remove_function(index);
             driver.functions.edit_entry(id).function_index = None;
         });
+    }
+
+    /// Returns whether the version of `id` is still published, so that other installations serve it.
+    fn is_published(&self, id: u64) -> bool {
+        self.reactor.inspect(|driver| {
+            let status = &driver.functions.entries[&id].status;
+            (driver.node.get_agent().get_map()).is_some_and(|map| {
+                map.require_published(&status.function, &status.version)
+                    .is_ok()
+            })
+        })
     }
 
     fn get_function_index(&self, id: u64) -> Option<usize> {

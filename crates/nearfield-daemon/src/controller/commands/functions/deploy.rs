@@ -321,7 +321,14 @@ impl ControllerClient {
         let has_switched = |(_, status): &(&NodeConfig, FunctionsStatus)| {
             let installations =
                 status.iter_installations(&deployment.name, &deployment.version.version);
-            status.map_version >= map.get_version() && installations.count() <= 1
+            let offers_old_settings = status.versions.iter().any(|old| {
+                (&old.function, &old.version) == (&deployment.name, &deployment.version.version)
+                    && old.phase == VersionPhase::Draining
+                    && old.is_offered
+            });
+            status.map_version >= map.get_version()
+                && installations.count() <= 1
+                && !offers_old_settings
         };
         while !(self.poll_functions(map).await)
             .is_ok_and(|statuses| statuses.iter().all(has_switched))
