@@ -74,3 +74,31 @@ fn replica_of_a_shard_that_keeps_its_quorum_stops_during_an_execution() {
     stop_nodes(&mut cluster, &[1]);
     assert!(cluster.get_engine(0).holds_claims());
 }
+
+#[test]
+fn replica_with_a_full_disk_does_not_wait_for_a_holder() {
+    let mut cluster = Cluster::start(2);
+    cluster.start_execution(0, 1, 600);
+    cluster.run_for_millis(100);
+    cluster.get_engine(1).get_storage_mut().set_full(true);
+    stop_nodes(&mut cluster, &[1]);
+    assert!(cluster.get_engine(0).holds_claims());
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the replica waits for the holder")]
+    fn replica_does_not_wait_for_a_holder_that_keeps_running() {
+        let mut cluster = Cluster::start(2);
+        cluster.start_execution(0, 1, 600);
+        let process = cluster.nodes[1].process.as_mut().unwrap();
+        process.agent.start_drain(cluster.now);
+        cluster.run_for_millis(60_000);
+        assert!(
+            cluster.nodes[1].process.is_none(),
+            "the replica waits for the holder"
+        );
+    }
+}
