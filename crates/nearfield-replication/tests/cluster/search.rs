@@ -138,3 +138,26 @@ fn errors_and_exhausted_identities_are_found_until_they_are_reset() {
     cluster.run_call(Call::Reset, 0, 0);
     assert_eq!(find_failures(&mut cluster, &select_all()), [].into());
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the executor still lists the request")]
+    fn reset_through_another_node_removes_the_executors_index_entry() {
+        let mut cluster = Cluster::start(4);
+        // The first sweep creates the index.
+        cluster.run_for_millis(3000);
+        let (executor, replica) = (cluster.find_non_replica(0), cluster.get_replicas(0)[0]);
+        for _ in 0..2 {
+            cluster.start_execution(executor, 0, 60);
+            cluster.restart_node(executor);
+            cluster.wait_until_replicated();
+        }
+        cluster.run_call(Call::Reset, replica, 0);
+        assert!(
+            find_failures(&mut cluster, &select_all()).is_empty(),
+            "the executor still lists the request"
+        );
+    }
+}
