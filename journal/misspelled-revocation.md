@@ -21,3 +21,10 @@ a correct name that is older than the list and has sent no logged request. The s
 
 **A gap,** found by an independent tester (a model): any token on a line of `--names-file` confirmed the name. Now the token must
 verify and have that name. `revoke_reports_a_misspelled_name_in_a_directory_of_an_earlier_release` covers it.
+
+**A regression,** found by the case `credential_scope`: the refusal left a token valid that had been signed with the directory's
+key by another program or a copy, even if it was in use. Now every directory revokes first and checks afterwards, so a misspelled
+name leaves a harmless revocation. A directory that has never issued a token skips the check: an unused token that was signed
+elsewhere cannot be told from a misspelling, and 0.5.0 exited 0 for it. There, a misspelling still exits 0, with a notice.
+`revoke_ends_tokens_that_were_signed_elsewhere` shows it. `revoke_refuses_a_misspelled_name` no longer asserts that nothing is
+revoked; it asserts that the correct name beside the misspelled one is.

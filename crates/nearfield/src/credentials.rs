@@ -57,7 +57,7 @@ pub enum Command {
         cluster: ClusterArguments,
         #[command(flatten)]
         names: Names,
-        /// Also revoke names that this credentials directory has not recorded, such as those of a copy
+        /// Do not check the spelling of names that this credentials directory has not recorded
         #[arg(long)]
         force: bool,
     },
@@ -245,13 +245,6 @@ fn revoke_tokens(
             bail!("{name:?} is the name in {file_name}; first put an --admin credential of another name in that file");
         }
         let is_unrecorded = !force && !issued.names.contains(name);
-        if is_unrecorded && issued.is_complete {
-            let remedy = match config.find_node(name) {
-                Some(_) => "to revoke that node, run `nearfield credentials revoke-node`",
-                None => "check the spelling, or pass --force if a copy of the directory issued it",
-            };
-            bail!("nothing is revoked, because this credentials directory has issued no token to {name:?}; {remedy}");
-        }
         let is_own_token = |token| verifier.verify_token(token).is_ok_and(|grant| grant.name == name);
         if is_unrecorded && !token.is_some_and(is_own_token) {
             unrecorded_names.push(name.to_owned());
@@ -266,7 +259,13 @@ fn revoke_tokens(
             "{name:?} is also a node, whose certificate stays valid; to end that, run `nearfield credentials revoke-node {name}`"
         );
     }
-    // An incomplete list must not keep a stolen credential valid, so this check comes last.
+    if issued.has_only_default_names() && !unrecorded_names.is_empty() {
+        println!(
+            "This credentials directory has issued no token, so the names' spelling is not checked."
+        );
+        return Ok(());
+    }
+    // A token may have been signed elsewhere and must not stay valid, so this check comes last.
     create_runtime()?.block_on(require_logged_devices(config, &unrecorded_names))
 }
 

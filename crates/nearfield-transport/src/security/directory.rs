@@ -69,10 +69,15 @@ const WORKER_TOKEN_PREFIX: &str = "Worker token: ";
 pub struct IssuedNames {
     pub names: BTreeSet<String>,
     /// False if a backup or an earlier release has supplied the directory's token key.
-    pub is_complete: bool,
+    is_complete: bool,
 }
 
 impl IssuedNames {
+    /// Returns whether the directory has certainly issued only the credentials that it was created with.
+    pub fn has_only_default_names(&self) -> bool {
+        self.is_complete && self.names.len() == DEFAULT_NAMES.len()
+    }
+
     fn format_lines(&self) -> String {
         String::from_iter(self.names.iter().map(|name| format!("{name}\n")))
     }

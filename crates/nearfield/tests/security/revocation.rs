@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use nearfield_testkit::local::FaultAction::{Kill, Pause, Restart, RestartEmpty, Resume};
 use nearfield_testkit::local::harness::wait_until;
+use nearfield_transport::security::{Access, CredentialsDirectory, Rights};
 use nearfield_wire::limits::WIRE_VERSION;
 use nearfield_wire::link::LinkMessage;
 use nearfield_wire::{Channel, ErrorCode, Role, encode_message};
@@ -271,16 +272,40 @@ fn the_admin_token_can_be_revoked_only_after_its_replacement() -> Result<()> {
 }
 
 #[test]
+fn revoke_ends_tokens_that_were_signed_elsewhere() -> Result<()> {
+    let cluster = SecureCluster::start(&[])?;
+    let directory = CredentialsDirectory::new(cluster.local.get_directory().join("credentials"));
+    let issuer = directory.load_token_issuer()?;
+    let sign_token = |name| {
+        let access = Access::Device(vec!["/test".parse()?]);
+        anyhow::Ok(issuer.sign_grant(&issuer.create_grant(name, access, Rights::ALL, None)?)?)
+    };
+    let run_revoke = |name| (cluster.local).run_command(&["credentials", "revoke", name]);
+    let token = sign_token("crane-17")?;
+    let output = run_revoke("crane-17")?;
+    assert_revoked(&cluster, &token)?;
+    assert!(output.contains("spelling is not checked"), "{output}");
+
+    cluster.issue_token("crane-18", "--prefix=/test")?;
+    let token = sign_token("crane-19")?;
+    cluster.send_request(EDGE, CALL, &token)?.into_result()?;
+    wait_until("the request is logged", TIMEOUT, || {
+        Ok((cluster.local.run_command(&["requests"])?).contains("crane-19"))
+    })?;
+    run_revoke("crane-19")?;
+    assert_revoked(&cluster, &token)
+}
+
+#[test]
 fn revoke_refuses_a_misspelled_name() -> Result<()> {
     let cluster = SecureCluster::start(&[])?;
     let directory = cluster.local.get_directory().join("credentials");
     let run_revoke = |arguments: &[&str]| cluster.local.run_command(&[&REVOKE, arguments].concat());
     let token = cluster.issue_token("crane-17", "--prefix=/test")?;
     let error = run_revoke(&["crane18"]).unwrap_err().to_string();
-    assert!(error.contains("no token to \"crane18\""), "{error}");
-    assert!(!directory.join("revoked-names.txt").exists());
-    run_revoke(&["crane18", "--force"])?;
+    assert!(error.contains("\"crane18\" may be misspelled"), "{error}");
     assert_revoked(&cluster, &token)?;
+    run_revoke(&["crane18", "--force"])?;
 
     // A directory of release 0.5.0 has no list, and a later token must not start an incomplete one.
     let token = cluster.issue_token("crane-19", "--prefix=/test")?;
