@@ -25,7 +25,4 @@ model's `lost_withdrawals_of_a_holder_that_leaves`.
 
 - A replica with a full disk never stopped, since it could not store the outcome that it waited for. It no longer waits:
   `replica_with_a_full_disk_does_not_wait_for_a_holder`.
-- A replica waits for the other node's parent, which may be waiting for a function that only the stopping node runs. This is open,
-  with an expected failure. Waiting only for holders that the map shows as draining failed: a holder stays active there until its
-  work has ended, so a stop of every node lost the outcome again. The holder would have to say in its status that it is stopping.
-  The wait stays, since the loss was worse and affected clusters of any size.
+- A replica waited for the other node's parent: see `stop-waits-for-a-parent.md`.

@@ -42,6 +42,8 @@ pub(crate) enum Message {
     Read(Key, ReadMessage),
     /// Requires `Capabilities::CLUSTER_TIME`.
     Clock(ClockMessage),
+    /// Precedes a draining node's reply to `QueryHolder`. Requires `Capabilities::CLAIM_NOTICES`.
+    Draining,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -106,11 +106,15 @@ impl Capabilities {
     /// [`TransferMessage::Queued`](crate::link::TransferMessage::Queued).
     pub const QUEUED_TRANSFERS: Self = Self(1 << 29);
 
+    /// A compute node tells its peers that it is draining while it holds a claim.
+    pub const CLAIM_NOTICES: Self = Self(1 << 37);
+
     /// Every addition that this release has.
     pub const SUPPORTED: Self = Self(
         Self::CALLS.0
             | Self::BATCHED_LOOKUPS.0
             | Self::CALL_CUTOFFS.0
+            | Self::CLAIM_NOTICES.0
             | Self::CONDITIONAL_CHANGES.0
             | Self::CLUSTER_TIME.0
             | Self::DELETION_NUMBERS.0

@@ -203,7 +203,7 @@ impl<S: Storage> Executor<S> {
 
     /// Returns whether an exit now would lose no execution, result in transfer or submission.
     fn has_finished_work(&self) -> bool {
-        !self.engine.holds_claims()
+        !self.engine.has_unfinished_claims()
             && self.replier.get_held_bytes() == 0
             && !self.is_handover_pending(self.last_batch_at)
     }

@@ -85,6 +85,7 @@ impl<S: Storage> Executor<S> {
         self.announcer.set_lease(claim_deadline > Time::ZERO, out);
         self.engine.set_claim_deadline(claim_deadline);
         if is_draining && !self.announcer.is_draining() {
+            self.engine.start_drain();
             self.copy_handover.start_drain(now);
             self.announcer.start_drain(out);
             self.review_waiting_jobs(now, out);

@@ -42,6 +42,7 @@ impl<S: Storage> Engine<S> {
             }
             Message::Read(key, message) => self.dispatch_read_message(sender.node, key, message)?,
             Message::Clock(message) => self.handle_clock_message(sender.node, message),
+            Message::Draining => _ = self.departure.draining_holders.insert(sender),
             Message::Notice(key, notice) => {
                 self.coordinator.discard_latency_sample(sender.node);
                 self.dispatch_notice(key, notice);
@@ -118,6 +119,9 @@ impl<S: Storage> Engine<S> {
             }
             ClaimMessage::Commit(ballot) => replica.commit_result(key, ballot)?,
             ClaimMessage::QueryHolder(ballot) => {
+                if self.departure.is_draining {
+                    (shared.links).send_claim_notice(sender.node, Message::Draining);
+                }
                 coordinator.handle_query(shared, sender.node, key, ballot)
             }
             ClaimMessage::HolderStatus(ballot, status) => {
@@ -126,7 +130,7 @@ impl<S: Storage> Engine<S> {
                     replica.update_record(key, |record| record.release_claim(ballot))?;
                 }
                 if status == HolderStatus::Left
-                    && let Some(claims) = &mut self.claims_at_drain
+                    && let Some(claims) = &mut self.departure.claims_at_drain
                 {
                     claims.remove(&(key, ballot));
                 }

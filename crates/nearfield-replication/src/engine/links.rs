@@ -94,6 +94,15 @@ impl Links {
         }
     }
 
+    /// Queues `message` if `node` has a face with [`Capabilities::CLAIM_NOTICES`].
+    pub fn send_claim_notice(&mut self, node: NodeId, message: Message) {
+        if (self.find_face(node))
+            .is_some_and(|face| !self.lacks_capability(face, Capabilities::CLAIM_NOTICES))
+        {
+            self.send(node, message);
+        }
+    }
+
     pub fn pop_loopback(&mut self) -> Option<Message> {
         self.loopback.pop_front()
     }

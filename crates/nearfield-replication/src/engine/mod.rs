@@ -26,7 +26,7 @@ pub(crate) mod submissions;
 mod uploads;
 mod wakeup;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -38,6 +38,7 @@ use rand::{Rng, SeedableRng};
 use self::acceptor::Acceptor;
 use self::clocks::Clocks;
 use self::coordinator::Coordinator;
+use self::departure::Departure;
 use self::downloads::Downloads;
 use self::gaps::Polls;
 use self::links::Links;
@@ -53,7 +54,7 @@ use crate::database::{Database, StorageResult};
 use crate::limits::{BACKGROUND_PAUSE, MAINTENANCE_INTERVAL};
 use crate::message::Message;
 use crate::topology::Topology;
-use crate::{Ballot, Event, OpenError, Settings, Storage, StorageError, SyncId};
+use crate::{Event, OpenError, Settings, Storage, StorageError, SyncId};
 
 /// The pause between two windows of segments that a node transfers to or from its own disk.
 const BULK_LOOPBACK_PAUSE: Duration = Duration::from_micros(50);
@@ -74,9 +75,7 @@ pub struct Engine<S> {
     clocks: Clocks,
     /// The other nodes whose lookups and claims the acceptor has answered in this batch.
     requesters: Vec<(Key, NodeId)>,
-    /// The claims that this replica knew of when the map first showed it as drained, until their
-    /// holders have left them.
-    claims_at_drain: Option<BTreeSet<(Key, Ballot)>>,
+    departure: Departure,
     /// The latest sync that the executor waits for.
     awaited_sync: SyncId,
     next_maintenance: Time,
@@ -116,7 +115,7 @@ impl<S: Storage> Engine<S> {
             parking: Parking::default(),
             clocks: Clocks::default(),
             requesters: Vec::new(),
-            claims_at_drain: None,
+            departure: Departure::default(),
             awaited_sync: SyncId::default(),
             next_maintenance: maintenance_time,
             next_deletion: maintenance_time,

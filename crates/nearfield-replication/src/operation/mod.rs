@@ -100,13 +100,20 @@ impl Operation {
         &self.followers
     }
 
-    /// Returns whether the operation holds a claim or may still send one.
+    /// Returns whether `replica` has synced the outcome of this node's execution.
+    pub fn is_stored_on(&self, replica: Incarnation) -> bool {
+        matches!((&self.kind, &self.phase), (OperationKind::Save(_), Phase::Voting(round))
+            if round.request.is_store()
+                && round.iter_members().any(|entry| entry == (replica, Some(&Vote::Accepted))))
+    }
+
     /// Returns whether the current round has no vote yet from a replica other than `local`.
     pub fn awaits_first_remote_vote(&self, local: Incarnation) -> bool {
         matches!(&self.phase, Phase::Voting(round)
             if round.iter_members().all(|(member, vote)| member == local || vote.is_none()))
     }
 
+    /// Returns whether the operation holds a claim or may still send one.
     pub fn is_claiming(&self) -> bool {
         matches!(
             self.kind,

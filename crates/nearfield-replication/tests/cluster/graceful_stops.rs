@@ -5,12 +5,14 @@ use nearfield_replication::Event;
 use crate::harness::{Call, Cluster};
 use crate::node::compute_key;
 
+fn start_drain(cluster: &mut Cluster, node: usize) {
+    let process = cluster.nodes[node].process.as_mut().unwrap();
+    process.agent.start_drain(cluster.now);
+}
+
 /// Stops `nodes` as SIGTERM does, and waits until they have exited.
 fn stop_nodes(cluster: &mut Cluster, nodes: &[usize]) {
-    for &node in nodes {
-        let process = cluster.nodes[node].process.as_mut().unwrap();
-        process.agent.start_drain(cluster.now);
-    }
+    nodes.iter().for_each(|node| start_drain(cluster, *node));
     cluster.wait_until(120, |cluster| {
         (nodes.iter()).all(|node| cluster.nodes[*node].process.is_none())
     });
@@ -85,16 +87,91 @@ fn replica_with_a_full_disk_does_not_wait_for_a_holder() {
     assert!(cluster.get_engine(0).holds_claims());
 }
 
+#[test]
+fn replica_does_not_wait_for_a_holder_that_keeps_running() {
+    let mut cluster = Cluster::start(2);
+    cluster.start_execution(0, 1, 60);
+    start_drain(&mut cluster, 1);
+    cluster.run_for_millis(7000);
+    assert!(cluster.nodes[1].process.is_none());
+    cluster.run_for_millis(60_000);
+    assert!(cluster.get_engine(0).has_unfinished_claims());
+    cluster.start_node(1);
+    assert!(matches!(cluster.finish_call(0, 1), Event::Saved { .. }));
+    assert_eq!(cluster.history.count_executions(1), 1);
+}
+
+#[test]
+fn replica_waits_for_a_holder_that_starts_to_drain_after_it() {
+    let mut cluster = Cluster::start(2);
+    cluster.start_execution(0, 1, 50);
+    start_drain(&mut cluster, 1);
+    cluster.run_for_millis(3000);
+    stop_nodes(&mut cluster, &[0]);
+    assert!(matches!(
+        cluster.events[&(0, 1)].last(),
+        Some(Event::Saved { .. })
+    ));
+}
+
+#[test]
+fn nodes_that_stop_one_after_the_other_keep_the_outcome() {
+    for (node_count, result_bytes, first_node) in
+        [(2, 10, 0), (2, 10, 1), (2, 200_000, 1), (3, 10, 1)]
+    {
+        let mut cluster = Cluster::start(node_count);
+        cluster.function.result_bytes = Some(result_bytes);
+        cluster.start_execution(0, 1, 60);
+        for node in (0..node_count).rev() {
+            stop_nodes(&mut cluster, &[node]);
+        }
+        cluster.cut_power(0, 0);
+        cluster.start_node(first_node);
+        cluster.run_for_millis(60_000);
+        (0..node_count).for_each(|node| cluster.start_node(node));
+        cluster.wait_until_replicated();
+        cluster.expect_outcome(Call::Claim, 1, 1);
+        assert_eq!(cluster.history.count_executions(1), 1);
+    }
+}
+
+#[test]
+fn nodes_that_stop_after_a_restart_during_the_execution_keep_the_outcome() {
+    let mut cluster = Cluster::start(2);
+    cluster.start_execution(0, 1, 100);
+    stop_nodes(&mut cluster, &[1]);
+    cluster.start_node(1);
+    cluster.wait_until_replicated();
+    stop_nodes(&mut cluster, &[1]);
+    stop_nodes(&mut cluster, &[0]);
+    (0..2).for_each(|node| cluster.start_node(node));
+    cluster.wait_until_replicated();
+    cluster.expect_outcome(Call::Lookup, 1, 1);
+}
+
+#[test]
+fn holder_whose_replica_has_left_stays_until_its_own_disk_has_the_outcome() {
+    let mut cluster = Cluster::start(2);
+    cluster.start_execution(0, 1, 20);
+    stop_nodes(&mut cluster, &[1]);
+    cluster.nodes[0].is_sync_stalled = true;
+    start_drain(&mut cluster, 0);
+    cluster.run_for_millis(30_000);
+    assert!(cluster.get_engine(0).has_unfinished_claims());
+    cluster.nodes[0].is_sync_stalled = false;
+    stop_nodes(&mut cluster, &[0]);
+}
+
 mod known_issues {
     use super::*;
 
     #[test]
     #[should_panic(expected = "the replica waits for the holder")]
-    fn replica_does_not_wait_for_a_holder_that_keeps_running() {
-        let mut cluster = Cluster::start(2);
+    fn second_of_three_replicas_does_not_wait_for_a_holder_that_keeps_running() {
+        let mut cluster = Cluster::start(3);
         cluster.start_execution(0, 1, 600);
-        let process = cluster.nodes[1].process.as_mut().unwrap();
-        process.agent.start_drain(cluster.now);
+        stop_nodes(&mut cluster, &[2]);
+        start_drain(&mut cluster, 1);
         cluster.run_for_millis(60_000);
         assert!(
             cluster.nodes[1].process.is_none(),

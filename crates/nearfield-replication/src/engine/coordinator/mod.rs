@@ -95,6 +95,10 @@ impl Coordinator {
         self.operations.len()
     }
 
+    pub fn iter_operations(&self) -> impl Iterator<Item = (Key, &Operation)> {
+        (self.operations.iter()).map(|(key, entry)| (*key, &entry.operation))
+    }
+
     pub fn get_operation(&self, key: Key) -> Option<&Operation> {
         Some(&self.operations.get(&key)?.operation)
     }

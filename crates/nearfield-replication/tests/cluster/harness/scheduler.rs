@@ -209,7 +209,10 @@ impl Cluster {
                 .keys()
                 .for_each(|key| engine.report_progress(*key, Some(0.5)));
         }
-        process.agent.set_has_work(engine.holds_claims());
+        if process.agent.is_draining() {
+            engine.start_drain();
+        }
+        process.agent.set_has_work(engine.has_unfinished_claims());
         process.agent.set_copy_stalled(engine.is_copy_stalled());
         process.agent.set_latest_expiry(engine.get_latest_expiry());
         process
@@ -236,7 +239,7 @@ impl Cluster {
             }
             self.events.entry((index, request)).or_default().push(event);
         }
-        if !engine.holds_claims()
+        if !engine.has_unfinished_claims()
             && !engine.has_dependent_holder()
             && std::mem::take(&mut process.is_drained)
         {
