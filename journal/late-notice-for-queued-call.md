@@ -12,7 +12,9 @@ nothing. A lookup once a second was the alternative, but reports would then be o
 **Cost.** Up to 512 lookups a second per node, for jobs that have queued for over 250 ms. A queued job's progress is 0.25 to 1.5 s
 old, so its callers time out that much sooner when its node pauses. The simulator's load tests pass unchanged; nothing else was measured.
 
-**Limit.** With over 768 queued jobs on one node, each is looked up less often than every 1.5 s. The notice can then be late by
-another 250 ms per 128 jobs.
+**Long queues.** With over 768 queued jobs on one node, each was looked up less often than every 1.5 s, so the notice was late by
+another 250 ms per 128 jobs. A job with a caller is now looked up once its last lookup is 1.25 s old, beyond that limit. It costs up to
+0.8 lookups a second for each caller that has waited so long, beside its four progress reports. Submitted jobs without a caller add none.
 
-**Test:** `queued_job_reports_no_advance_after_another_node_has_started_it`.
+**Tests:** `queued_job_reports_no_advance_after_another_node_has_started_it` and
+`job_in_a_long_queue_reports_no_advance_after_another_node_has_started_it`.

@@ -26,9 +26,11 @@ const RETRY_PERIOD: Duration = Duration::from_secs(3);
 const HANDOFF_TIMEOUT: Duration = Duration::from_millis(750);
 
 /// Repeated lookups of thousands of queued jobs would take the CPU time that their claims need.
+/// Only the jobs that have callers may exceed this, to meet [`MAX_QUEUED_ADVANCE_AGE`].
 const MAX_LOOKUPS_PER_SWEEP: usize = 128;
 
-/// A queued job that [`MAX_LOOKUPS_PER_SWEEP`] has kept from its lookup for this long still advances.
+/// A queued job that has a caller is looked up at least this often. It still advances if that
+/// lookup is slow.
 const MAX_QUEUED_ADVANCE_AGE: Duration = Duration::from_millis(1500);
 
 const _: () = assert!(
@@ -210,8 +212,13 @@ impl<S: Storage> Executor<S> {
         // Each sweep takes a different share of a long queue.
         let stride = keys.len().div_ceil(MAX_LOOKUPS_PER_SWEEP).max(1);
         let sweep_index = (u128::from(now.as_millis()) / PROGRESS_INTERVAL.as_millis()) as usize;
-        for key in keys.into_iter().skip(sweep_index % stride).step_by(stride) {
-            self.start_lookup(now, key);
+        for (index, key) in keys.into_iter().enumerate() {
+            let job = self.jobs.get_job(key);
+            let is_due = !job.waiters.is_empty()
+                && now - job.operation_started_at + PROGRESS_INTERVAL >= MAX_QUEUED_ADVANCE_AGE;
+            if is_due || index % stride == sweep_index % stride {
+                self.start_lookup(now, key);
+            }
         }
     }
 }

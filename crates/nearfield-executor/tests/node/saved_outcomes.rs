@@ -186,35 +186,30 @@ fn shed_call_whose_batch_is_lost_gets_its_own_lookup() {
     assert_result_after_resume(&mut cluster, token);
 }
 
-mod known_issues {
-    use super::*;
+#[test]
+fn job_in_a_long_queue_reports_no_advance_after_another_node_has_started_it() {
+    // Each sweep looks up a different share of the queue, so some jobs do notice in time.
+    assert!(
+        !(10..14).any(reports_late_advance),
+        "the job has advanced after the run stalled"
+    );
+}
 
-    #[test]
-    #[should_panic(expected = "the job has advanced after the run stalled")]
-    fn job_in_a_long_queue_reports_no_advance_after_another_node_has_started_it() {
-        // Each sweep looks up a different share of the queue, so some jobs do notice in time.
-        assert!(
-            !(10..14).any(reports_late_advance),
-            "the job has advanced after the run stalled"
-        );
+fn reports_late_advance(number: u32) -> bool {
+    let mut cluster = Cluster::with_limits(5000, 10_000);
+    cluster.delivers_executor_messages = false;
+    queue_request(&mut cluster, Call::new());
+    let identity = create_plain_identity(number);
+    let token = cluster.send_call(0, &identity, Call::new());
+    for number in 10..4000 {
+        cluster.send_call(0, &create_plain_identity(number), Call::new());
     }
-
-    fn reports_late_advance(number: u32) -> bool {
-        let mut cluster = Cluster::with_limits(5000, 10_000);
-        cluster.delivers_executor_messages = false;
-        queue_request(&mut cluster, Call::new());
-        let identity = create_plain_identity(number);
-        let token = cluster.send_call(0, &identity, Call::new());
-        for number in 10..4000 {
-            cluster.send_call(0, &create_plain_identity(number), Call::new());
-        }
-        cluster.advance_time(2000);
-        start_unobserved_run(&mut cluster, &identity);
-        (cluster.hosts[0].is_paused, cluster.hosts[1].is_paused) = (false, true);
-        cluster.advance_time(2000);
-        cluster.hosts[0].progress.clear();
-        cluster.advance_time(250);
-        let mut reports = cluster.hosts[0].progress.iter();
-        reports.any(|report| report.token == token && report.age_ms < 2000)
-    }
+    cluster.advance_time(2000);
+    start_unobserved_run(&mut cluster, &identity);
+    (cluster.hosts[0].is_paused, cluster.hosts[1].is_paused) = (false, true);
+    cluster.advance_time(2000);
+    cluster.hosts[0].progress.clear();
+    cluster.advance_time(250);
+    let mut reports = cluster.hosts[0].progress.iter();
+    reports.any(|report| report.token == token && report.age_ms < 2000)
 }
