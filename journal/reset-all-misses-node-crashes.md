@@ -16,6 +16,11 @@ running again. `--since` compares the start of that attempt. A first attempt alo
 **Test.** `exhausted_identity_that_nobody_has_requested_again_is_found` in `crates/nearfield-replication/tests/cluster/search.rs`
 fails without the fix.
 
-**A weakened check,** noted by an independent tester (a model). The executor keeps its entry after a reset through another node, so
-`errors_and_exhausted_identities_are_found_until_they_are_reset` gained a second reset. Its original check is now the expected failure
-`reset_through_another_node_removes_the_executors_index_entry`.
+**A stale entry,** noted by an independent tester (a model). The executor kept its entry after a reset through another node. The node that
+resets now tells its connected peers, at one message per peer and cleared request. A node that is down or full then keeps an entry, which
+the next `reset --all` removes without counting it. Test: `reset_through_another_node_removes_the_executors_index_entry`.
+
+**Still open: one crash.** Only the executor knows the identity of a first attempt, and it cannot know which run will crash it. It would
+have to write the identity before every run and delete it afterwards, and to clear the entries of runs that another node then finishes. That
+was not tried: it changes the path of every request, to restore one attempt of a request that still runs at its next call. Clearing all dead
+grants instead would give other functions' requests a third run. Expected failure: `request_that_has_crashed_one_node_is_found`.

@@ -44,6 +44,9 @@ pub(crate) enum Message {
     Clock(ClockMessage),
     /// Precedes a draining node's reply to `QueryHolder`. Requires `Capabilities::CLAIM_NOTICES`.
     Draining,
+    /// The sender has reset the identity, which the receiver may have in its index of failures without
+    /// being a replica. Requires `Capabilities::CLAIM_NOTICES`.
+    Reset(Key),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -106,7 +106,7 @@ impl Capabilities {
     /// [`TransferMessage::Queued`](crate::link::TransferMessage::Queued).
     pub const QUEUED_TRANSFERS: Self = Self(1 << 29);
 
-    /// A compute node tells its peers that it is draining while it holds a claim.
+    /// A compute node tells its peers that it is draining, and which identities it has reset.
     pub const CLAIM_NOTICES: Self = Self(1 << 37);
 
     /// Every addition that this release has.

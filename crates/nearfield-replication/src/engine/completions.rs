@@ -6,7 +6,7 @@ use nearfield_wire::Key;
 use super::Engine;
 use super::downloads::{Consumer, Download, DownloadId};
 use crate::database::StorageResult;
-use crate::message::Request;
+use crate::message::{Message, Request};
 use crate::operation::{LocatedOutcome, Operation, OperationKind, OperationResult};
 use crate::outcome::Body;
 use crate::{Event, FailureReason, MAX_ATTEMPTS, Outcome, ResetResult, Storage};
@@ -52,6 +52,11 @@ impl<S: Storage> Engine<S> {
             },
             OperationResult::Reset(result) => {
                 self.remove_exhaustion(key)?;
+                if result == ResetResult::Cleared {
+                    for node in self.shared.topology.map.get_nodes() {
+                        (self.shared.links).send_claim_notice(node.id, Message::Reset(key));
+                    }
+                }
                 Event::Reset { key, result }
             }
             // Requests may have joined the operation after the deletion was confirmed.
@@ -91,6 +96,15 @@ impl<S: Storage> Engine<S> {
             replica.database.schedule_sync();
         }
         Ok(())
+    }
+
+    /// The entry of an execution that has started since the reset remains.
+    pub(super) fn handle_reset_notice(&mut self, key: Key) -> StorageResult {
+        let claim = (self.coordinator.get_operation(key)).and_then(Operation::get_held_claim);
+        if claim.is_some() || self.acceptor.replica.database.is_full() {
+            return Ok(());
+        }
+        self.remove_exhaustion(key)
     }
 
     /// Removes `key` from the index of failures, unless this replica stores one.

@@ -43,6 +43,7 @@ impl<S: Storage> Engine<S> {
             Message::Read(key, message) => self.dispatch_read_message(sender.node, key, message)?,
             Message::Clock(message) => self.handle_clock_message(sender.node, message),
             Message::Draining => _ = self.departure.draining_holders.insert(sender),
+            Message::Reset(key) => self.handle_reset_notice(key)?,
             Message::Notice(key, notice) => {
                 self.coordinator.discard_latency_sample(sender.node);
                 self.dispatch_notice(key, notice);

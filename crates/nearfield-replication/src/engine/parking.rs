@@ -64,6 +64,7 @@ fn get_outcome_key(message: &Message) -> Option<Key> {
             | ClaimMessage::Commit(_)
             | ClaimMessage::ThirdCopy(_),
         )
+        | Message::Reset(key)
         | Message::Read(key, ReadMessage::Request(_)) => Some(*key),
         _ => None,
     }

@@ -133,9 +133,25 @@ fn errors_and_exhausted_identities_are_found_until_they_are_reset() {
 
     (0..1000).for_each(|request| cluster.start_call(Call::Reset, 1, request));
     cluster.wait_until_idle();
-    // Node 0 is no replica, so only its own reset removes the entry of its second attempt.
-    assert!(!cluster.get_replicas(0).contains(&0));
-    cluster.run_call(Call::Reset, 0, 0);
+    // The notices of the resets are still in transit.
+    cluster.run_for_millis(1);
+    assert_eq!(find_failures(&mut cluster, &select_all()), [].into());
+}
+
+#[test]
+fn reset_through_another_node_removes_the_executors_index_entry() {
+    let mut cluster = Cluster::start(4);
+    // The first sweep creates the index.
+    cluster.run_for_millis(3000);
+    let (executor, replica) = (cluster.find_non_replica(0), cluster.get_replicas(0)[0]);
+    for _ in 0..2 {
+        cluster.start_execution(executor, 0, 60);
+        cluster.restart_node(executor);
+        cluster.wait_until_replicated();
+    }
+    cluster.run_call(Call::Reset, replica, 0);
+    // The notice of the reset is still in transit.
+    cluster.run_for_millis(1);
     assert_eq!(find_failures(&mut cluster, &select_all()), [].into());
 }
 
@@ -143,21 +159,17 @@ mod known_issues {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "the executor still lists the request")]
-    fn reset_through_another_node_removes_the_executors_index_entry() {
+    #[should_panic(expected = "no node lists the request")]
+    fn request_that_has_crashed_one_node_is_found() {
         let mut cluster = Cluster::start(4);
         // The first sweep creates the index.
         cluster.run_for_millis(3000);
-        let (executor, replica) = (cluster.find_non_replica(0), cluster.get_replicas(0)[0]);
-        for _ in 0..2 {
-            cluster.start_execution(executor, 0, 60);
-            cluster.restart_node(executor);
-            cluster.wait_until_replicated();
-        }
-        cluster.run_call(Call::Reset, replica, 0);
+        cluster.start_execution(0, 0, 60);
+        cluster.restart_node(0);
+        cluster.wait_until_replicated();
         assert!(
-            find_failures(&mut cluster, &select_all()).is_empty(),
-            "the executor still lists the request"
+            find_failures(&mut cluster, &select_all()).contains(&create_identity(0)),
+            "no node lists the request"
         );
     }
 }
