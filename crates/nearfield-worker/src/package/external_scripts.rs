@@ -44,9 +44,18 @@ const SYSTEM_DIRECTORIES: [&str; 12] = [
 /// installs its launchers.
 const RUNTIME_MARKERS: [&str; 3] = ["pyvenv.cfg", "conda-meta", "shims"];
 const LAUNCHER_DIRECTORY_NAMES: [&str; 3] = ["bin", "condabin", "shims"];
-/// With these, a script finds files from its own path.
-const OWN_PATH_EXPRESSIONS: [&str; 14] = [
+/// These give the path of a Python module.
+const MODULE_PATH_EXPRESSIONS: [&str; 7] = [
     "__file__",
+    "__spec__.origin",
+    "__loader__.",
+    "inspect.getfile",
+    "getabsfile",
+    "getsourcefile",
+    "co_filename",
+];
+/// With these too, a script finds files from its own path.
+const OWN_PATH_EXPRESSIONS: [&str; 13] = [
     "sys.path[0]",
     "(sys.argv[0])",
     "BASH_SOURCE",
@@ -61,8 +70,20 @@ const OWN_PATH_EXPRESSIONS: [&str; 14] = [
     "FindBin",
     "require_relative",
 ];
-const SHELL_PATH_COMMANDS: [&str; 3] = ["dirname", "readlink", "realpath"];
-const OWN_PATH_ASSIGNMENTS: [&str; 4] = ["=$0", "=${0}", "=\"$0", "=\"${0}"];
+/// A usage message has these too, so they count only with one of `PATH_OPERATIONS`.
+const PROGRAM_NAME_EXPRESSIONS: [&str; 5] = ["$0", "${0}", "argv[0]", "arg[0]", "$PROGRAM_NAME"];
+const PATH_OPERATIONS: [&str; 9] = [
+    "dirname",
+    "readlink",
+    "realpath",
+    "abspath",
+    "expand_path",
+    "parent",
+    "parents",
+    "with_name",
+    "with_suffix",
+];
+const OWN_PATH_ASSIGNMENTS: [&str; 5] = ["=$0", "=${0}", "=\"$0", "=\"${0}", " = sys.argv[0]"];
 /// Each of these takes a Python path up by one directory.
 const PARENT_DIRECTORY_WORDS: [&str; 3] = ["parent", "dirname", "with_name"];
 /// These can take a Python path up by any number of directories.
@@ -95,8 +116,22 @@ const RESOURCE_FUNCTIONS: [&str; 9] = [
     "resource_stream(",
     "resource_string(",
 ];
+/// These find the module that their first argument names.
+const IMPORT_FUNCTIONS: [&str; 5] = [
+    "import_module",
+    "__import__",
+    "find_spec",
+    "resolve_name",
+    "run_module",
+];
 /// These import the modules that a pickle names.
-const UNPICKLING_EXPRESSIONS: [&str; 8] = [
+const UNPICKLING_EXPRESSIONS: [&str; 14] = [
+    "import pickle as",
+    "from dill import",
+    "from joblib import load",
+    "from joblib import dump, load",
+    "shelve.open",
+    "yaml.unsafe_load",
     "pickle.load",
     "from pickle import",
     "Unpickler",
@@ -141,16 +176,18 @@ impl ExternalFiles {
             ))
         });
         for script in &scripts {
-            match list_script_files(&config.directory, script, &scripts) {
-                Ok(sources) => files.sources.extend(sources),
-                Err(error) => {
-                    files.refusal.get_or_insert(PackageError::Invalid(format!(
+            let outcome =
+                list_script_files(&config.directory, script, &scripts).and_then(|found| {
+                    files.sources.extend(found.sources);
+                    found.refusal.map_or(Ok(()), Err)
+                });
+            if let Err(error) = outcome {
+                files.refusal.get_or_insert(PackageError::Invalid(format!(
                         "`command` names the script {}, which is outside the function's directory {} and cannot \
                          be pinned: {error}; set `directory` to one that contains it, and list what it needs in `files`",
                         script.display(),
                         config.directory.display()
                     )));
-                }
             }
         }
         files
@@ -261,11 +298,13 @@ fn is_redirection(prefix: &str) -> bool {
 }
 
 /// Returns `script` and the Python modules that it imports from its own directory, directly or not.
+///
+/// A refusal for their text leaves the list as it is, so a version that is already pinned still matches.
 fn list_script_files(
     directory: &Path,
     script: &Path,
     all_scripts: &[&Path],
-) -> Result<BTreeMap<String, PathBuf>, PackageError> {
+) -> Result<ExternalFiles, PackageError> {
     let source = directory.join(script);
     // Python searches the directory of a link's target.
     let resolved = source.canonicalize().map_err(describe_io(&source))?;
@@ -279,11 +318,6 @@ fn list_script_files(
     while let Some(path) = unread_paths.pop() {
         let content = std::fs::read(&path).map_err(describe_io(&path))?;
         let text = String::from_utf8_lossy(&content);
-        match find_package(root, &path) {
-            // A package is copied with its data. `check_package_paths` covers its uses of `__file__`.
-            Some(_) => check_path_independence(&path, &text.replace("__file__", ""))?,
-            None => check_path_independence(&path, &text)?,
-        }
         for module in list_imported_modules(&text) {
             if !module_names.insert(module.to_owned()) {
                 continue;
@@ -306,8 +340,13 @@ fn list_script_files(
         }
         texts.insert(path, text.into_owned());
     }
-    check_package_paths(root, &texts)?;
-    check_omitted_files(root, &texts, &module_names, &files, &mut private_paths)?;
+    let refusal = (texts.iter())
+        .try_for_each(|(path, text)| {
+            check_path_independence(path, text, find_package(root, path).is_some())
+        })
+        .and_then(|()| check_package_paths(root, &texts))
+        .and_then(|()| check_omitted_files(root, &texts, &module_names, &files, &mut private_paths))
+        .err();
     let copy_directory = get_copy_directory(script).expect("`command` is text");
     let has_other_root = |other: &&&Path| {
         get_copy_directory(other).as_ref() == Some(&copy_directory)
@@ -332,7 +371,11 @@ fn list_script_files(
         let path = path.map_err(|_| PackageError::Invalid(format!("{source:?} is not UTF-8")))?;
         Ok((path, source))
     };
-    files.into_iter().map(check_file).collect()
+    let sources = files
+        .into_iter()
+        .map(check_file)
+        .collect::<Result<_, _>>()?;
+    Ok(ExternalFiles { sources, refusal })
 }
 
 /// Returns the top-level package with `__init__.py` below `root` that contains `path`.
@@ -344,14 +387,14 @@ fn find_package(root: &Path, path: &Path) -> Option<PathBuf> {
 /// Fails if a package in `texts` takes its own path, and may derive from it a path outside the package.
 fn check_package_paths(root: &Path, texts: &BTreeMap<PathBuf, String>) -> Result<(), PackageError> {
     let self_locating_packages: BTreeSet<_> = (texts.iter())
-        .filter(|(_, text)| text.contains("__file__") || text.contains("__path__"))
+        .filter(|(_, text)| find_module_path(text).is_some() || text.contains("__path__"))
         .filter_map(|(path, _)| find_package(root, path))
         .collect();
     let may_leave_directory = |line: &&str| {
         let code = strip_comment(line);
         let words = split_identifiers(code).filter(|word| PARENT_DIRECTORY_WORDS.contains(word));
         // The first step from `__file__` gives the module's own directory.
-        words.count() > usize::from(code.contains("__file__"))
+        words.count() > usize::from(find_module_path(code).is_some())
             || (ANCESTOR_EXPRESSIONS.iter()).any(|expression| code.contains(expression))
     };
     for (path, text) in texts {
@@ -394,23 +437,103 @@ fn check_omitted_files(
         let packages = Vec::from_iter(names.filter(|name| root.join(name).is_dir()));
         check_globs(&packages, "a data file of a package without `__init__.py`")?;
     }
-    if texts.values().any(|text| has_computed_import(text)) {
-        let globs = ["*.py", "*/__init__.py"];
-        check_globs(&globs, "since it unpickles, or imports by a computed name")?;
+    for (path, text) in texts {
+        let code = Vec::from_iter(text.lines().map(strip_comment)).join("\n");
+        for target in list_import_targets(&code, find_package(root, path).is_some()) {
+            match target {
+                ImportTarget::OwnPackage => {}
+                ImportTarget::Module(name) => check_globs(
+                    &[&format!("{name}.py"), &format!("{name}/**/*.py")],
+                    "which it names without an `import`",
+                )?,
+                ImportTarget::Computed => check_globs(
+                    &["*.py", "*/__init__.py"],
+                    "since it unpickles, or imports by a computed name",
+                )?,
+            }
+        }
     }
     Ok(())
 }
 
-fn has_computed_import(text: &str) -> bool {
-    (UNPICKLING_EXPRESSIONS.iter()).any(|expression| text.contains(expression))
-        || ["import_module(", "__import__("].iter().any(|call| {
-            text.split(call).skip(1).any(|rest| {
-                let line = rest.trim_start().lines().next().unwrap_or_default();
-                // A relative import stays within its package, which is copied whole.
-                let is_relative = line.contains("__name__") || line.contains("__package__");
-                !is_relative && !line.starts_with(['"', '\''])
-            })
-        })
+fn find_module_path(text: &str) -> Option<&'static str> {
+    (MODULE_PATH_EXPRESSIONS.into_iter()).find(|expression| text.contains(expression))
+}
+
+/// What Python code may import other than by a statement.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum ImportTarget<'a> {
+    /// The package of the calling module, which is copied whole.
+    OwnPackage,
+    /// This top-level module, or one of its submodules.
+    Module(&'a str),
+    Computed,
+}
+
+/// `code` has no comments.
+fn list_import_targets(code: &str, is_in_package: bool) -> BTreeSet<ImportTarget<'_>> {
+    let mut targets = BTreeSet::new();
+    let executes_import = |line: &str| {
+        line.contains("exec(") && line.contains("import ") && line.contains(['+', '%', '{'])
+    };
+    if (UNPICKLING_EXPRESSIONS.iter()).any(|expression| code.contains(expression))
+        || code.lines().any(executes_import)
+    {
+        targets.insert(ImportTarget::Computed);
+    }
+    for (start, name) in (IMPORT_FUNCTIONS.iter()).flat_map(|name| code.match_indices(name)) {
+        let (before, after) = (&code[..start], &code[start + name.len()..]);
+        if before.ends_with("def ") || after.starts_with(is_identifier_character) {
+            continue;
+        }
+        let line_prefix = before.rsplit('\n').next().unwrap_or_default().trim();
+        let is_value = line_prefix.ends_with(['.', '(', '=']) && !line_prefix.starts_with("from ");
+        match after.trim_start_matches(' ').strip_prefix('(') {
+            Some(arguments) => targets.insert(parse_import_target(arguments, is_in_package)),
+            // The function may be called under another name.
+            None if is_value || after.starts_with(" as ") => targets.insert(ImportTarget::Computed),
+            None => continue,
+        };
+    }
+    targets
+}
+
+/// `arguments` is the code after the opening parenthesis of one of `IMPORT_FUNCTIONS`.
+fn parse_import_target(arguments: &str, is_in_package: bool) -> ImportTarget<'_> {
+    let line = arguments.trim_start().lines().next().unwrap_or_default();
+    let names_own_package = (["__name__", "__package__"].iter())
+        .flat_map(|name| line.match_indices(name))
+        .any(|(start, _)| !line[..start].ends_with('.'));
+    if is_in_package && names_own_package {
+        return ImportTarget::OwnPackage;
+    }
+    let module = match split_string_argument(arguments) {
+        // The second argument is the package of a relative name.
+        Some((literal, rest)) if literal.starts_with('.') => {
+            (rest.split_once(',')).and_then(|(_, package)| split_string_argument(package))
+        }
+        first_argument => first_argument,
+    };
+    let top_level_name = module.and_then(|(literal, rest)| {
+        let (name, has_suffix) =
+            (literal.split_once(['.', ':'])).map_or((literal, false), |(name, _)| (name, true));
+        // Whatever is appended or substituted after a dot leaves `name` as it is.
+        let is_fixed =
+            rest.starts_with([',', ')']) || (has_suffix && rest.starts_with(['+', '%', '.']));
+        (is_fixed && !name.is_empty() && name.chars().all(is_identifier_character)).then_some(name)
+    });
+    top_level_name.map_or(ImportTarget::Computed, ImportTarget::Module)
+}
+
+/// If the first of `arguments` starts with a string literal, returns its content and the code after it.
+fn split_string_argument(arguments: &str) -> Option<(&str, &str)> {
+    let (prefix, rest) = arguments.trim_start().split_once(['"', '\''])?;
+    let (literal, rest) = rest.split_once(['"', '\''])?;
+    // The prefix may have a keyword, and letters such as `f`.
+    (prefix
+        .chars()
+        .all(|character| character.is_ascii_alphabetic() || character == '='))
+    .then_some((literal, rest.trim_start()))
 }
 
 /// Returns the Python `line` up to its first `#` outside a string.
@@ -430,8 +553,12 @@ fn strip_comment(line: &str) -> &str {
 }
 
 fn split_identifiers(text: &str) -> impl Iterator<Item = &str> + Clone {
-    text.split(|character: char| !character.is_alphanumeric() && character != '_')
+    text.split(|character| !is_identifier_character(character))
         .filter(|word| !word.is_empty())
+}
+
+fn is_identifier_character(character: char) -> bool {
+    character.is_alphanumeric() || character == '_'
 }
 
 /// Returns a superset of the top-level modules that the Python source `text` imports by a literal name.
@@ -460,7 +587,11 @@ fn list_imported_modules(text: &str) -> Vec<&str> {
 }
 
 /// Fails if the script `text` looks for files from its own `path`. Its copy would lack them.
-fn check_path_independence(path: &Path, text: &str) -> Result<(), PackageError> {
+fn check_path_independence(
+    path: &Path,
+    text: &str,
+    is_in_package: bool,
+) -> Result<(), PackageError> {
     let shebang = text.lines().next().filter(|line| line.starts_with("#!"));
     let resolves_modules = (path.extension().and_then(|extension| extension.to_str()))
         .into_iter()
@@ -468,6 +599,7 @@ fn check_path_independence(path: &Path, text: &str) -> Result<(), PackageError> 
         .any(|word| PATH_RESOLVING_RUNTIMES.contains(&word));
     let assigns_own_path =
         (OWN_PATH_ASSIGNMENTS.iter()).any(|assignment| text.contains(assignment));
+    let is_comment = |line: &str| line.trim_start().starts_with('#');
     let find_expression = |line: &str| {
         let find_word = |words: &[&'static str]| {
             (words.iter().copied()).find(|word| split_identifiers(line).any(|other| other == *word))
@@ -475,9 +607,13 @@ fn check_path_independence(path: &Path, text: &str) -> Result<(), PackageError> 
         (OWN_PATH_EXPRESSIONS
             .into_iter()
             .find(|expression| line.contains(expression)))
+        // A package is copied with its data. `check_package_paths` covers the paths of its modules.
+        .or_else(|| find_module_path(line).filter(|_| !is_in_package))
         .or_else(|| {
-            find_word(&SHELL_PATH_COMMANDS)
-                .filter(|_| assigns_own_path || line.contains("$0") || line.contains("${0}"))
+            let has_program_name =
+                (PROGRAM_NAME_EXPRESSIONS.iter()).any(|name| line.contains(name));
+            find_word(&PATH_OPERATIONS)
+                .filter(|_| has_program_name || (assigns_own_path && !is_comment(line)))
         })
         .or_else(|| Some("%/").filter(|suffix| assigns_own_path && line.contains(suffix)))
         .or_else(|| find_word(&MODULE_KEYWORDS).filter(|_| resolves_modules))

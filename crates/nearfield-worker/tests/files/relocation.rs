@@ -405,6 +405,107 @@ fn an_external_script_is_refused_only_if_its_modules_can_reach_a_file_that_is_no
         ("main.py", "import_module('app')", None),
         ("app/paths.py", "import_module(name, __package__)", None),
         ("main.py", "import app, other\npickle.load(file)", None),
+        (
+            "main.py",
+            "import_module(\"plugin_\" + name)",
+            Some("computed name"),
+        ),
+        (
+            "main.py",
+            "import_module('plugin_%s' % name)",
+            Some("computed name"),
+        ),
+        (
+            "main.py",
+            "__import__('{}.x'.format(name))",
+            Some("computed name"),
+        ),
+        (
+            "main.py",
+            "import_module('app' if x\n else name)",
+            Some("computed name"),
+        ),
+        (
+            "main.py",
+            "import_module('ot' 'her')",
+            Some("computed name"),
+        ),
+        ("main.py", "import_module (name)", Some("computed name")),
+        (
+            "main.py",
+            "import_module(kind.__name__.lower())",
+            Some("computed name"),
+        ),
+        (
+            "main.py",
+            "import_module('.x', package)",
+            Some("computed name"),
+        ),
+        (
+            "main.py",
+            "from importlib import import_module as load",
+            Some("computed name"),
+        ),
+        (
+            "main.py",
+            "map(importlib.import_module, names)",
+            Some("computed name"),
+        ),
+        (
+            "main.py",
+            "exec(f'from {name} import x')",
+            Some("computed name"),
+        ),
+        ("main.py", "runpy.run_module(name)", Some("computed name")),
+        ("main.py", "util.find_spec('other')", Some("other.py")),
+        (
+            "main.py",
+            "import_module(\n  # x\n  'other')",
+            Some("other.py"),
+        ),
+        (
+            "main.py",
+            "pkgutil.resolve_name('other:x')",
+            Some("other.py"),
+        ),
+        (
+            "main.py",
+            "import pickle as p\np.load(file)",
+            Some("computed name"),
+        ),
+        ("main.py", "from joblib import load", Some("computed name")),
+        ("main.py", "from importlib import import_module, util", None),
+        ("main.py", "import_module('app.' + name)", None),
+        ("main.py", "import_module(f'app.{name}')", None),
+        ("main.py", "import_module('.' + name, package='app')", None),
+        ("main.py", "import_module(\n  'app',\n)", None),
+        ("main.py", "util.find_spec('numpy') # find_spec(name)", None),
+        ("app/paths.py", "import_module(f'{__name__}.{name}')", None),
+        (
+            "app/paths.py",
+            "import_module(kind.__name__)",
+            Some("computed name"),
+        ),
+        (
+            "main.py",
+            "script = sys.argv[0]\nPath(script).parent",
+            Some("parent"),
+        ),
+        ("main.py", "dirname(argv[0])", Some("dirname")),
+        ("main.py", "print('usage:', sys.argv[0])\nnode.parent", None),
+        ("main.py", "inspect.getfile(run)", Some("inspect.getfile")),
+        ("main.py", "run.__code__.co_filename", Some("co_filename")),
+        ("app/paths.py", "Path(__spec__.origin).parent", None),
+        (
+            "app/paths.py",
+            "Path(inspect.getfile(run)).parent.parent",
+            Some("above"),
+        ),
+        (
+            "main.py",
+            "File.expand_path('x', $PROGRAM_NAME)",
+            Some("expand_path"),
+        ),
         ("main.py", "self=$0\necho \"$self\"", None),
         ("main.py", "self=$0\ndirname \"$self\"", Some("dirname")),
         ("main.py", "self=\"$0\"\ncd \"${self%/*}\"", Some("%/")),
@@ -530,5 +631,35 @@ fn an_external_script_that_the_command_reaches_indirectly_is_refused() {
             .into();
         let refusal = scan_declaration(&config).refusal;
         assert_eq!(refusal.is_some(), is_refused, "{command}: {refusal:?}");
+    }
+}
+
+#[test]
+fn a_refusal_for_a_scripts_text_does_not_change_the_pinned_files() {
+    // Otherwise a stricter check would keep a node from matching the version that it runs.
+    let root = create_directory(&["code/settings", "used.py", "other.py"]);
+    let config = declare_function(&root.path().join("code"), &["env", "../main.py"], None);
+    for text in ["import_module('plugin_' + name)", "inspect.getfile(used)"] {
+        fs::write(root.path().join("main.py"), format!("import used\n{text}")).unwrap();
+        let local = scan_declaration(&config);
+        assert!(local.refusal.is_some(), "{text}");
+        assert_eq!(local.manifest.unwrap().files.len(), 2, "{text}");
+    }
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the copy lacks a module")]
+    fn a_module_that_a_library_imports_for_an_external_script_is_pinned_or_refused() {
+        let root = create_directory(&["code/run.sh"]);
+        let text = "import logging.config\n\
+            logging.config.dictConfig({'version': 1, 'filters': {'a': {'()': 'filters.create'}}})";
+        fs::write(root.path().join("main.py"), text).unwrap();
+        fs::write(root.path().join("filters.py"), "def create(): pass").unwrap();
+        if let Ok((sources, _)) = pin_command(root.path(), "python3,ROOT/main.py") {
+            assert_eq!(sources, "filters.py main.py", "the copy lacks a module");
+        }
     }
 }
