@@ -4,7 +4,7 @@
 
 **Cause.** [The reaper makes the call](landlock-chmod-evasion.md), and `/dev/stdin`, `/dev/stdout` and `/dev/stderr` named its own descriptors.
 
-**Fix.** These three paths are resolved in the caller's `/proc` directory, like `/dev/fd`. A function's own link to one of them
-still names the reaper's descriptor.
+**Fix.** These three paths are resolved in the caller's `/proc` directory, like `/dev/fd`. [A later fix](landlock-chmod-path-resolution.md)
+covers a function's own link to one of them.
 
 **Test.** `changes_to_a_functions_own_files_behave_alike_in_both_mechanisms` has a call for each.

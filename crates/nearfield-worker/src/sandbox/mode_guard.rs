@@ -4,7 +4,7 @@
 //! The kernel would resolve a path again after a check. So the reaper opens the file, checks that
 //! descriptor, and makes the change itself.
 
-use std::ffi::{CStr, CString, OsStr};
+use std::ffi::{CStr, CString};
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
@@ -13,9 +13,10 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use nix::errno::Errno;
-use nix::fcntl::{OFlag, open};
+use nix::fcntl::{AtFlags, OFlag, open, openat, readlinkat};
 use nix::libc::{self, c_int, c_long, seccomp_notif};
-use nix::sys::stat::Mode;
+use nix::sys::stat::{Mode, fstat, fstatat};
+use nix::sys::statfs::{PROC_SUPER_MAGIC, fstatfs};
 use rustix::thread::{CapabilitySet, CapabilitySets, capabilities, set_capabilities};
 
 use super::{Sandbox, resolve_paths};
@@ -25,15 +26,9 @@ const SYS_FCHMODAT2: c_long = 452;
 const SYS_SETXATTRAT: c_long = 463;
 const SYS_REMOVEXATTRAT: c_long = 466;
 const MAX_ATTRIBUTE_BYTES: u64 = 65536;
-/// Links whose target depends on the process, and that target within `/proc/PID`.
-const PROCESS_LINKS: [(&str, &str); 6] = [
-    ("/proc/self", ""),
-    ("/proc/thread-self", ""),
-    ("/dev/fd", "fd"),
-    ("/dev/stdin", "fd/0"),
-    ("/dev/stdout", "fd/1"),
-    ("/dev/stderr", "fd/2"),
-];
+/// The kernel's limit for one path.
+const MAX_FOLLOWED_LINKS: u32 = 40;
+const OPEN_FLAGS: OFlag = OFlag::O_PATH.union(OFlag::O_CLOEXEC);
 
 pub(crate) struct ModeGuard {
     protected_paths: Vec<PathBuf>,
@@ -103,12 +98,11 @@ impl ModeGuard {
         run_without_capabilities(|| {
             let file = caller.open_target(&target)?;
             let link = format!("/proc/self/fd/{}", file.as_raw_fd());
-            let path = fs::read_link(&link).map_err(convert_error)?;
-            let contains_path = |directory: &PathBuf| path.starts_with(directory);
-            if self.protected_paths.iter().any(contains_path)
-                && !self.writable_directories.iter().any(contains_path)
-            {
-                return Err(Errno::EROFS);
+            match fs::read_link(&link).map_err(convert_error) {
+                Ok(path) if self.is_protected(&path) => return Err(Errno::EROFS),
+                // A node creates no path beyond `PATH_MAX`, and a function cannot move a protected file.
+                Ok(_) | Err(Errno::ENAMETOOLONG) => {}
+                Err(error) => return Err(error),
             }
             // Kernels before 6.6 would change a link's own mode.
             if matches!(change, Change::SetMode(_))
@@ -118,6 +112,12 @@ impl ModeGuard {
             }
             change.apply_to(&CString::new(link).expect("it has no NUL"), bypass_key)
         })
+    }
+
+    fn is_protected(&self, path: &Path) -> bool {
+        let contains_path = |directory: &PathBuf| path.starts_with(directory);
+        self.protected_paths.iter().any(contains_path)
+            && !self.writable_directories.iter().any(contains_path)
     }
 }
 
@@ -150,7 +150,7 @@ impl Change {
 /// The file that a call names, in the terms of `fchmodat2`.
 struct Target {
     descriptor: c_int,
-    path: PathBuf,
+    path: Vec<u8>,
     flags: c_int,
 }
 
@@ -200,7 +200,7 @@ impl Caller {
             _ => Change::SetMode(second),
         };
         let path = path_address.map(|address| self.read_string(address));
-        let path = OsStr::from_bytes(path.transpose()?.unwrap_or_default().as_bytes()).into();
+        let path = path.transpose()?.unwrap_or_default().into_bytes();
         Ok((
             Target {
                 descriptor,
@@ -219,34 +219,82 @@ impl Caller {
             flags,
         }: &Target,
     ) -> nix::Result<OwnedFd> {
+        if path.is_empty() && flags & libc::AT_EMPTY_PATH == 0 {
+            return Err(Errno::ENOENT);
+        }
         let base = match *descriptor {
+            _ if path.starts_with(b"/") => "/".into(),
             libc::AT_FDCWD => self.process_directory.join("cwd"),
             _ => self.process_directory.join(format!("fd/{descriptor}")),
         };
-        if path.is_relative() && !base.is_symlink() {
-            return Err(Errno::EBADF);
+        let base = match open(&base, OPEN_FLAGS, Mode::empty()) {
+            Err(Errno::ENOENT) => return Err(Errno::EBADF),
+            outcome => outcome?,
+        };
+        match path.is_empty() {
+            true => Ok(base),
+            false => self.resolve_path(base, path, flags & libc::AT_SYMLINK_NOFOLLOW == 0, &mut 0),
         }
-        let mut open_flags = OFlag::O_PATH | OFlag::O_CLOEXEC;
-        if path.as_os_str().is_empty() {
-            return match flags & libc::AT_EMPTY_PATH {
-                0 => Err(Errno::ENOENT),
-                _ => open(&base, open_flags, Mode::empty()),
+    }
+
+    /// Opens `path` from `file`, one component at a time. The kernel would take `/proc/self` for the reaper,
+    /// and `/dev/stdout`, the C library's `lchmod` and a function's own links lead there.
+    fn resolve_path(
+        &self,
+        mut file: OwnedFd,
+        path: &[u8],
+        follows_last_link: bool,
+        link_count: &mut u32,
+    ) -> nix::Result<OwnedFd> {
+        if path.starts_with(b"/") {
+            file = open("/", OPEN_FLAGS, Mode::empty())?;
+        }
+        let has_type = |file: &OwnedFd, kind| Ok(fstat(file)?.st_mode & libc::S_IFMT == kind);
+        let mut names = path.split(|&byte| byte == b'/').peekable();
+        while let Some(name) = names.next() {
+            if name.is_empty() {
+                match has_type(&file, libc::S_IFDIR)? {
+                    true => continue,
+                    false => return Err(Errno::ENOTDIR),
+                }
+            }
+            let entry = openat(&file, name, OPEN_FLAGS | OFlag::O_NOFOLLOW, Mode::empty())?;
+            let follows_link = follows_last_link || names.peek().is_some();
+            file = match follows_link && has_type(&entry, libc::S_IFLNK)? {
+                true => self.follow_link(file, name, link_count)?,
+                false => entry,
             };
         }
-        // The C library implements `lchmod` with `/proc/self/fd`.
-        let own_path = PROCESS_LINKS.iter().find_map(|(link, target)| {
-            let suffix: &Path = path.strip_prefix(link).ok()?;
-            let mut own_path = self.process_directory.join(target);
-            // Joining an empty `suffix` would add a slash, which requires a directory.
-            own_path.extend(suffix);
-            Some(own_path)
-        });
-        open_flags.set(OFlag::O_NOFOLLOW, flags & libc::AT_SYMLINK_NOFOLLOW != 0);
-        open(
-            &own_path.unwrap_or_else(|| base.join(path)),
-            open_flags,
-            Mode::empty(),
-        )
+        Ok(file)
+    }
+
+    fn follow_link(
+        &self,
+        directory: OwnedFd,
+        name: &[u8],
+        link_count: &mut u32,
+    ) -> nix::Result<OwnedFd> {
+        *link_count += 1;
+        if *link_count > MAX_FOLLOWED_LINKS {
+            return Err(Errno::ELOOP);
+        }
+        if fstatfs(&directory)?.filesystem_type() == PROC_SUPER_MAGIC {
+            return match name {
+                b"self" | b"thread-self" => {
+                    open(&self.process_directory, OPEN_FLAGS, Mode::empty())
+                }
+                // A link such as `fd/1` refers to a file, whatever its text is.
+                _ => openat(&directory, name, OPEN_FLAGS, Mode::empty()),
+            };
+        }
+        // This applies `fs.protected_symlinks` and the mount option `nosymfollow`.
+        if let Err(error @ (Errno::EACCES | Errno::ELOOP)) =
+            fstatat(&directory, name, AtFlags::empty())
+        {
+            return Err(error);
+        }
+        let target = readlinkat(&directory, name)?;
+        self.resolve_path(directory, target.as_bytes(), true, link_count)
     }
 
     fn read_string(&self, address: u64) -> nix::Result<CString> {

@@ -340,6 +340,20 @@ file = open("directory/file", "w")
 os.symlink("directory/file", "link")
 os.chmod("directory/closed", 0)
 parent = os.open("directory", os.O_PATH)
+for name, target in {
+    "stdout": "/dev/stdout", "process": "/proc/self", "loop": "loop", "dangling": "absent",
+    "directory/up": "..", "directory/chain": "../link",
+}.items():
+    os.symlink(target, name)
+def change_mode_beyond_path_max(change):
+    directory = os.open(".", os.O_PATH)
+    name = os.urandom(100).hex()
+    for _ in range(25):
+        os.mkdir(name, dir_fd=directory)
+        directory = os.open(name, os.O_PATH, dir_fd=directory)
+    descriptor = os.open("file", os.O_CREAT, 0o600, dir_fd=directory)
+    change(directory, descriptor)
+    return stat.filemode(os.stat(descriptor).st_mode)
 def change_mode_of_stream(descriptor, path, mode):
     original = os.dup(descriptor)
     os.dup2(file.fileno(), descriptor)
@@ -355,6 +369,23 @@ for change in [
     lambda: change_mode_of_stream(0, "/dev/stdin", 0o650),
     lambda: change_mode_of_stream(1, "/dev/stdout", 0o651),
     lambda: change_mode_of_stream(2, "/dev/stderr", 0o652),
+    lambda: change_mode_of_stream(1, "stdout", 0o653),
+    lambda: os.chmod(f"process/fd/{file.fileno()}", 0o654),
+    lambda: os.chmod(f"/proc/thread-self/fd/{parent}/up//directory/chain", 0o655),
+    lambda: os.chmod("./" * 2044 + "link", 0o656),
+    lambda: change_mode_beyond_path_max(lambda base, _: os.chmod("file", 0o657, dir_fd=base)),
+    lambda: change_mode_beyond_path_max(lambda _, descriptor: os.chmod(descriptor, 0o660)),
+    lambda: os.chmod("directory/closed/", 0),
+    lambda: os.chmod("directory/closed/.", 0),
+    lambda: os.chmod("loop", 0o600),
+    lambda: os.chmod("dangling", 0o600),
+    lambda: os.chmod("link/", 0o600),
+    lambda: os.chmod("link/..", 0o700),
+    lambda: os.chmod("x" * 256, 0o600),
+    lambda: os.chmod("file", 0o600, dir_fd=999),
+    lambda: os.chmod("file", 0o600, dir_fd=file.fileno()),
+    lambda: os.chmod(os.path.abspath("link"), 0o661, dir_fd=999),
+    lambda: os.setxattr("directory/up/", "user.e", b"", follow_symlinks=False),
     lambda: os.chmod("file", 0o644, dir_fd=parent, follow_symlinks=False),
     lambda: os.chmod("link", 0o600, follow_symlinks=False),
     lambda: os.chmod("", 0o600),
@@ -457,6 +488,24 @@ if not (libc.unshare(0x10020000) or libc.mount(b"root", b"root", None, 4096, Non
 '; ls -d moved 2> /dev/null; true"#;
         let output = run_above_cluster(SandboxMechanism::Namespace, script).unwrap();
         assert_eq!(output, "", "a function renamed the cluster's directory");
+    }
+
+    #[test]
+    #[should_panic(expected = "chmod failed in a non-dumpable process")]
+    fn a_non_dumpable_process_can_call_chmod_under_landlock() {
+        let script = r#"cd; python3 -c '
+import ctypes, os
+PR_SET_DUMPABLE = 4
+assert ctypes.CDLL(None).prctl(PR_SET_DUMPABLE, 0, 0, 0, 0) == 0
+try:
+    os.chmod(".", 0o700)
+except OSError as error:
+    print(error)
+'"#;
+        let [expected, output] =
+            MECHANISMS.map(|mechanism| run_above_cluster(mechanism, script).unwrap());
+        assert_eq!(expected, "");
+        assert_eq!(output, "", "chmod failed in a non-dumpable process");
     }
 
     #[test]
