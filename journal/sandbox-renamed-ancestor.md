@@ -8,12 +8,19 @@ read `token.key` under the new name.
 **Fix.** Every ancestor is a mount point in a second, covered view of the file system, so a rename fails with `EBUSY`. Mounts in
 place were rejected, since a rename from `/tmp` into such a directory would fail with `EXDEV`.
 
-**Still open.** A function can create its own user namespace, detach all mounts there and rename through an open descriptor.
-Forbidding nested namespaces would close that, and break browsers and other programs with their own sandbox. The hole needs a node
-whose user may write the directory above the cluster's.
+**Second fix.** A function could still create its own user and mount namespace, detach all mounts there and rename through an open
+descriptor. The sandbox now sets `user.max_mnt_namespaces` to 0 in its user namespace, which binds the nested ones too. Other kinds of
+namespace remain, and headless Chromium ran with its own sandbox in a function of an unprivileged node. Refusing only `pivot_root`
+would stop the same programs, and depend on there being no other way to a namespace without the mounts.
 
-**Tests.** `a_function_cannot_rename_an_ancestor_of_a_protected_path`. `a_nested_namespace_cannot_rename_an_ancestor_of_a_protected_path`
-is expected to fail.
+Programs that need a mount namespace, such as bubblewrap and rootless containers, now need `compute.sandbox = false`, as under Landlock.
+
+**Still open.** With a read-only `/proc/sys` the limit cannot be set. Falling back to Landlock there would deny files to functions that
+work today.
+
+**Tests.** `a_function_cannot_rename_an_ancestor_of_a_protected_path`, `a_nested_namespace_cannot_rename_an_ancestor_of_a_protected_path`
+and `a_function_can_create_the_namespaces_of_a_browsers_sandbox`. `a_nested_namespace_cannot_rename_an_ancestor_if_proc_sys_is_read_only` is
+expected to fail.
 
 **Cost.** Each function process copies the mount table twice. Starting `true` under a reaper took a median of 15.1 ms instead of
 14.7 ms (200 alternating runs, development build, load average 49).

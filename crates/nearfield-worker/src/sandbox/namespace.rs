@@ -30,6 +30,10 @@ pub(super) fn enter_namespace(sandbox: &Sandbox) -> Result<()> {
         fs::write(file, content).with_context(|| format!("cannot write {file}"))?;
     }
 
+    // In a mount namespace of its own, a function could detach every mount, and then rename the protected
+    // paths. The limit also applies to nested user namespaces. A container may have a read-only `/proc/sys`.
+    let _ = fs::write("/proc/sys/user/max_mnt_namespaces", "0");
+
     // These are opened before a mount can cover them.
     let mut exposed_paths = Vec::new();
     for path in (sandbox.read_only_paths.iter()).chain(&sandbox.writable_directories) {

@@ -451,6 +451,28 @@ fn a_function_cannot_rename_an_ancestor_of_a_protected_path() -> Result<()> {
     run_above_cluster(SandboxMechanism::Namespace, script).map(drop)
 }
 
+#[test]
+fn a_nested_namespace_cannot_rename_an_ancestor_of_a_protected_path() {
+    // Only a mount in the caller's own namespace prevents a rename.
+    let script = r#"mkdir root; python3 -c '
+import ctypes, os, platform
+libc, directory = ctypes.CDLL(None), os.open(".", os.O_PATH)
+pivot_root = {"x86_64": 155, "aarch64": 41}[platform.machine()]
+if not (libc.unshare(0x10020000) or libc.mount(b"root", b"root", None, 4096, None)):
+    os.chdir("root")
+    if not (libc.syscall(pivot_root, b".", b".") or libc.umount2(b".", 2)):
+        os.rename("outer", "moved", src_dir_fd=directory, dst_dir_fd=directory)
+'; ls -d moved 2> /dev/null; true"#;
+    let output = run_above_cluster(SandboxMechanism::Namespace, script).unwrap();
+    assert_eq!(output, "", "a function renamed the cluster's directory");
+}
+
+#[test]
+fn a_function_can_create_the_namespaces_of_a_browsers_sandbox() -> Result<()> {
+    let script = "unshare --user --pid --net --ipc --fork true";
+    run_above_cluster(SandboxMechanism::Namespace, script).map(drop)
+}
+
 mod known_issues {
     use anyhow::{Context, ensure};
     use nix::sys::signal::{Signal, kill};
@@ -475,19 +497,16 @@ mod known_issues {
 
     #[test]
     #[should_panic(expected = "a function renamed the cluster's directory")]
-    fn a_nested_namespace_cannot_rename_an_ancestor_of_a_protected_path() {
-        // Only a mount in the caller's own namespace prevents a rename.
-        let script = r#"mkdir root; python3 -c '
-import ctypes, os, platform
-libc, directory = ctypes.CDLL(None), os.open(".", os.O_PATH)
-pivot_root = {"x86_64": 155, "aarch64": 41}[platform.machine()]
-if not (libc.unshare(0x10020000) or libc.mount(b"root", b"root", None, 4096, None)):
-    os.chdir("root")
-    if not (libc.syscall(pivot_root, b".", b".") or libc.umount2(b".", 2)):
-        os.rename("outer", "moved", src_dir_fd=directory, dst_dir_fd=directory)
-'; ls -d moved 2> /dev/null; true"#;
-        let output = run_above_cluster(SandboxMechanism::Namespace, script).unwrap();
-        assert_eq!(output, "", "a function renamed the cluster's directory");
+    fn a_nested_namespace_cannot_rename_an_ancestor_if_proc_sys_is_read_only() {
+        let script = r#"mount --bind -o ro /proc/sys /proc/sys && exec "$0" --exact "$1""#;
+        let output = std::process::Command::new("unshare")
+            .args(["--user", "--map-root-user", "--mount", "sh", "-c", script])
+            .arg(std::env::current_exe().unwrap())
+            .arg("sandbox::a_nested_namespace_cannot_rename_an_ancestor_of_a_protected_path")
+            .output()
+            .unwrap();
+        let report = String::from_utf8_lossy(&output.stdout);
+        assert!(report.contains(" 1 passed"), "{output:?}");
     }
 
     #[test]
