@@ -18,3 +18,7 @@ the test now sends the reaper the SIGTERM that the program used to send.
 **Undone.** The audit's crashing function kills its node with a signal, so the full check failed with this fix. The version of
 the audit for separate machines needs the same signal. The bug is open again, with its expected failure. To restore the fix,
 the audit first needs a process outside the sandbox that sends the signal.
+
+**Reviewed again, and not changed.** The local audit, the upgrade audit and the audit for separate machines all crash a node from
+`audit/worker.py`. The last must stay as it is and could not be run, and the fix would silently turn its node crashes into worker crashes.
+The worker of the external fault cases sends the same signal for its `crash_node` parameter, although no present case sets that.

@@ -27,3 +27,6 @@ development build with the 0.5.0 release, and includes the reaper's other change
 **Reviewed again, and not changed.** A mount follows its directory when that is renamed, so only covering the parent closes the
 race. Functions create files there when the cluster file is beside their logs, and a cover would deny that. `install.sh` replaces
 the files inside `credentials`, which stay hidden. `replaced_credentials_are_hidden_before_the_reaper_reacts` is expected to fail.
+
+Covering the parent only where functions cannot write to it was considered too. Running functions would then miss every file that an
+operator adds or replaces there. No cover would protect a copy of the keys that is staged elsewhere before it is renamed into place.
