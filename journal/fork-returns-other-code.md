@@ -17,7 +17,7 @@ conflict, and does not count for that map in the choice of a base.
 **Rejected.** A deletion in the map. Forks reuse version numbers, so it would also erase the new code's delivered results.
 
 **Cost.** One optional field in the map. Such a node reads all its outcomes once before it serves. A node that returns with a newer map
-after `bootstrap --recover --offline` now stops the controllers until another recovery.
+after `bootstrap --recover --offline` now stops the controllers until another recovery, [unless its map has affected no outcome](offline-node-stops-controllers.md).
 
 **Limit.** A recovery by a release up to 0.5.0 recorded no base. Its map still counts a fork with a version up to that base's number as
 an ancestor, unless the fork has a running incarnation or a deployed version that it lacks. So if most nodes restart before the

@@ -44,10 +44,11 @@ pub use self::planner::Planner;
 pub use self::precondition::{Precondition, Traffic};
 pub use self::verification::MapProblem;
 use self::verification::{Verification, has_conflicting_digest};
+use crate::map::merge_trivial_fork;
 use crate::rules::Rule;
 use crate::{
-    BranchId, ClusterMap, ControlMessage, ControlSettings, ControllerSet, Incarnation, MapReport,
-    NodeId,
+    BranchId, ClusterMap, ControlMessage, ControlSettings, ControllerSet, Incarnation, MapPosition,
+    MapReport, NodeId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -206,6 +207,7 @@ impl Controller {
         let position = match message {
             ControlMessage::MapReport(report) => {
                 self.evict_fork_with_other_code(from, &report);
+                self.propose_fork_merge(now, &report);
                 return self.recovery.handle_report(from, report);
             }
             ControlMessage::ClockQuery { sent_at_nanos } => {
@@ -233,9 +235,11 @@ impl Controller {
             {
                 self.actions
                     .send(from, ControlMessage::MapProblem(problem.to_string()));
-                if matches!(message, ControlMessage::Heartbeat(_))
-                    && self.find_majority_map().is_some()
-                {
+                let needs_map = match message {
+                    ControlMessage::Heartbeat(_) => self.find_majority_map().is_some(),
+                    _ => (position.flatten()).is_some_and(|fork| self.may_merge_fork(now, fork)),
+                };
+                if needs_map {
                     self.actions.send(from, ControlMessage::RequestMap);
                 }
             }
@@ -391,6 +395,31 @@ impl Controller {
         {
             self.actions
                 .send(from, ControlMessage::Evicted(incarnation));
+        }
+    }
+
+    /// Returns whether the fork at `position` was absent from a recovery whose map most nodes follow.
+    fn may_merge_fork(&self, now: Time, position: MapPosition) -> bool {
+        (self.leader.as_ref()).is_some_and(|leader| leader.has_recent_quorum(now))
+            && self.map.as_ref().is_some_and(|map| {
+                map.descends_from(position)
+                    && map.conflicts_with(position)
+                    && self.verification.is_accepted_by_majority(map)
+            })
+    }
+
+    /// Lets a node register that was offline during a recovery, unless its map needs another one.
+    fn propose_fork_merge(&mut self, now: Time, report: &MapReport) {
+        if let (None, Some(fork), Some(map)) = (report.incarnation, &report.map, &self.map)
+            && self.may_merge_fork(now, fork.get_position())
+        {
+            self.branch.0 = self.branch.0.wrapping_add(1);
+            let command =
+                merge_trivial_fork(map, fork, self.branch).map(|merged| Command::Recover {
+                    replaced: Some(map.get_position()),
+                    map: Arc::new(merged),
+                });
+            (self.actions.0).extend(command.map(ControllerAction::Propose));
         }
     }
 

@@ -91,6 +91,16 @@ impl Verification {
         2 * holders.count() > members.count()
     }
 
+    /// Returns whether most members of `map` have last reported a position that it descends from, and that
+    /// is no unmerged fork.
+    pub fn is_accepted_by_majority(&self, map: &ClusterMap) -> bool {
+        let members = (map.get_nodes().iter()).filter(|node| node.state == NodeState::Member);
+        let positions = (members.clone()).filter_map(|node| *self.positions.get(&node.name)?);
+        let accepted = positions
+            .filter(|position| map.descends_from(*position) && !map.conflicts_with(*position));
+        2 * accepted.count() > members.count()
+    }
+
     /// A few nodes of another cluster are no evidence either way: their registrations are refused.
     pub fn find_problem(&self, map: Option<&ClusterMap>) -> Option<MapProblem> {
         if !Rule::CheckMapLineage.is_enforced() {

@@ -33,7 +33,7 @@ pub use lineage::{BranchId, MapPosition};
 use lineage::{Lineage, precedes_any_map};
 pub use nearfield_wire::limits::SHARD_COUNT;
 pub use node::*;
-pub(crate) use rebuild::{choose_base_map, rebuild_map};
+pub(crate) use rebuild::{choose_base_map, merge_trivial_fork, rebuild_map};
 pub use record::MapRecord;
 pub use retention::FormerRetention;
 use serde::{Deserialize, Serialize};

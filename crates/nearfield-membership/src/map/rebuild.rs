@@ -114,6 +114,47 @@ pub(crate) fn rebuild_map(
     map
 }
 
+/// Returns the successor of `map` that records `fork` as merged, if that is all a recovery would have to do:
+/// `fork` continues a map that a recovery has started from, and its later versions have affected no outcome.
+pub(crate) fn merge_trivial_fork(
+    map: &ClusterMap,
+    fork: &ClusterMap,
+    branch: BranchId,
+) -> Option<ClusterMap> {
+    let (base_version, _) = map.recovery_bases.iter().find(|(version, lineage)| {
+        (*version..version + VERSION_GAP).contains(&fork.version)
+            && lineage.find_branch(*version).is_some_and(|branch| {
+                fork.has_ancestor(MapPosition {
+                    cluster_id: map.cluster_id,
+                    version: *version,
+                    branch,
+                })
+            })
+    })?;
+    let mut change_numbers = (fork.copysets.iter().map(|copyset| copyset.current.number))
+        .chain(fork.deletions.iter().map(|deletion| deletion.number))
+        .chain(fork.former_retentions.iter().map(|former| former.number));
+    let has_versions = |(name, function): (&String, &Arc<Function>)| {
+        (function.versions.iter())
+            .filter(|forked| forked.state != VersionState::Staged)
+            .all(|forked| {
+                map.find_version(name, &forked.version).is_some_and(|own| {
+                    own.digest == forked.digest && own.state != VersionState::Staged
+                })
+            })
+    };
+    let is_trivial = change_numbers.all(|number| number <= *base_version)
+        && !fork.copysets.iter().any(|copyset| copyset.is_sealed())
+        && fork.functions.iter().all(has_versions);
+    is_trivial.then(|| {
+        let mut merged = map.clone();
+        merged.version += 1;
+        merged.lineage.append_version(merged.version, branch);
+        (merged.merged_forks).push((fork.version, fork.lineage.clone()));
+        merged
+    })
+}
+
 /// Returns whether `base` lacks the changes that `fork` made in its `version`.
 fn is_forked_version(base: &ClusterMap, fork: &ClusterMap, version: u64) -> bool {
     let earlier_branch = (fork.recovery_bases.iter())

@@ -314,6 +314,73 @@ fn a_fork_that_was_offline_during_a_recovery_is_merged_by_another() {
     assert!(cluster.get_map().find_version("/fork", "1").is_some());
 }
 
+/// Applies `edit` to the map of only node 0, which is then offline during a recovery, and returns.
+fn return_with_newer_map(edit: impl FnOnce(&mut Cluster)) -> Cluster {
+    let mut cluster = Cluster::start(6, 3);
+    set_retention(&mut cluster, "/g", 50);
+    let disks = copy_disks(&cluster);
+    edit(&mut cluster);
+    restore_disks(&mut cluster, None, &disks);
+    recover_map(&mut cluster, &["0".into()]).unwrap();
+    let incarnations = list_incarnations(&cluster);
+    reconnect_host(&mut cluster, 0);
+    assert_eq!(list_incarnations(&cluster)[1..], incarnations[1..]);
+    cluster
+}
+
+#[test]
+fn a_newer_map_that_has_affected_no_outcome_needs_no_second_recovery() {
+    let mut cluster = return_with_newer_map(|cluster| set_retention(cluster, "/g", 20));
+    assert_eq!(cluster.controller.find_map_problem(), None);
+    cluster.run_until_healthy(seconds(10));
+    assert_eq!(cluster.count_claiming_hosts(), 6);
+    for host in &cluster.hosts {
+        assert_eq!(host.agent.get_map(), cluster.controller.get_map());
+    }
+}
+
+#[test]
+fn a_newer_map_that_has_affected_outcomes_needs_a_second_recovery() {
+    let edits: [fn(&mut Cluster); 4] = [
+        |cluster| _ = delete_outcomes(cluster, "/g", None),
+        |cluster| set_retention(cluster, "/g", 90),
+        |cluster| set_retention(cluster, "/new", 90),
+        |cluster| {
+            cluster.restart_host(0);
+            cluster.run_for(seconds(5));
+        },
+    ];
+    for (index, edit) in edits.into_iter().enumerate() {
+        let cluster = return_with_newer_map(edit);
+        assert!(has_stale_map(&cluster), "edit {index}");
+        assert_eq!(cluster.hosts[0].agent.get_incarnation(), None);
+    }
+}
+
+#[test]
+fn controllers_with_an_abandoned_recovery_merge_no_map_of_most_nodes() {
+    let mut cluster = Cluster::start(6, 3);
+    let (map, disks) = (copy_map(&cluster), copy_disks(&cluster));
+    cluster.restart_controller(None);
+    recover_map(&mut cluster, &[]).unwrap();
+    let abandoned_map = copy_map(&cluster);
+    cluster.stop_hosts(&[0, 1, 2, 3, 4, 5]);
+    let mut newer_map = ClusterMap::clone(&map.unwrap());
+    let delta = MapDelta {
+        version: newer_map.get_version() + 1,
+        parent_branch: newer_map.get_position().branch,
+        active_versions: [("/f".into(), "newer".into())].into(),
+        ..MapDelta::default()
+    };
+    newer_map.apply_delta(&delta).unwrap();
+    let disks = Vec::from_iter(disks.into_iter().map(|disk| AgentConfig {
+        stored_map: Some(Arc::new(newer_map.clone())),
+        ..disk
+    }));
+    restore_disks(&mut cluster, abandoned_map, &disks);
+    assert!(has_stale_map(&cluster));
+}
+
 /// Pauses node 0 with digest 1 of `/f`, while the others go back to older disks and deploy `digest`.
 fn create_paused_fork(digest: [u8; 32]) -> Cluster {
     let mut cluster = Cluster::start(6, 3);
