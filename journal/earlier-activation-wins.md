@@ -9,7 +9,7 @@ active version changes nothing, and a later but slower one would lose.
 
 **Fix.** Each activation registers its target with the leader when it starts, and checks after its wait that it is still the latest.
 
-**Cost.** Two more requests to the leader. The record is in the leader's memory, so after a change of leader, or under a leader of
+**Cost.** Two more requests to the leader. The record is in the leader's memory, so [a change of leader](activation-order-after-leader-change.md) loses it. Under a leader of
 0.5.0, the later commit wins.
 
 **Test.** `an_activation_that_waits_for_workers_does_not_undo_a_later_one`.

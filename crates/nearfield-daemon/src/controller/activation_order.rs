@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use super::raft::Vote;
 
-/// `POST` of an [`ActivationRequest`] returns whether it is the latest of its function.
+/// `POST` of an [`ActivationRequest`] returns whether it is the latest of its function, or `null` if
+/// another leader may have seen a later one.
 pub const ACTIVATION_ORDER_PATH: &str = "/v1/admin/activation-order";
 
 #[derive(Serialize, Deserialize)]
@@ -22,19 +23,25 @@ pub struct ActivationRequest {
 }
 
 #[derive(Default)]
-pub struct ActivationOrder(RefCell<HashMap<String, (Option<Vote>, ActivationRequest)>>);
+pub struct ActivationOrder(RefCell<HashMap<String, (Vote, ActivationRequest)>>);
 
 impl ActivationOrder {
-    /// Returns false if an activation with another target has started since, under `leader_vote`.
-    pub fn check_request(&self, leader_vote: Option<Vote>, request: ActivationRequest) -> bool {
+    /// Returns whether the latest activation that has started under `leader_vote` has the target of
+    /// `request`, or `None` if none has.
+    pub fn check_request(&self, leader_vote: Vote, request: ActivationRequest) -> Option<bool> {
         let mut latest_requests = self.0.borrow_mut();
-        if request.is_start {
-            latest_requests.insert(request.function.clone(), (leader_vote, request));
-            return true;
+        let latest = (latest_requests.get(&request.function))
+            .filter(|(vote, _)| *vote == leader_vote)
+            .map(|(_, latest)| latest);
+        if !request.is_start {
+            return latest.map(|latest| {
+                (&latest.version, latest.share_ppm) == (&request.version, request.share_ppm)
+            });
         }
-        (latest_requests.get(&request.function)).is_none_or(|(vote, latest)| {
-            *vote != leader_vote
-                || (&latest.version, latest.share_ppm) == (&request.version, request.share_ppm)
-        })
+        // A share of 0 contradicts no activation of another version.
+        if request.share_ppm > 0 || latest.is_some_and(|latest| latest.version == request.version) {
+            latest_requests.insert(request.function.clone(), (leader_vote, request));
+        }
+        Some(true)
     }
 }

@@ -236,10 +236,16 @@ async fn read_map(process: &Process) -> Result<Arc<ClusterMap>, Failure> {
         .ok_or_else(|| create_unavailable_failure(process))
 }
 
-async fn order_activation(process: &Process, request: Request) -> Result<bool, Failure> {
+async fn order_activation(process: &Process, request: Request) -> Result<Option<bool>, Failure> {
     let request = http::read_json(request).await?;
     read_map(process).await?;
-    let leader_vote = process.leader_vote.borrow().clone();
+    // `process.leader_vote` lags just after an election.
+    let leader_vote = (get_raft(process)?.with_raft_state(|state| state.vote_ref().clone()))
+        .await
+        .map_err(|_| create_unavailable_failure(process))?;
+    if process.leader_vote.borrow().as_ref() != Some(&leader_vote) {
+        return Err(create_unavailable_failure(process));
+    }
     Ok(process.activation_order.check_request(leader_vote, request))
 }
 

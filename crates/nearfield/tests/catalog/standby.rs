@@ -1,8 +1,9 @@
 //! Versions that get no requests, and commands that compete for the traffic.
 
 use anyhow::Result;
+use nearfield_daemon::monitor::status::RoleStatus;
 use nearfield_testkit::local::FaultAction::Restart;
-use nearfield_testkit::local::harness::{LocalCluster, send_post, wait_until};
+use nearfield_testkit::local::harness::{LocalCluster, send_post, wait_for_value, wait_until};
 
 use crate::support::*;
 
@@ -82,8 +83,11 @@ fn an_activation_waits_for_the_workers_that_a_call_has_started() -> Result<()> {
     Ok(())
 }
 
-#[test]
-fn an_activation_that_waits_for_workers_does_not_undo_a_later_one() -> Result<()> {
+/// Calls `run_later_commands` while version 1 is active and `activate` of version 2 waits for workers.
+/// Returns the cluster and the result of that activation.
+fn run_during_activation(
+    run_later_commands: impl FnOnce(&LocalCluster) -> Result<()>,
+) -> Result<(LocalCluster, Result<String>)> {
     let (project, cluster) = (Project::new("")?, start_cluster(&[])?);
     let script = std::fs::read_to_string(project.get_path("worker.sh"))?;
     let (hold_path, starts_path) = (project.get_path("hold"), project.get_path("starts"));
@@ -98,16 +102,60 @@ fn an_activation_that_waits_for_workers_does_not_undo_a_later_one() -> Result<()
     }
     wait_for_worker_counts(&cluster, [3, 0, 0, 0, 3])?;
     project.write_file("hold", "")?;
-    let activate = |version| cluster.run_command(&["function", "activate", FUNCTION, version]);
-    std::thread::scope(|scope| {
-        let earlier = scope.spawn(|| activate("2"));
+    let result = std::thread::scope(|scope| {
+        let earlier = scope.spawn(|| activate_version(&cluster, "2", "100%"));
         let later = wait_until("a worker starts", TIMEOUT, || Ok(starts_path.exists()))
-            .and_then(|()| activate("1"));
+            .and_then(|()| run_later_commands(&cluster));
         std::fs::remove_file(&hold_path)?;
         later?;
-        assert_fails_with(earlier.join().unwrap(), "superseded");
-        anyhow::Ok(())
+        anyhow::Ok(earlier.join().unwrap())
     })?;
+    Ok((cluster, result))
+}
+
+fn activate_version(cluster: &LocalCluster, version: &str, share: &str) -> Result<String> {
+    cluster.run_command(&["function", "activate", FUNCTION, version, "--share", share])
+}
+
+#[test]
+fn an_activation_that_waits_for_workers_does_not_undo_a_later_one() -> Result<()> {
+    let (cluster, result) =
+        run_during_activation(|cluster| activate_version(cluster, "1", "100%").map(drop))?;
+    assert_fails_with(result, "superseded");
+    assert_answers(&cluster, 0..3, "1", "1");
+    Ok(())
+}
+
+#[test]
+fn a_change_of_leader_does_not_let_a_waiting_activation_undo_a_later_one() -> Result<()> {
+    let (cluster, result) = run_during_activation(|cluster| {
+        activate_version(cluster, "1", "100%")?;
+        let leader = wait_for_value("there is a leader", TIMEOUT, || {
+            Ok(match cluster.get_status("controller-0")?.detail {
+                RoleStatus::Controller(status) => status.leader,
+                _ => None,
+            })
+        })?;
+        cluster.apply_fault(Restart, &leader)
+    })?;
+    assert_fails_with(result, "the controllers' leader has changed");
+    assert_answers(&cluster, 0..3, "1", "1");
+    activate_version(&cluster, "2", "100%")?;
+    assert_answers(&cluster, 3..6, "2", "2");
+    Ok(())
+}
+
+#[test]
+fn a_share_of_zero_supersedes_only_an_activation_of_the_same_version() -> Result<()> {
+    let (cluster, result) =
+        run_during_activation(|cluster| activate_version(cluster, "5", "0%").map(drop))?;
+    result?;
+    assert_answers(&cluster, 0..3, "2", "2");
+    drop(cluster);
+
+    let (cluster, result) =
+        run_during_activation(|cluster| activate_version(cluster, "2", "0%").map(drop))?;
+    assert_fails_with(result, "superseded");
     assert_answers(&cluster, 0..3, "1", "1");
     Ok(())
 }

@@ -131,27 +131,35 @@ impl ControllerClient {
         Ok(())
     }
 
-    /// Fails if the leader knows an activation that has started after that of `request`.
-    pub(super) async fn order_activation(&self, request: &ActivationRequest) -> anyhow::Result<()> {
-        let is_latest = self.query_leader(async |controller| {
-            match self
-                .admin
-                .post_json(controller, ACTIVATION_ORDER_PATH, request)
-                .await
-            {
-                // Releases up to 0.5.0 keep no order.
-                Err(AdminError::Refused { failure, .. }) if failure.code == ErrorCode::NotFound => {
-                    Ok(true)
+    /// Fails if the leader knows an activation that has started after that of `request`. Returns
+    /// whether the leader would know of one.
+    pub(super) async fn order_activation(
+        &self,
+        request: &ActivationRequest,
+    ) -> anyhow::Result<bool> {
+        let is_latest: Option<bool> = self
+            .query_leader(async |controller| {
+                match self
+                    .admin
+                    .post_json(controller, ACTIVATION_ORDER_PATH, request)
+                    .await
+                {
+                    // Releases up to 0.5.0 keep no order.
+                    Err(AdminError::Refused { failure, .. })
+                        if failure.code == ErrorCode::NotFound =>
+                    {
+                        Ok(None)
+                    }
+                    reply => reply,
                 }
-                reply => reply,
-            }
-        });
+            })
+            .await?;
         ensure!(
-            is_latest.await?,
+            is_latest != Some(false),
             "a later activation of {} has superseded this one",
             request.function
         );
-        Ok(())
+        Ok(is_latest.is_some())
     }
 
     /// Makes the cluster file's controllers the voters, and waits until the map publishes them.

@@ -38,7 +38,7 @@ impl ControllerClient {
         version: &str,
         share_ppm: u32,
         force: bool,
-        mut expected: Option<Traffic>,
+        expected: Option<Traffic>,
     ) -> anyhow::Result<Traffic> {
         let function = name.to_string();
         let map = self.read_map().await?;
@@ -51,20 +51,14 @@ impl ControllerClient {
             share_ppm,
             is_start,
         };
-        if expected.is_none() {
-            self.order_activation(&create_request(true)).await?;
-        }
+        let is_ordered = expected.is_none() && self.order_activation(&create_request(true)).await?;
+        let order = is_ordered.then(|| create_request(false));
         if !force && share_ppm > 0 {
             let config = FunctionConfig::from_declaration(&pinned.declaration)?;
             self.wait_for_stopped_workers(&map, &function, version)
                 .await?;
             self.wait_for_ready_workers(&map, &config, version, share_ppm)
                 .await?;
-            if expected.is_none() {
-                // A later activation either has started by the check, or follows this traffic.
-                expected = Some(Traffic::from_map(&self.read_map().await?, &function));
-                self.order_activation(&create_request(false)).await?;
-            }
         }
         let canary = map.get_functions()[&function].canary.as_ref();
         let traffic = match share_ppm {
@@ -72,7 +66,7 @@ impl ControllerClient {
                 let change = FunctionChange::Activate {
                     version: version.into(),
                 };
-                self.commit_traffic(&function, change, expected).await?
+                (self.commit_ordered_traffic(&function, change, expected, order)).await?
             }
             0 if canary.is_some_and(|canary| canary.version == version) => {
                 let expected = expected.or(Some(Traffic::from_map(&map, &function)));
@@ -91,7 +85,7 @@ impl ControllerClient {
                     share_ppm,
                 };
                 let change = FunctionChange::SetCanary(Some(canary));
-                self.commit_traffic(&function, change, expected).await?
+                (self.commit_ordered_traffic(&function, change, expected, order)).await?
             }
         };
         self.wait_for_propagation(name).await?;
