@@ -15,5 +15,9 @@ removed therefore needs an empty data directory when it is added again. A contro
 stays there, since `init` cannot know whether that was installed. The test is
 `a_host_that_one_run_omits_or_mistypes_keeps_its_nodes`.
 
+For the same reason the zone keeps a zone router that the wrong run added, and then has three. An independent tester (a model)
+reported that. Dropping either router could leave a running process out of the cluster file, so it stays.
+`a_returning_host_leaves_the_zone_router_that_has_replaced_its_own` shows it, and how to retire the third.
+
 **Test.** `init_refuses_a_misspelled_zone_and_a_file_of_only_new_hosts` in
 `crates/nearfield/tests/operations/deployment/host_changes.rs`.

@@ -354,6 +354,25 @@ mod tests {
         );
     }
 
+    /// Both routers may be running, since `init` cannot know which of its runs were installed.
+    #[test]
+    fn a_returning_host_leaves_the_zone_router_that_has_replaced_its_own() {
+        let first = assign_from_text(HOSTS, &[]).unwrap();
+        let second = assign_from_text(&HOSTS.replace("g gate\n", ""), &first).unwrap();
+        let mut dropped_nodes = Vec::new();
+        record_dropped_hosts(&mut dropped_nodes, &first, &second);
+        let assign_with_dropped = |text: &str, nodes: &[NodeConfig]| {
+            assign_nodes(parse_hosts(text).unwrap(), nodes, &dropped_nodes, |_| false).unwrap()
+        };
+        let third = assign_with_dropped(HOSTS, &second);
+        assert_eq!(list_hosts(&third, Role::ZoneRouter), "abdefgf");
+        assert!(first.iter().chain(&second).all(|node| third.contains(node)));
+
+        let hosts = HOSTS.replace("f gate", "f gate edge compute zone-router");
+        let fourth = assign_with_dropped(&hosts, &third);
+        assert!(fourth.len() == first.len() && first.iter().all(|node| fourth.contains(node)));
+    }
+
     #[test]
     fn the_number_of_controllers_cannot_change() {
         let before = assign_from_text(HOSTS, &[]).unwrap();
