@@ -19,6 +19,6 @@ start twice.
 **Cost.** Both sets of workers run until the whole file is ready, and after an interruption until the next deployment. Changing an
 unused version's settings starts its previous workers too. An added node restarts its workers once if `max_runtime` is shortened.
 
-**Limit.** An added node serves with the other new settings before the confirmation. Nodes of earlier releases behave as before.
+**Limit.** An added node served with the other new settings until [a later fix](added-node-serves-unconfirmed.md). Nodes of earlier releases behave as before.
 
 **Tests.** `crates/nearfield/tests/catalog/settings.rs`.

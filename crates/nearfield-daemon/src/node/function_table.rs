@@ -26,6 +26,8 @@ pub(super) struct Entry {
     /// Set once the runner has the function.
     pub function_index: Option<usize>,
     pub is_offered: bool,
+    /// Only unconfirmed settings place the version on this node, and other nodes serve it.
+    pub awaits_confirmation: bool,
     /// Names the copy of the version's files, once the runner has the function.
     pub config: FunctionConfig,
     /// The workers are kept until then, because of a request.
@@ -164,7 +166,8 @@ impl FunctionTable {
         if self.planned_map_version == 0 || self.awaits_pinning {
             return Some("the cluster map has not pinned the node's functions yet".into());
         }
-        let status = (self.entries.values().map(|entry| &entry.status)).find(|status| {
+        let entries = (self.entries.values()).filter(|entry| !entry.awaits_confirmation);
+        let status = entries.map(|entry| &entry.status).find(|status| {
             map.gets_requests(&status.function, &status.version) && !self.is_offered(status)
         })?;
         let VersionStatus {
@@ -213,6 +216,7 @@ impl FunctionTable {
             status,
             function_index: None,
             is_offered: false,
+            awaits_confirmation: false,
             config: config.clone(),
             demanded_until: None,
             added_at: nearfield_transport::read_clock(),
@@ -250,6 +254,9 @@ impl FunctionTable {
     pub(super) fn may_offer(&self, id: u64, runner: &Runner) -> bool {
         let get_workers = |entry: &Entry| Some(runner.get_status(entry.function_index?));
         let entry = &self.entries[&id];
+        if entry.awaits_confirmation {
+            return false;
+        }
         let is_ready =
             get_workers(entry).is_some_and(|workers| workers.ready > 0 && workers.starting == 0);
         let mut predecessors = (self.entries.range(..id).map(|(_, other)| other)).filter(|other| {

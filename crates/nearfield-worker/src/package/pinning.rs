@@ -3,11 +3,10 @@
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::time::Duration;
 
 use nearfield_membership::function::FunctionConfig;
 use nearfield_membership::{
-    ClusterMap, CodeSource, FunctionVersion, VersionProposal, VersionState,
+    ClusterMap, CodeSource, FunctionVersion, Node, VersionProposal, VersionState,
 };
 use nearfield_wire::Sha256Digest;
 use nearfield_wire::config::NodeConfig;
@@ -58,6 +57,9 @@ pub struct FunctionPlan {
     pub assignments: Vec<Assignment>,
     /// The last confirmed settings of packages. They serve until the new ones are confirmed.
     pub fallbacks: Vec<Assignment>,
+    /// The assignments that only unconfirmed settings place on this node. Their workers start, but get no
+    /// requests, whose failures would stay saved after a failed deployment.
+    pub unconfirmed_placements: Vec<Assignment>,
     pub proposals: Vec<VersionProposal>,
     /// Each way in which the node differs from the map, and so does not serve a version.
     pub differences: Vec<String>,
@@ -340,6 +342,14 @@ fn decode_declaration(version: &FunctionVersion) -> Result<FunctionConfig, Strin
         .map_err(|error| format!("this release cannot read its declaration: {error}"))
 }
 
+fn decode_confirmed_settings(
+    map: &ClusterMap,
+    name: &str,
+    version: &FunctionVersion,
+) -> Option<FunctionConfig> {
+    decode_declaration(&map.find_confirmed_settings(name, version)?).ok()
+}
+
 /// Decides what `node`, whose functions file has `declarations`, runs and proposes under `map`.
 pub fn plan_functions(
     map: &ClusterMap,
@@ -360,22 +370,15 @@ pub fn plan_functions(
         for version in versions
             .filter(|version| version.is_package() && version.state != VersionState::Retired)
         {
-            let mut confirmed_max_runtime = Duration::ZERO;
-            if let Some(confirmed) = map.find_confirmed_settings(name, version)
-                && let Ok(config) = decode_declaration(&confirmed)
+            if let Some(config) = decode_confirmed_settings(map, name, version)
+                && config.is_placed_on(node)
             {
-                if config.is_placed_on(node) {
-                    let origin = Origin::Package(version.files_digest);
-                    plan.fallbacks
-                        .push(Assignment::new(config, version, origin));
-                } else {
-                    // This node serves before the confirmation, and its timeouts would stay saved.
-                    confirmed_max_runtime = config.max_runtime;
-                }
+                let origin = Origin::Package(version.files_digest);
+                plan.fallbacks
+                    .push(Assignment::new(config, version, origin));
             }
             match decode_declaration(version) {
-                Ok(mut config) if config.is_placed_on(node) => {
-                    config.max_runtime = config.max_runtime.max(confirmed_max_runtime);
+                Ok(config) if config.is_placed_on(node) => {
                     let origin = Origin::Package(version.files_digest);
                     plan.assignments
                         .push(Assignment::new(config, version, origin));
@@ -390,6 +393,39 @@ pub fn plan_functions(
 }
 
 impl FunctionPlan {
+    /// Fills `unconfirmed_placements`. If no active one of `cluster_nodes` has a version's confirmed placement,
+    /// this node serves it instead, with the longer `max_runtime`.
+    pub fn restrict_unconfirmed_placements(
+        &mut self,
+        map: &ClusterMap,
+        cluster_nodes: &[NodeConfig],
+    ) {
+        for assignment in &mut self.assignments {
+            let name = assignment.config.name.to_string();
+            let Some(confirmed) = (map.find_version(&name, &assignment.config.version))
+                .filter(|version| version.is_package())
+                .and_then(|version| decode_confirmed_settings(map, &name, version))
+                .filter(|_| {
+                    !self
+                        .fallbacks
+                        .iter()
+                        .any(|other| other.is_same_version(assignment))
+                })
+            else {
+                continue;
+            };
+            if cluster_nodes.iter().any(|node| {
+                confirmed.is_placed_on(node)
+                    && map.find_node(&node.name).is_some_and(Node::is_active)
+            }) {
+                self.unconfirmed_placements.push(assignment.clone());
+            } else {
+                let max_runtime = &mut assignment.config.max_runtime;
+                *max_runtime = confirmed.max_runtime.max(*max_runtime);
+            }
+        }
+    }
+
     fn add_installed_version(
         &mut self,
         map: &ClusterMap,

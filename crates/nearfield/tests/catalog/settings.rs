@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use nearfield_daemon::monitor::functions::{FUNCTIONS_PATH, FunctionsStatus, VersionStatus};
-use nearfield_testkit::local::FaultAction::Restart;
+use nearfield_testkit::local::FaultAction::{Kill, Restart};
 use nearfield_testkit::local::harness::{LocalCluster, send_get, wait_until};
 
 use crate::support::*;
@@ -241,6 +241,47 @@ fn shorter_max_runtime_applies_only_once_it_is_confirmed() -> Result<()> {
     for index in 3..5 {
         assert!(call_slowly(index)?.contains("max_runtime"));
     }
+    Ok(())
+}
+
+/// Interrupts a move from compute-0 to compute-1 once the new worker is ready. Each answers with its node.
+fn interrupt_move() -> Result<(Project, LocalCluster)> {
+    let project = Project::new(&format_worker_keys(NODES[0]))?;
+    let script = std::fs::read_to_string(project.get_path("worker.sh"))?;
+    project.write_file(
+        "worker.sh",
+        script.replace("read -r answer < model.txt", "answer=$NEARFIELD_NODE"),
+    )?;
+    let cluster = start_cluster(&[])?;
+    project.deploy(&cluster)?;
+    let other = "[[function]]\nname = '/test/other'\nkind = 'worker'\ncommand = ['sleep', '600']";
+    project.write_declaration(&(format_worker_keys(NODES[1]) + other))?;
+    interrupt_deployment(&project, &cluster, NODES[1], |status| {
+        status.function == FUNCTION && status.ready_workers == 1
+    })?;
+    Ok((project, cluster))
+}
+
+#[test]
+fn added_node_serves_only_once_its_placement_is_confirmed() -> Result<()> {
+    let (project, cluster) = interrupt_move()?;
+    cluster.run_command(&["status", "--wait", "60s"])?;
+    for index in 0..10 {
+        assert_answers(&cluster, index..index + 1, "1", NODES[0]);
+        std::thread::sleep(Duration::from_millis(100));
+    }
+
+    project.write_declaration(&format_worker_keys(NODES[1]))?;
+    project.deploy(&cluster)?;
+    assert_answers(&cluster, 10..13, "1", NODES[1]);
+    Ok(())
+}
+
+#[test]
+fn added_node_serves_unconfirmed_settings_if_no_confirmed_node_runs() -> Result<()> {
+    let (_project, cluster) = interrupt_move()?;
+    cluster.apply_fault(Kill, NODES[0])?;
+    assert_eq!(wait_for_answer(&cluster, 1)?, NODES[1]);
     Ok(())
 }
 

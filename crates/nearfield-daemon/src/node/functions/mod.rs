@@ -134,7 +134,8 @@ impl FunctionHost {
         declarations: &[LocalDeclaration],
         installations: &mut BTreeMap<u64, ActiveInstallation>,
     ) -> bool {
-        let plan = plan_functions(map, &self.context.node, declarations);
+        let mut plan = plan_functions(map, &self.context.node, declarations);
+        plan.restrict_unconfirmed_placements(map, &self.context.config.nodes);
         installations.retain(|id, ActiveInstallation { assignment, .. }| {
             let newest_offer =
                 (self.reactor).inspect(|driver| driver.functions.find_newest_offer(*id));
@@ -170,7 +171,9 @@ impl FunctionHost {
                 .record_plan(map.get_version(), plan.differences, plan.awaits_pinning);
             driver.node.set_proposals(plan.proposals);
             for (id, ActiveInstallation { assignment, .. }) in installations.iter() {
-                driver.functions.edit_entry(*id).status.is_fallback =
+                let entry = driver.functions.edit_entry(*id);
+                entry.awaits_confirmation = plan.unconfirmed_placements.contains(assignment);
+                entry.status.is_fallback =
                     plan.fallbacks.contains(assignment) && !plan.assignments.contains(assignment);
             }
         });
