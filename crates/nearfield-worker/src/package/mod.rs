@@ -36,7 +36,9 @@ pub use content::Package;
 pub use installations::{Installation, get_installation_link};
 pub use manifest::{CHUNK_BYTES, ChunkLocation, FileEntry, MAX_MANIFEST_BYTES, Manifest};
 pub use originals::{check_redeployment, check_unrecorded_directory};
-pub use pinning::{Assignment, FunctionPlan, LocalDeclaration, Origin, plan_functions};
+pub use pinning::{
+    Assignment, FunctionPlan, LocalDeclaration, Origin, completes_pinning, plan_functions,
+};
 pub use relay::{Relay, RelayEvent};
 pub use relocation::{align_directory, relocate_function};
 pub use requirements::{Requirements, find_interpreter, write_lock_file};

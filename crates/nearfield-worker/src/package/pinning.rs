@@ -314,6 +314,43 @@ impl LocalDeclaration {
     }
 }
 
+/// Returns whether the installed version `current` is `earlier`, pinned again with the files that `command` names
+/// through a link, through `..` or outside `directory`. Releases up to 0.5.0 left those out.
+pub fn completes_pinning(current: &FunctionVersion, earlier: &FunctionVersion) -> bool {
+    let (
+        CodeSource::Installed { file_digests },
+        CodeSource::Installed {
+            file_digests: earlier_digests,
+        },
+        Ok(config),
+    ) = (
+        &current.source,
+        &earlier.source,
+        decode_declaration(current),
+    )
+    else {
+        return false;
+    };
+    if current.digest == earlier.digest
+        || config.compute_digest(earlier.files_digest) != earlier.digest
+    {
+        return false;
+    }
+    // A retired version has no list of its files.
+    if earlier.state == VersionState::Retired && earlier.files_digest.is_some() {
+        return file_digests.keys().any(|path| is_external_copy(path));
+    }
+    let is_command_file = |path: &String| {
+        let file_name = Path::new(path).file_name();
+        is_external_copy(path)
+            || (config.command.iter()).any(|argument| Path::new(argument).file_name() == file_name)
+    };
+    (earlier_digests.len() + 1..MAX_LISTED_FILES).contains(&file_digests.len())
+        && (earlier_digests.iter()).all(|(path, digest)| file_digests.get(path) == Some(digest))
+        && (file_digests.keys())
+            .all(|path| earlier_digests.contains_key(path) || is_command_file(path))
+}
+
 fn describe_file_difference(
     manifest: &Manifest,
     pinned: &BTreeMap<String, Sha256Digest>,
