@@ -73,16 +73,20 @@ mod tests {
 
     use super::*;
 
-    /// Returns the most replicas that one node observes, in a cluster file that lists zones in turn.
-    fn count_most_observed_replicas(zone_sizes: &[usize]) -> usize {
-        let descriptors = (0..).zip(zone_sizes).flat_map(|(zone, size)| {
+    /// Returns the nodes of a cluster file that lists zones in turn.
+    fn list_descriptors(zone_sizes: &[usize]) -> impl Iterator<Item = NodeDescriptor> {
+        (0..).zip(zone_sizes).flat_map(|(zone, size)| {
             (0..*size).map(move |index| NodeDescriptor {
                 name: format!("compute-{zone}-{index}"),
                 zone: format!("zone-{zone}"),
                 address: String::new(),
             })
-        });
-        let map = ClusterMap::new_running(interleave_zones(descriptors), 10).unwrap();
+        })
+    }
+
+    /// Returns the most replicas that one node observes, if node IDs follow the order of `descriptors`.
+    fn count_most_observed_replicas(descriptors: Vec<NodeDescriptor>) -> usize {
+        let map = ClusterMap::new_running(descriptors, 10).unwrap();
         let mut replica_counts = vec![0; map.get_nodes().len()];
         for node in map.get_nodes() {
             for observer in Observers::select_for_replica(&map, node.id).nodes {
@@ -94,7 +98,25 @@ mod tests {
 
     #[test]
     fn a_new_cluster_spreads_the_observers_over_all_nodes() {
-        assert_eq!(count_most_observed_replicas(&[50, 50, 50]), OBSERVER_COUNT);
-        assert!(count_most_observed_replicas(&[60, 50, 30]) <= 2 * OBSERVER_COUNT);
+        let count_replicas = |zone_sizes| {
+            count_most_observed_replicas(interleave_zones(list_descriptors(zone_sizes)))
+        };
+        assert_eq!(count_replicas(&[50, 50, 50]), OBSERVER_COUNT);
+        assert!(count_replicas(&[60, 50, 30]) <= 2 * OBSERVER_COUNT);
+    }
+
+    mod known_issues {
+        use super::*;
+
+        /// Release 0.4.0 numbered nodes in the order of the cluster file, and a join takes the next ID.
+        #[test]
+        #[should_panic(expected = "one node observes 100 replicas")]
+        fn a_cluster_that_has_grown_zone_by_zone_spreads_the_observers() {
+            let count = count_most_observed_replicas(list_descriptors(&[50, 50, 50]).collect());
+            assert!(
+                count <= 2 * OBSERVER_COUNT,
+                "one node observes {count} replicas"
+            );
+        }
     }
 }
