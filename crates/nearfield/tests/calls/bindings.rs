@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader};
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 use std::time::Duration;
 use std::{fs, thread};
 
@@ -186,8 +186,10 @@ fn the_retirement_of_a_callee_waits_for_the_running_and_queued_callers() -> Resu
     Ok(())
 }
 
-#[test]
-fn a_retirement_that_waits_for_callers_does_not_undo_a_later_canary() -> Result<()> {
+/// Checks that `retire` of version 1 of `/child` fails if `run_later_commands` is called during its wait.
+fn check_superseded_retirement(
+    run_later_commands: impl FnOnce(&Project) -> Result<()>,
+) -> Result<()> {
     let project = &start_with_children(&[])?;
     let script = format!("echo >> $SHARED/runs\nwait_for_file released\n{CALL_CHILD}");
     project.deploy_program("/parent", "1", CALLS_CHILD, &script)?;
@@ -201,14 +203,75 @@ fn a_retirement_that_waits_for_callers_does_not_undo_a_later_canary() -> Result<
             .spawn()?;
         let mut lines = BufReader::new(retirement.stderr.take().unwrap()).lines();
         let progress = lines.next().transpose();
-        let activation = project.run_command("function activate /child 1 --share 50%");
+        let later_result = run_later_commands(project);
         fs::write(project.get_shared_path("released"), "")?;
         let error = lines.collect::<Result<String, _>>()?;
         let status = retirement.wait()?;
         assert!(progress?.is_some_and(|line| line.contains("waiting")));
-        activation?;
+        later_result?;
         assert!(!status.success() && error.contains("superseded"), "{error}");
         call.join().unwrap().map(drop)
+    })
+}
+
+#[test]
+fn a_retirement_that_waits_for_callers_does_not_undo_a_later_canary() -> Result<()> {
+    check_superseded_retirement(|project| {
+        (project.run_command("function activate /child 1 --share 50%")).map(drop)
+    })
+}
+
+#[test]
+fn a_retirement_that_waits_for_callers_does_not_undo_later_settings() -> Result<()> {
+    check_superseded_retirement(|project| {
+        project.deploy_program("/child", "1", "max_runtime = '77s'", "printf one")
+    })
+}
+
+#[test]
+fn a_retirement_waits_for_the_callers_of_a_rollback_that_it_has_missed() -> Result<()> {
+    let project = &start_with_children(&[])?;
+    let script = format!("echo >> $SHARED/runs\nwait_for_file released-$params\n{CALL_CHILD}");
+    project.deploy_program("/parent", "1", CALLS_CHILD, &script)?;
+    let release_call =
+        |params| fs::write(project.get_shared_path(&format!("released-{params}")), "");
+    let requests = ["{}", r#"{"n":1}"#];
+    thread::scope(|scope| {
+        let start_call = |index: usize| {
+            let call = scope.spawn(move || project.get_result("call/parent", requests[index]));
+            wait_until("the run", TIMEOUT, || {
+                Ok(project.count_lines("runs") > index)
+            })?;
+            project.run_command("function activate /child 2")?;
+            anyhow::Ok(call)
+        };
+        let first_call = start_call(0)?;
+        let mut retirement = (project.cluster)
+            .build_command(&["function", "retire", "/child", "1"])
+            .stderr(Stdio::piped())
+            .spawn()?;
+        let mut lines = BufReader::new(retirement.stderr.take().unwrap()).lines();
+        lines.next().transpose()?;
+        let pid = retirement.id().to_string();
+        let send_signal = |signal| {
+            Command::new("sh")
+                .args(["-c", "kill $0 $1", signal, &pid])
+                .status()
+        };
+        send_signal("-STOP")?;
+        let second_call =
+            (project.run_command("function activate /child 1")).and_then(|_| start_call(1));
+        release_call(requests[0])?;
+        let first_result = first_call.join().unwrap();
+        send_signal("-CONT")?;
+        // A command that ignores the second call ends within this time.
+        thread::sleep(Duration::from_secs(3));
+        release_call(requests[1])?;
+        let second_result = second_call?.join().unwrap();
+        let error = lines.collect::<Result<String, _>>()?;
+        assert!(retirement.wait()?.success(), "{error}");
+        assert_eq!([first_result?.1, second_result?.1], ["one"; 2]);
+        Ok(())
     })
 }
 

@@ -185,8 +185,25 @@ impl ControllerClient {
             },
         };
         if checks_jobs {
-            self.wait_for_callers(&function, version).await?;
-            let traffic = Traffic::from_map(&self.read_map().await?, &function);
+            let was_active = (map.find_active_version(&function))
+                .is_some_and(|active| active.version == version);
+            let check_map = |map: &ClusterMap| {
+                ensure!(
+                    was_active || !map.gets_requests(&function, version),
+                    "a later command has superseded this one; version {version:?} of {name} gets requests"
+                );
+                ensure!(
+                    !pinned.is_package()
+                        || (map.require_published(&function, version).ok())
+                            .is_none_or(|current| current == pinned),
+                    "a later command has superseded this one; version {version:?} of {name} has other settings"
+                );
+                Ok(())
+            };
+            self.wait_for_callers(&function, version, check_map).await?;
+            let map = self.read_map().await?;
+            check_map(&map)?;
+            let traffic = Traffic::from_map(&map, &function);
             ensure!(
                 (traffic.canary.as_ref()).is_none_or(|canary| canary.version != version),
                 "a later command has superseded this one; version {version:?} of {name} is a canary"

@@ -62,25 +62,36 @@ impl ControllerClient {
     }
 
     /// Waits for the requests that are pending now and may call `version` of `function`. Later ones
-    /// are bound to it only if they name it, and could delay the command for ever.
+    /// are bound to it only if they name it, and could delay the command for ever. A new map version
+    /// restarts the wait, because it may follow one that gave `version` requests. Fails with `check_map`.
     pub(super) async fn wait_for_callers(
         &self,
         function: &str,
         version: &str,
+        check_map: impl Fn(&ClusterMap) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         let lease = RetirementLease {
             lists_callers: true,
             ..create_lease(function, version, Duration::ZERO)
         };
         let (mut callers, mut answered_at) = (None::<BTreeSet<String>>, Instant::now());
+        let mut map_version = 0;
         loop {
-            let progress = match self.send_lease(&self.read_map().await?, &lease).await {
+            let map = self.read_map().await?;
+            check_map(&map)?;
+            if std::mem::replace(&mut map_version, map.get_version()) != map.get_version() {
+                callers = None;
+            }
+            let progress = match self.send_lease(&map, &lease).await {
                 Ok(keys) => {
                     answered_at = Instant::now();
                     let callers = callers.get_or_insert_with(|| keys.clone());
                     callers.retain(|key| keys.contains(key));
                     if callers.is_empty() {
-                        return Ok(());
+                        if keys.is_empty() || self.read_map().await?.get_version() == map_version {
+                            return Ok(());
+                        }
+                        continue;
                     }
                     format!(
                         "waiting for {} requests that call version {version:?} of {function}",
