@@ -219,6 +219,12 @@ impl<S: Storage> Executor<S> {
         if self.is_retiring(now, &description.identity) {
             let message = "the version, or one that it calls, is being retired and accepts no job";
             return Err(Reply::new_failure(ErrorCode::Unavailable, message));
+        } else if !self.catalog.is_published(job.identity.as_ref())
+            || self.catalog.has_retired_callee(job.identity.as_ref())
+        {
+            // Holders end a job whose versions a map from `map_version` on does not publish.
+            let message = "this node's map does not publish the version, or one that it calls";
+            return Err(Reply::new_failure(ErrorCode::Unavailable, message));
         } else if !(self.submissions).may_admit_copy(self.engine.get_storage(), &description) {
             return Err(Refusal::NoSubmissionMemory.into());
         }

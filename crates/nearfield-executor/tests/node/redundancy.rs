@@ -6,7 +6,9 @@ use nearfield_executor::ComputeSettings;
 use nearfield_membership::*;
 use nearfield_replication::MemoryStorage;
 use nearfield_wire::link::RequestState;
-use nearfield_wire::{Capabilities, Endpoint, ErrorCode, InterestFlags, Method, Peer, Role};
+use nearfield_wire::{
+    Capabilities, Endpoint, ErrorCode, IdentityRef, InterestFlags, Method, Peer, Role,
+};
 
 use crate::cluster::*;
 
@@ -424,6 +426,28 @@ fn no_job_is_accepted_during_a_retirement_lease() {
     }
     cluster.advance_time(1000);
     cluster.submit_job(1, 1, 4);
+}
+
+#[test]
+fn no_job_is_accepted_with_a_callee_that_the_map_does_not_publish() {
+    let mut cluster = Cluster::with_slots(8);
+    let plain = create_plain_identity(0);
+    let mut submit_job = |callee_version| {
+        let version = format!("1,{PLAIN}@{callee_version}");
+        let identity = IdentityRef {
+            version: version.as_bytes(),
+            ..plain.as_ref()
+        };
+        let call = Call {
+            method: Method::Submit,
+            ..Call::new()
+        };
+        let token = cluster.send_call(0, &identity.to_identity(), call);
+        cluster.advance_time(50);
+        cluster.get_reply(token).unwrap()
+    };
+    assert_eq!(submit_job(2), Reply::Failure(ErrorCode::Unavailable));
+    assert!(matches!(submit_job(1), Reply::Status(..)));
 }
 
 /// The delays cover the time between the replicas' answers and the copy's next announcement.
