@@ -2,6 +2,7 @@
 
 mod bindings;
 mod blobs;
+mod deployment;
 mod failover;
 mod failures;
 mod known_issues;

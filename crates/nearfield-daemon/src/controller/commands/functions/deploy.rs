@@ -225,7 +225,7 @@ fn is_stored_by_quorum(
 impl ControllerClient {
     /// Deploys every version in the functions file at `path`, or none of them. Returns a summary.
     pub async fn deploy_functions(&self, path: &Path, activate: bool) -> anyhow::Result<String> {
-        let configs = load_functions_file(&std::path::absolute(path)?, &self.config.nodes)?;
+        let mut configs = load_functions_file(&std::path::absolute(path)?, &self.config.nodes)?;
         ensure!(
             !configs.is_empty(),
             "{} has no [[function]] table",
@@ -242,6 +242,12 @@ impl ControllerClient {
             self.read_map().await?,
             FileScanner::new(self.config.credentials.as_deref()),
         );
+        // A caller fails while one of its callees has no active version, so those come first.
+        let callees = Vec::from_iter(configs.iter().flat_map(|config| config.calls.clone()));
+        configs.sort_by_key(|config| {
+            !callees.contains(&config.name)
+                || (map.get_active_versions()).contains_key(&config.name.to_string())
+        });
         let deployments = configs
             .into_iter()
             .map(|config| Deployment::prepare(config, &scanner, &map));
