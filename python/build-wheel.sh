@@ -4,4 +4,7 @@
 # Arguments go to maturin in place of --release.
 set -eu
 cd "$(dirname "$0")"
-exec maturin build --strip --zig --compatibility manylinux2014 --out ../dist "${@:---release}"
+# CPython ends daemon threads with pthread_exit, which unwinds with libgcc_s. Zig's own unwinder
+# would misread that library's state, and crash the process.
+exec maturin build --strip --zig --compatibility manylinux2014 --out ../dist "${@:---release}" \
+    -- -C "link-arg=$(cc -print-file-name=libgcc_s.so.1)"

@@ -6,6 +6,8 @@ import os
 import pickle
 import signal
 import socket
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -101,6 +103,32 @@ def test_client_works_after_fork(cluster: LocalCluster) -> None:
         child.start()
         child.join(30)
         assert child.exitcode == 0
+
+
+_DAEMON_THREAD_SCRIPT = """
+import nearfield, sys, threading, time
+
+class SlowFinalizer:
+    def __del__(self, sleep=time.sleep):
+        sleep(0.5)
+
+def call_repeatedly(client):
+    while True:
+        try:
+            client.call("/test/absent", {})
+        except nearfield.CallError:
+            has_called.set()
+
+has_called, sys.finalizer = threading.Event(), SlowFinalizer()
+client = nearfield.Client(sys.argv[1:])
+threading.Thread(target=call_repeatedly, args=(client,), daemon=True).start()
+has_called.wait()
+"""
+
+
+def test_process_exits_while_a_daemon_thread_is_in_a_call(cluster: LocalCluster) -> None:
+    command = [sys.executable, "-c", _DAEMON_THREAD_SCRIPT, *cluster.list_edges()]
+    subprocess.run(command, check=True, timeout=60)
 
 
 @pytest.mark.parametrize(("fault", "recovery"), [("pause", "resume"), ("kill", "restart")])
