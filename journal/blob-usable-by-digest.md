@@ -13,5 +13,4 @@ An edge router does the same when it repeats a merged call with another device's
 forwarder and the executor.
 
 **Cost.** Devices that use one blob in different requests each upload it, and the caches hold a copy for each. Without credentials, a
-caller is a host. Nodes of release 0.5.0 keep the fault. Ownership is decided when a blob is complete, so a merged device that
-supplies its rest after the first has cancelled becomes its owner; it must know those bytes.
+caller is a host. Nodes of release 0.5.0 keep the fault. A [later fix](blob-owned-by-last-supplier.md) covers a blob with two suppliers.

@@ -127,6 +127,10 @@ pub(crate) struct Waiters {
     detached_traceparent: Option<Box<Traceparent>>,
     /// A waiter has had [`InterestFlags::PRIVATE_INPUTS`]. Its segments may outlive it in a fetch.
     has_had_private_inputs: bool,
+    /// The caller of the job's first call.
+    first_caller: Option<u64>,
+    /// Another caller has had a call. Its segments, too, may outlive it in a fetch.
+    has_had_other_caller: bool,
 }
 
 impl Waiters {
@@ -167,6 +171,11 @@ impl Waiters {
         self.has_had_private_inputs
     }
 
+    /// Returns whether every call that the job has ever had was only for `caller`.
+    pub fn has_had_only_caller(&self, caller: u64) -> bool {
+        self.first_caller == Some(caller) && !self.has_had_other_caller
+    }
+
     pub fn has_submitter(&self) -> bool {
         self.entries.iter().any(Waiter::is_submitter)
     }
@@ -185,6 +194,10 @@ impl Waiters {
     pub fn add_waiter(&mut self, waiter: Waiter) {
         (self.entries).retain(|other| (other.face, other.token) != (waiter.face, waiter.token));
         self.has_had_private_inputs |= waiter.flags.contains(InterestFlags::PRIVATE_INPUTS);
+        if waiter.is_call() {
+            let first_caller = *self.first_caller.get_or_insert(waiter.caller);
+            self.has_had_other_caller |= !waiter.is_only_for(first_caller);
+        }
         self.entries.push(waiter);
         self.record_detached_flow();
     }
@@ -195,6 +208,8 @@ impl Waiters {
             waiter.deadline = now + Duration::from_millis(update.lifetime_ms);
             waiter.priority = update.priority;
             waiter.flags = (waiter.flags - UPDATED_FLAGS) | (update.flags & UPDATED_FLAGS);
+            self.has_had_other_caller |=
+                waiter.is_call() && waiter.flags.contains(InterestFlags::SHARED);
         }
         self.record_detached_flow();
     }

@@ -345,7 +345,9 @@ impl InputStore {
         out: &mut impl Outbox,
     ) -> Result<(), Reply> {
         if let Some((digest, content)) = fetch.received_blob.take() {
-            let supplier = find_sole_caller(waiters);
+            // A caller that has left may have supplied part of the blob.
+            let supplier =
+                find_sole_caller(waiters).filter(|&caller| waiters.has_had_only_caller(caller));
             let is_private = waiters.has_had_private_inputs();
             fetch.inputs.is_private |= is_private;
             if let Some(owner) = supplier.filter(|_| !is_private) {

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use nearfield_wire::limits::MAX_REATTACHED_BYTES;
+use nearfield_wire::transfer::WINDOW_BYTES;
 use nearfield_wire::{Attachments, BlobReference, ErrorCode, Sha256Digest, compute_sha256};
 
 use crate::cluster::*;
@@ -175,6 +176,35 @@ fn merging_with_an_upload_gives_neither_the_caller_nor_its_children_the_blob() {
     assert!(cluster.hosts[0].executions[0].lineage.has_private_inputs);
     cluster.finish_execution(0, Ok(b""));
     cluster.hosts[0].blobs.remove(&digest);
+    let token = cluster.send_call(0, &create_blob_identity(&[digest, digest]), create_call(2));
+    assert_eq!(
+        cluster.get_reply(token),
+        Some(Reply::Failure(ErrorCode::MissingBlob))
+    );
+}
+
+#[test]
+fn supplying_the_rest_of_a_blob_gives_neither_the_caller_nor_its_children_the_blob() {
+    let mut cluster = Cluster::new();
+    let content = vec![7; WINDOW_BYTES as usize + 1];
+    let digest = compute_sha256(&content);
+    let identity = create_blob_identity(&[digest]);
+    cluster.hosts[0].blobs.insert(digest, Some(content));
+    cluster.hosts[0].are_uploads_paused = true;
+    let first_token = cluster.send_call(0, &identity, create_call(1));
+    cluster.hosts[0].serve_range_requests();
+    cluster.advance_time(2900);
+    cluster.send_call(0, &identity, create_call(2));
+    cluster.advance_time(900);
+    assert!(cluster.get_reply(first_token).is_some());
+    assert_eq!(cluster.count_executions(), 0);
+
+    cluster.hosts[0].serve_range_requests();
+    cluster.advance_time(10);
+    assert!(cluster.hosts[0].executions[0].lineage.has_private_inputs);
+    cluster.finish_execution(0, Ok(b""));
+    cluster.hosts[0].blobs.remove(&digest);
+    cluster.hosts[0].are_uploads_paused = false;
     let token = cluster.send_call(0, &create_blob_identity(&[digest, digest]), create_call(2));
     assert_eq!(
         cluster.get_reply(token),
