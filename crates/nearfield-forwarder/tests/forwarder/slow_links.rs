@@ -266,3 +266,15 @@ fn result_of_a_dropped_call_is_not_held() {
         assert_eq!(network.get_statistics(zone.edges[0]).transfer_bytes, 0);
     }
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "a merged request has uploaded")]
+    fn merged_requests_upload_nothing_during_a_slow_upload() {
+        let blob = create_content(1_000_000);
+        let (_, byte_counts) = run_upload(&blob, &[200, 200, 5]);
+        assert_eq!(byte_counts[1..], [0, 0], "a merged request has uploaded");
+    }
+}
