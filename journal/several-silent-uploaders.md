@@ -10,5 +10,4 @@ have probed since the stall began.
 
 **Test.** `device_that_has_probed_during_a_stall_is_asked_before_silent_ones`.
 
-**Still open.** A zone router does not see those probes, so it asks edge routers in order of arrival. Silent devices at three
-different edge routers still fail the call: `known_issues::upload_skips_three_edge_routers_whose_devices_are_silent`.
+Silent devices at different edge routers needed [another fix](silent-uploaders-at-several-edges.md).

@@ -9,6 +9,10 @@ use nearfield_wire::link::VERSION_TTL;
 /// at least as long again.
 pub const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(80);
 
+/// A waiting device that has sent nothing for longer is asked for a blob only after the others. It
+/// normally probes at least once per second, and two stalls of an upload take 2 s.
+pub const DEVICE_SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
+
 /// A zone router describes its zone at most this often.
 pub const ZONE_LOAD_INTERVAL: Duration = Duration::from_millis(200);
 

@@ -13,6 +13,7 @@ use nearfield_wire::{Capabilities, FaceId, Outbox, Sha256Digest, Time};
 
 use super::cache::BlobCache;
 use crate::ForwarderConfig;
+use crate::table::entry::Entry;
 use crate::table::entry_id::EntryId;
 use crate::table::face::FaceTable;
 use crate::table::inputs::BlobSearch;
@@ -64,14 +65,14 @@ impl Relay {
         })
     }
 
+    fn count_stall(&self, pit: &mut Pit) {
+        let inputs = &mut pit.get_mut(self.entry).ensure_extension().inputs;
+        let stall_count = inputs.stall_counts.entry(self.source).or_default();
+        *stall_count = stall_count.saturating_add(1);
+    }
+
     fn penalize_source(&self, pit: &mut Pit, amount: u32) {
-        let search = pit
-            .get_mut(self.entry)
-            .ensure_extension()
-            .inputs
-            .blob_searches
-            .entry(self.digest)
-            .or_default();
+        let search = pit.get_mut(self.entry).ensure_blob_search(self.digest);
         let penalty = search.penalties.entry(self.source).or_default();
         *penalty = penalty.saturating_add(amount);
     }
@@ -135,15 +136,17 @@ impl BlobRelay {
         {
             return;
         }
-        let Some(relay_id) =
-            existing_id.or_else(|| self.bind_transfer(now, pit, entry?, face, request, out))
-        else {
-            return send_to(out)(
-                face,
-                TransferMessage::Missing {
-                    transfer: request.transfer,
-                },
-            );
+        let relay_id = match (existing_id, entry) {
+            (Some(relay_id), _) => Ok(relay_id),
+            (None, Some(id)) => select_source(now, pit.get_mut(id), request)
+                .map(|source| self.bind_transfer(now, pit, (id, source), face, request, out)),
+            (None, None) => Err(TransferMessage::Missing {
+                transfer: request.transfer,
+            }),
+        };
+        let relay_id = match relay_id {
+            Ok(relay_id) => relay_id,
+            Err(reply) => return send_to(out)(face, reply),
         };
         let relay = self
             .relays
@@ -225,7 +228,10 @@ impl BlobRelay {
                 );
                 self.find_faster_source(now, pit, relay_id, segment.bytes.len(), out);
             }
-            TransferMessage::Interrupted { .. } => self.interrupt_relay(pit, relay_id, out),
+            TransferMessage::Interrupted { .. } => {
+                relay.count_stall(pit);
+                self.interrupt_relay(pit, relay_id, out);
+            }
             _ => {
                 relay.penalize_source(pit, BlobSearch::EXCLUDED);
                 self.interrupt_relay(pit, relay_id, out);
@@ -375,9 +381,8 @@ impl BlobRelay {
             self.remove_relay(pit, relay_id, reason, out);
         }
         if reason == CloseReason::Stalled {
+            relay.count_stall(pit);
             let inputs = &mut pit.get_mut(relay.entry).ensure_extension().inputs;
-            let stall_count = inputs.stall_counts.entry(relay.source).or_default();
-            *stall_count = stall_count.saturating_add(1);
             inputs.stall_start = inputs.stall_start.max(relay.reported_at);
         }
         match reason {
@@ -407,36 +412,25 @@ impl BlobRelay {
         send_to(out)(face, TransferMessage::Interrupted { transfer });
     }
 
-    /// Selects a source for the transfer that `request` from `face` begins, and returns its relay.
+    /// Returns the relay from `source` for the transfer that `request` from `face` begins.
     fn bind_transfer(
         &mut self,
         now: Time,
         pit: &mut Pit,
-        id: EntryId,
+        (id, source): (EntryId, (FaceId, u64)),
         face: FaceId,
         request: &RangeRequest,
         out: &mut impl Outbox,
-    ) -> Option<u64> {
+    ) -> u64 {
         let (upstream, digest) = ((face, request.transfer), request.digest);
-        let entry = pit.get_mut(id);
-        let source = entry.select_blob_source(&digest);
-        let extension = entry.ensure_extension();
-        let Some(source) = source else {
-            extension
-                .inputs
-                .blob_searches
-                .entry(digest)
-                .or_default()
-                .is_exhausted = true;
-            return None;
-        };
+        let extension = pit.get_mut(id).ensure_extension();
         let stalled_id = extension.inputs.relay_ids.iter().copied().find(|relay_id| {
             let relay = &self.relays[relay_id];
             relay.is_stalled && (relay.digest, relay.source) == (digest, source)
         });
         if let Some(relay_id) = stalled_id {
             if self.try_resume_relay(now, relay_id, upstream, request) {
-                return Some(relay_id);
+                return relay_id;
             }
             self.remove_relay(pit, relay_id, CloseReason::Stalled, out);
         }
@@ -452,7 +446,7 @@ impl BlobRelay {
             is_stalled: false,
             has_moved: false,
         };
-        Some(self.insert_relay(now, pit, relay))
+        self.insert_relay(now, pit, relay)
     }
 
     fn insert_relay(&mut self, now: Time, pit: &mut Pit, relay: Relay) -> u64 {
@@ -526,6 +520,34 @@ impl BlobRelay {
             },
         );
         relay
+    }
+}
+
+/// Returns the waiter for the transfer that `request` begins, or else the reply to `request`.
+///
+/// A stall takes a third of the progress timeout, so a router that has only silent devices first
+/// lets the fetcher try its other sources. It does so once for each blob.
+fn select_source(
+    now: Time,
+    entry: &mut Entry,
+    request: &RangeRequest,
+) -> Result<(FaceId, u64), TransferMessage<'static>> {
+    let (digest, transfer) = (request.digest, request.transfer);
+    let Some(source) = entry.select_blob_source(&digest) else {
+        entry.ensure_blob_search(digest).is_exhausted = true;
+        return Err(TransferMessage::Missing { transfer });
+    };
+    let waiter = (entry.iter_waiters()).find(|waiter| waiter.get_link() == Some(source));
+    if !waiter.is_some_and(|waiter| waiter.face.is_silent_device(now)) {
+        return Ok(source);
+    }
+    if let Some(source) = entry.find_live_source(now, &digest) {
+        return Ok(source);
+    }
+    let search = entry.ensure_blob_search(digest);
+    match std::mem::replace(&mut search.has_reported_silence, true) {
+        true => Ok(source),
+        false => Err(TransferMessage::Interrupted { transfer }),
     }
 }
 

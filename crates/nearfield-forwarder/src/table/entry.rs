@@ -389,6 +389,21 @@ impl Entry {
         first.min(merged.unwrap_or(Time::MAX))
     }
 
+    pub fn ensure_blob_search(&mut self, digest: Sha256Digest) -> &mut BlobSearch {
+        let searches = &mut self.ensure_extension().inputs.blob_searches;
+        searches.entry(digest).or_default()
+    }
+
+    /// Returns the earliest waiter that is not silent and has not failed to supply the blob `digest`.
+    pub fn find_live_source(&self, now: Time, digest: &Sha256Digest) -> Option<(FaceId, u64)> {
+        let extension = self.extension.as_ref();
+        let search = extension.and_then(|extension| extension.inputs.blob_searches.get(digest));
+        (self.iter_waiters())
+            .filter(|waiter| !waiter.face.is_silent_device(now))
+            .filter_map(Waiter::get_link)
+            .find(|link| search.is_none_or(|search| !search.penalties.contains_key(link)))
+    }
+
     /// Selects the earliest waiter among those that have stalled least: on the blob `digest`, and
     /// then on any blob. Among those, devices that have probed since the latest stall began come first.
     pub fn select_blob_source(&self, digest: &Sha256Digest) -> Option<(FaceId, u64)> {

@@ -12,6 +12,7 @@ use slotmap::{SecondaryMap, SlotMap};
 use super::entry_id::EntryId;
 use super::next_hop::{HopIndex, NextHop};
 use crate::LocalFace;
+use crate::timing::DEVICE_SILENCE_TIMEOUT;
 
 /// A face whose request index has grown beyond this returns the memory when the index empties.
 const RETAINED_REQUEST_COUNT: usize = 1024;
@@ -43,6 +44,8 @@ pub struct Face {
     pub activity_limiter: ActivityLimiter,
     /// When a device's last probe arrived. A native device that waits sends at least one per second.
     pub probed_at: Cell<Time>,
+    /// When the peer's last frame, or part of one, arrived.
+    pub received_at: Cell<Time>,
     /// The identifier under which compute nodes share capacity among devices.
     pub caller: u64,
     /// The entries in which the peer waits, by [`Waiter::get_key`](super::waiter::Waiter::get_key).
@@ -54,6 +57,10 @@ pub struct Face {
 impl Face {
     pub fn is_device(&self) -> bool {
         matches!(self.peer.role, Role::Device | Role::Admin)
+    }
+
+    pub fn is_silent_device(&self, now: Time) -> bool {
+        self.is_device() && self.received_at.get() + DEVICE_SILENCE_TIMEOUT < now
     }
 
     pub fn get_usage(&self) -> Usage {
@@ -189,6 +196,7 @@ impl FaceTable {
             large_reply_bytes: Cell::new(0),
             activity_limiter: ActivityLimiter::default(),
             probed_at: Cell::new(Time::ZERO),
+            received_at: Cell::new(Time::ZERO),
             usage,
         })
     }

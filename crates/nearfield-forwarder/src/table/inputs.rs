@@ -57,6 +57,8 @@ pub struct BlobSearch {
     pub penalties: BTreeMap<(FaceId, u64), u32>,
     /// Whether the router has answered that no waiter has the blob.
     pub is_exhausted: bool,
+    /// Whether the router has interrupted a transfer because only silent devices were left.
+    pub has_reported_silence: bool,
 }
 
 impl BlobSearch {

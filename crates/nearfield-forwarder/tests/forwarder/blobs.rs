@@ -274,7 +274,8 @@ fn device_that_stalled_on_one_blob_is_asked_last_for_the_next() {
     assert!(result == Ok(blob));
 }
 
-/// Sends one call from a device at each of `edges`. Only the fourth sends a probe and serves the blob.
+/// Sends one call from a device at each of `edges`. Only the fourth probes, once per second, and
+/// serves the blob.
 fn assert_prompt_takeover(mut network: Network, zone: &Zone, edges: [NodeId; 5]) {
     let blob = create_content(1000);
     let mut devices = Vec::new();
@@ -286,9 +287,11 @@ fn assert_prompt_takeover(mut network: Network, zone: &Zone, edges: [NodeId; 5])
     let mut download = Download::start(&mut network, job.node, (job.face, job.token), &blob);
     let (start, face) = (network.now, network.list_faces(devices[3])[0]);
     network.advance_ms(500);
-    LinkMessage::Probe(0).send(face, &mut network.out);
     let result = download.wait_for_result(&mut network, |network| {
         let elapsed_ms = (network.now - start).as_millis();
+        if elapsed_ms % 1000 == 500 {
+            LinkMessage::Probe(0).send(face, &mut network.out);
+        }
         assert!(elapsed_ms < 2_500, "the healthy device was not asked");
         network.serve_content(devices[3], Some(&blob));
     });
@@ -301,17 +304,27 @@ fn device_that_has_probed_during_a_stall_is_asked_before_silent_ones() {
     assert_prompt_takeover(network, &zone, [zone.edges[0]; 5]);
 }
 
-mod known_issues {
-    use super::*;
+#[test]
+fn upload_skips_three_edge_routers_whose_devices_are_silent() {
+    let (mut network, zone) = create_zone(2, 1);
+    let edges = std::array::from_fn(|index| {
+        let peer = Peer::new_node(format!("edge-{index}"), Role::Edge, "quay");
+        network.add_peer(peer, &zone.routers)
+    });
+    assert_prompt_takeover(network, &zone, edges);
+}
 
-    #[test]
-    #[should_panic(expected = "the healthy device was not asked")]
-    fn upload_skips_three_edge_routers_whose_devices_are_silent() {
-        let (mut network, zone) = create_zone(2, 1);
-        let edges = std::array::from_fn(|index| {
-            let peer = Peer::new_node(format!("edge-{index}"), Role::Edge, "quay");
-            network.add_peer(peer, &zone.routers)
-        });
-        assert_prompt_takeover(network, &zone, edges);
-    }
+#[test]
+fn only_device_is_asked_without_delay_although_it_has_been_silent() {
+    let blob = create_content(1000);
+    let (mut network, zone) = create_zone(1, 1);
+    let job = network.start_job(&zone, &Call::new(1));
+    network.advance_ms(2000);
+    let mut download = Download::start(&mut network, job.node, (job.face, job.token), &blob);
+    let start = network.now;
+    let result = download.wait_for_result(&mut network, |network| {
+        network.serve_content(zone.devices[0], Some(&blob));
+    });
+    assert!(result == Ok(blob));
+    assert!((network.now - start).as_millis() < 50);
 }

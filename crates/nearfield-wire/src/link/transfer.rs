@@ -24,7 +24,7 @@ pub enum TransferMessage<'a> {
         /// The transfer that has ended.
         transfer: u64,
     },
-    /// To the fetcher: the selected device has left or lacks the content. A new transfer selects
+    /// To the fetcher: the selected device has left, is silent or lacks the content. A new transfer selects
     /// another device.
     Interrupted {
         /// The transfer that has ended.
