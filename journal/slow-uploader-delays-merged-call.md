@@ -15,4 +15,4 @@ devices on one slow uplink would fill it with discarded bytes, and the next devi
 `fast_device_takes_over_the_upload_of_a_slow_one` on real processes.
 
 **Cost.** During a slow upload, a merged call may upload 64 KiB, and a call in another zone its whole input. No format changes.
-Each link is sampled once, so a fast device that joins behind a link whose sample has lost is not found.
+A [later fix](fast-device-behind-sampled-router.md) finds a fast device behind a router whose sample has lost.

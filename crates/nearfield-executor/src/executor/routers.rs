@@ -160,6 +160,7 @@ impl<S: Storage> Executor<S> {
                 }
                 Ok(LinkMessage::Update(update)) => {
                     if let Some(key) = self.jobs.apply_update(now, face, &update) {
+                        self.inputs.fetcher.renew_source(&key, (face, update.token));
                         self.handle_options_change(now, key, out);
                         self.check_callers(now, key, out);
                         self.review_orphan(now, key, out);

@@ -3,7 +3,9 @@
 use nearfield_executor::ComputeSettings;
 use nearfield_wire::limits::MAX_BLOB_BYTES;
 use nearfield_wire::link::{RangeRequest, TransferMessage};
-use nearfield_wire::{BlobReference, ErrorCode, Identity, Sha256Digest, compute_sha256};
+use nearfield_wire::{
+    BlobReference, ErrorCode, Identity, InterestFlags, Sha256Digest, compute_sha256,
+};
 
 use crate::cluster::*;
 
@@ -118,6 +120,25 @@ fn stalled_upload_reports_no_progress_and_gives_up_its_slot() {
     cluster.advance_time(4000);
     assert_eq!(cluster.hosts[0].progress, []);
     cluster.assert_idle();
+}
+
+#[test]
+fn update_from_a_router_allows_one_more_sample_during_a_slow_upload() {
+    let mut cluster = Cluster::new();
+    cluster.hosts[0].are_uploads_paused = true;
+    let identity = create_blob_identity(&[[7; 32]]);
+    let [_, token] = [(); 2].map(|()| cluster.send_interest(0, &identity));
+    let transfer = cluster.hosts[0].range_requests[0].transfer;
+    for expected_count in [1, 2] {
+        for _ in 0..400 {
+            cluster.hosts[0].push_transfer_message(TransferMessage::Queued { transfer });
+            cluster.advance_time(250);
+        }
+        let samples = &cluster.hosts[0].range_requests[1..];
+        assert_eq!(samples.len(), expected_count);
+        assert!((samples.iter()).all(|sample| sample.is_sample() && sample.token == token));
+        cluster.send_update(0, token, InterestFlags::empty());
+    }
 }
 
 #[test]

@@ -42,6 +42,8 @@ struct Relay {
     is_stalled: bool,
     /// Earlier bytes of the fetcher's transfer came from another source.
     has_moved: bool,
+    /// The fetcher measures the source, so the relay never moves.
+    is_sample: bool,
 }
 
 impl Relay {
@@ -291,6 +293,12 @@ impl BlobRelay {
             self.remove_relay(pit, relay_id, CloseReason::Finished, out);
             return;
         }
+        if relay.is_sample {
+            if let Some(sampler) = inputs.sampler.as_mut().filter(|_| segment_length > 0) {
+                sampler.prefer_source(relay.source);
+            }
+            return;
+        }
         let mut sampler = inputs.sampler.take().expect("a relay has a sampler");
         sampler.record_segment(segment_length);
         let waiters = entry.iter_waiters().filter(|waiter| waiter.is_interested());
@@ -445,6 +453,7 @@ impl BlobRelay {
             reported_at: now,
             is_stalled: false,
             has_moved: false,
+            is_sample: request.is_sample(),
         };
         self.insert_relay(now, pit, relay)
     }
@@ -453,6 +462,7 @@ impl BlobRelay {
         let relay_id = self.allocate_id();
         let inputs = &mut pit.get_mut(relay.entry).ensure_extension().inputs;
         inputs.relay_ids.push(relay_id);
+        inputs.is_measured |= relay.is_sample;
         (inputs.sampler)
             .get_or_insert_with(|| SourceSampler::new(now, relay.source).into())
             .record_source(now, relay.source);
@@ -488,6 +498,7 @@ impl BlobRelay {
         self.cache.discard_assembly(relay.upstream);
         self.by_upstream.insert(upstream, relay_id);
         (relay.upstream, relay.reported_at) = (upstream, now);
+        relay.is_sample = request.is_sample();
         true
     }
 
@@ -506,11 +517,9 @@ impl BlobRelay {
         self.by_source.remove(&(relay.source.0, relay_id));
         self.cache.discard_assembly(relay.upstream);
         if let Some(id) = pit.find_token(relay.entry.to_token()) {
-            pit.get_mut(id)
-                .ensure_extension()
-                .inputs
-                .relay_ids
-                .retain(|&other_id| other_id != relay_id);
+            let inputs = &mut pit.get_mut(id).ensure_extension().inputs;
+            inputs.relay_ids.retain(|&other_id| other_id != relay_id);
+            inputs.is_measured = true;
         }
         send_to(out)(
             relay.source.0,
@@ -526,13 +535,18 @@ impl BlobRelay {
 /// Returns the waiter for the transfer that `request` begins, or else the reply to `request`.
 ///
 /// A stall takes a third of the progress timeout, so a router that has only silent devices first
-/// lets the fetcher try its other sources. It does so once for each blob.
+/// lets the fetcher try its other sources. It does so once for each blob, and not for a sample.
 fn select_source(
     now: Time,
     entry: &mut Entry,
     request: &RangeRequest,
 ) -> Result<(FaceId, u64), TransferMessage<'static>> {
     let (digest, transfer) = (request.digest, request.transfer);
+    if request.is_sample()
+        && let Some(source) = entry.find_unmeasured_source()
+    {
+        return Ok(source);
+    }
     let Some(source) = entry.select_blob_source(&digest) else {
         entry.ensure_blob_search(digest).is_exhausted = true;
         return Err(TransferMessage::Missing { transfer });
@@ -545,7 +559,7 @@ fn select_source(
         return Ok(source);
     }
     let search = entry.ensure_blob_search(digest);
-    match std::mem::replace(&mut search.has_reported_silence, true) {
+    match request.is_sample() || std::mem::replace(&mut search.has_reported_silence, true) {
         true => Ok(source),
         false => Err(TransferMessage::Interrupted { transfer }),
     }

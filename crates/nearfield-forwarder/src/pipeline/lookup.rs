@@ -179,6 +179,7 @@ impl<O: Observer> Forwarder<O> {
         }
 
         self.waiter_count += 1;
+        let is_source = waiter.get_link().is_some();
         let owner = (!uploads.is_empty()).then(|| waiter.face.clone());
         let id = match pending {
             Some(id) => self.merge_waiter(id, waiter),
@@ -199,7 +200,12 @@ impl<O: Observer> Forwarder<O> {
         }
         self.schedule_expiry(now, id);
         match pending {
-            Some(_) => self.send_update(now, id, out),
+            Some(_) => {
+                self.send_update(now, id, out);
+                if is_source {
+                    self.announce_source(now, id, out);
+                }
+            }
             None => self.forward_new_entry(now, id, out),
         }
     }

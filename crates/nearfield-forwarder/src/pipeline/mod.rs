@@ -291,6 +291,11 @@ impl<O: Observer> Forwarder<O> {
             {
                 let entry = self.find_awaiting_entry(hop, request.token);
                 (self.blob_relay).handle_request(now, &mut self.pit, id, entry, &request, out);
+                if let Some(entry) = entry.filter(|_| request.is_sample())
+                    && self.pit.get(entry).find_unmeasured_source().is_some()
+                {
+                    self.announce_source(now, entry, out);
+                }
             }
             (TransferMessage::Request(request), _) => {
                 self.replier.downloads.record_request(now, id, &request);

@@ -49,6 +49,12 @@ impl<O: Observer> Forwarder<O> {
         let scheduling = waiter.get_scheduling_options();
         entry.raise_scheduling_options(scheduling);
         self.check_abandonment(now, id, out);
+        if let Some(link) = link.filter(|_| !face.is_device())
+            && let Some(sampler) = &mut self.pit.get_mut(id).ensure_extension().inputs.sampler
+        {
+            sampler.renew_source(link);
+            self.announce_source(now, id, out);
+        }
     }
 
     /// Marks the entry as abandoned if no waiter is interested in its reply.
@@ -78,6 +84,29 @@ impl<O: Observer> Forwarder<O> {
         if !is_urgent && scheduling.flags == scheduling_state.sent.flags {
             return;
         }
+        self.send_scheduling_options(now, id, is_urgent, out);
+    }
+
+    /// Reports a waiter that may upload faster than those that the next hop has measured. Any update
+    /// lets the next hop sample this router again.
+    pub(super) fn announce_source(&mut self, now: Time, id: EntryId, out: &mut impl Outbox) {
+        let extension = self.pit.get(id).extension.as_ref();
+        if extension.is_some_and(|extension| extension.inputs.is_measured) {
+            self.send_scheduling_options(now, id, false, out);
+        }
+    }
+
+    fn send_scheduling_options(
+        &mut self,
+        now: Time,
+        id: EntryId,
+        is_urgent: bool,
+        out: &mut impl Outbox,
+    ) {
+        let entry = self.pit.get_mut(id);
+        entry.ensure_extension().inputs.is_measured = false;
+        let scheduling_state = entry.ensure_scheduling_state();
+        let scheduling = scheduling_state.current;
         scheduling_state.sent = scheduling;
         let message = LinkMessage::Update(scheduling.to_update(now, id.to_token()));
         let current_face = self.pit.get_hop(id).map(|hop| self.fib.get_hop(hop).face);

@@ -394,6 +394,13 @@ impl Entry {
         searches.entry(digest).or_default()
     }
 
+    /// Returns the waiter for the next hop's next sample, if the entry has had a transfer.
+    pub fn find_unmeasured_source(&self) -> Option<(FaceId, u64)> {
+        let sampler = self.extension.as_ref()?.inputs.sampler.as_ref()?;
+        let waiters = self.iter_waiters().filter(|waiter| waiter.is_interested());
+        sampler.find_unmeasured_source(waiters.filter_map(Waiter::get_link))
+    }
+
     /// Returns the earliest waiter that is not silent and has not failed to supply the blob `digest`.
     pub fn find_live_source(&self, now: Time, digest: &Sha256Digest) -> Option<(FaceId, u64)> {
         let extension = self.extension.as_ref();

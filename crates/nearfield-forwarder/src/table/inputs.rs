@@ -29,6 +29,8 @@ pub struct InputState {
     pub relay_ids: Vec<u64>,
     /// Present from the first relay.
     pub sampler: Option<Box<SourceSampler<FaceId>>>,
+    /// The next hop may have measured this router, and has not been told of a new source since.
+    pub is_measured: bool,
 }
 
 #[derive(Debug)]

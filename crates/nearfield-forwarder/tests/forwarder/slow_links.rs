@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use nearfield_wire::link::{InterestUpdate, LinkMessage};
 use nearfield_wire::transfer::{SEGMENT_BYTES, send_to, serve_range};
-use nearfield_wire::{Endpoint, ErrorCode, FaceId, InterestFlags, MemoryOutbox, Priority};
+use nearfield_wire::{Endpoint, ErrorCode, FaceId, InterestFlags, MemoryOutbox, Peer, Priority};
 
 use crate::blobs::{create_content, start_upload};
 use crate::large_results::send_large_result;
@@ -197,6 +197,42 @@ fn upload_moves_from_a_slow_device_to_a_fast_one_at_either_edge_router() {
             assert!(duration_ms < 1600, "{segment_times_ms:?}: {duration_ms} ms");
         }
     }
+}
+
+#[test]
+fn upload_moves_to_a_fast_device_behind_a_slow_one_at_another_edge_router() {
+    let blob = create_content(3_000_000);
+    let (duration_ms, byte_counts) = run_upload(&blob, &[200, 200, 200, 5]);
+    assert!(duration_ms < 2600, "{duration_ms} ms");
+    assert_eq!(byte_counts[1], SEGMENT_BYTES);
+}
+
+#[test]
+fn upload_moves_to_a_fast_device_that_joins_after_its_edge_router_was_sampled() {
+    let blob = create_content(3_000_000);
+    let (mut network, devices, job, mut download) = start_upload(2, &blob);
+    let edge = network.out.get_peer(network.list_faces(devices[1])[0]);
+    let fast_device = network.add_peer(Peer::new_device("fast"), &[edge]);
+    let mut uplinks = [(devices[0], 200), (devices[1], 200), (fast_device, 5)]
+        .map(|(device, segment_ms)| Uplink::new(device, segment_ms));
+    let start = network.now;
+    let result = download.wait_for_result(&mut network, |network| {
+        if (network.now - start).as_millis() == 2500 {
+            network.send_call(fast_device, &Call::new(1));
+        }
+        network.send_progress(&job, 0);
+        (uplinks.iter_mut()).for_each(|uplink| uplink.send_segments(network, &blob));
+    });
+    assert!(result == Ok(blob));
+    assert!((network.now - start).as_millis() < 3200);
+    assert_eq!(uplinks[1].requested_bytes, SEGMENT_BYTES);
+}
+
+#[test]
+fn slow_devices_behind_another_edge_router_upload_one_segment_each() {
+    let blob = create_content(3_000_000);
+    let (_, byte_counts) = run_upload(&blob, &[200; 8]);
+    assert_eq!(byte_counts[1..], [SEGMENT_BYTES; 7]);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 //! A source that is left still sends its window, so another must first prove faster with one segment,
 //! its *sample*. See `journal/slow-uploader-delays-merged-call.md`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use crate::link::{CloseReason, RangeRequest, TransferMessage};
@@ -24,6 +24,13 @@ struct Sample<L> {
     requested_at: Time,
 }
 
+impl RangeRequest {
+    /// Returns whether the first request of a transfer asks for a sample, and not for a window.
+    pub fn is_sample(&self) -> bool {
+        (self.offset, self.length) == (0, SEGMENT_BYTES as u32)
+    }
+}
+
 /// The rate of one request's upload, over all its blobs. A source is a link and a PIT token.
 #[derive(Debug)]
 pub struct SourceSampler<L> {
@@ -34,6 +41,8 @@ pub struct SourceSampler<L> {
     next_sample_time: Time,
     /// The sources that have had a transfer or a sample.
     known_sources: BTreeSet<(L, u64)>,
+    /// Those of them that may have gained a device since, in order of notice.
+    renewed_sources: VecDeque<(L, u64)>,
     sample: Option<Sample<L>>,
     fastest_source: Option<(L, u64)>,
 }
@@ -47,6 +56,7 @@ impl<L: Copy + Ord> SourceSampler<L> {
             received_bytes: 0,
             next_sample_time: now + STALL_TIMEOUT,
             known_sources: BTreeSet::from([source]),
+            renewed_sources: VecDeque::new(),
             sample: None,
             fastest_source: None,
         }
@@ -54,12 +64,25 @@ impl<L: Copy + Ord> SourceSampler<L> {
 
     /// Records that a transfer from `source` has begun.
     pub fn record_source(&mut self, now: Time, source: (L, u64)) {
+        self.renewed_sources.retain(|other| *other != source);
         if std::mem::replace(&mut self.current_source, source) != source {
             self.known_sources.insert(source);
             self.fastest_source.take_if(|fastest| *fastest != source);
             (self.measurement_start, self.received_bytes) = (now, 0);
             self.next_sample_time = now + STALL_TIMEOUT;
         }
+    }
+
+    /// Allows another sample from `source`, a router that may have a device that has not been measured.
+    pub fn renew_source(&mut self, source: (L, u64)) {
+        if self.known_sources.contains(&source) && !self.renewed_sources.contains(&source) {
+            self.renewed_sources.push_back(source);
+        }
+    }
+
+    /// Records that `source` has sent a sample for the next hop, whose transfer follows if it wins.
+    pub fn prefer_source(&mut self, source: (L, u64)) {
+        self.fastest_source = Some(source);
     }
 
     /// Records a segment of the upload.
@@ -78,15 +101,32 @@ impl<L: Copy + Ord> SourceSampler<L> {
         (now - self.measurement_start).mul_f64(share)
     }
 
-    /// Returns the first of `sources` that has not been measured, if a sample is due.
+    /// Returns the first of `sources` that has not been measured, or else the earliest renewed one.
+    pub fn find_unmeasured_source(
+        &self,
+        sources: impl Iterator<Item = (L, u64)>,
+    ) -> Option<(L, u64)> {
+        let mut earliest_index = usize::MAX;
+        for source in sources {
+            if !self.known_sources.contains(&source) {
+                return Some(source);
+            }
+            let index = (self.renewed_sources.iter()).position(|other| *other == source);
+            earliest_index = earliest_index.min(index.unwrap_or(usize::MAX));
+        }
+        self.renewed_sources.get(earliest_index).copied()
+    }
+
+    /// Returns the one of `sources` to sample, if a sample is due.
     pub fn select_candidate(
         &self,
         now: Time,
-        mut sources: impl Iterator<Item = (L, u64)>,
+        sources: impl Iterator<Item = (L, u64)>,
     ) -> Option<(L, u64)> {
         let is_due = self.next_sample_time <= now
             && self.estimate_duration(now, SEGMENT_BYTES) >= MIN_SLOW_SEGMENT_TIME;
-        is_due.then(|| sources.find(|source| !self.known_sources.contains(source)))?
+        let others = sources.filter(|source| *source != self.current_source);
+        is_due.then(|| self.find_unmeasured_source(others))?
     }
 
     /// Asks `source` for the first segment of `digest`. Call [`Self::close_sample`] first.
@@ -100,6 +140,7 @@ impl<L: Copy + Ord> SourceSampler<L> {
         let spacing = SAMPLE_SPACING_FACTOR * self.estimate_duration(now, SEGMENT_BYTES);
         self.next_sample_time = now + spacing.max(STALL_TIMEOUT);
         self.known_sources.insert(source);
+        self.renewed_sources.retain(|other| *other != source);
         self.sample = Some(Sample {
             source,
             transfer,

@@ -23,6 +23,13 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
         )
     }
 
+    /// See [`SourceSampler::renew_source`].
+    pub fn renew_source(&mut self, key: &K, source: (L, u64)) {
+        if let Some(sampler) = self.samplers.get_mut(key) {
+            sampler.renew_source(source);
+        }
+    }
+
     pub(super) fn record_source(&mut self, now: Time, key: &K, source: (L, u64)) {
         if self.samples_sources {
             let sampler = self.samplers.entry(key.clone());
