@@ -363,6 +363,7 @@ impl<O: Observer> Endpoint for Forwarder<O> {
         };
         self.orphans.add_entries(face.take_requests());
         self.replier.offers.handle_close(id);
+        self.replier.backlog.handle_close(id);
         self.blob_relay.handle_close(&mut self.pit, id, out);
         if let Some(hop) = face.hop {
             self.result_fetcher.handle_close(now, id, &mut send_to(out));

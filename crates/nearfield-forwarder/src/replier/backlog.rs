@@ -45,6 +45,10 @@ impl ReplyBacklog {
         }
     }
 
+    pub fn handle_close(&mut self, id: FaceId) {
+        self.total_bytes -= self.queues.remove(&id).unwrap_or(0);
+    }
+
     #[cold]
     fn close_longest_queues(&mut self, out: &mut impl Outbox) {
         self.queues.retain(|&id, byte_count| {

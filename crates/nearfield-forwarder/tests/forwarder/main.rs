@@ -11,6 +11,7 @@ mod known_issues;
 mod large_results;
 mod lifetime;
 mod load_reports;
+mod memory;
 mod missing_routes;
 mod network;
 mod options;
