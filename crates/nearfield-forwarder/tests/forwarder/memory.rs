@@ -44,9 +44,10 @@ fn measure_heap_bytes(device_count: usize) -> i64 {
 
 #[test]
 fn routers_keep_nothing_for_devices_and_requests_that_have_ended() {
-    let [early_bytes, late_bytes] = [300, 1300].map(measure_heap_bytes);
+    // The limit is 4 bytes per device. It exceeds the 4.7 kB by which randomly seeded hash tables vary.
+    let [early_bytes, late_bytes] = [300, 4300].map(measure_heap_bytes);
     assert!(
-        early_bytes > 0 && late_bytes - early_bytes < 4000,
-        "1,000 more devices have grown the heap from {early_bytes} to {late_bytes} bytes"
+        early_bytes > 0 && late_bytes - early_bytes < 16_000,
+        "4,000 more devices have grown the heap from {early_bytes} to {late_bytes} bytes"
     );
 }
