@@ -18,6 +18,8 @@ const MIN_PEER_RATE_RATIO: f32 = 8.0;
 const MIN_PEER_WEIGHT: f32 = 1.5;
 /// This many consecutive saved errors or local faults need no comparison with a peer.
 const MAX_CONSECUTIVE_ERRORS: u32 = 16;
+/// This many local faults need not be consecutive, since some requests may not use what is broken.
+const MAX_LOCAL_FAULTS: u32 = 16;
 /// A replacement whose first requests all succeed shows that its predecessor was at fault.
 const CONFIRMING_RESULT_COUNT: u32 = 4;
 const MIN_COOLDOWN: Duration = Duration::from_secs(30);
@@ -28,6 +30,7 @@ struct History {
     error_weight: f32,
     total_weight: f32,
     consecutive_errors: u32,
+    local_fault_count: u32,
     /// How many more results would confirm the diagnosis that started this worker.
     unconfirmed_count: u32,
 }
@@ -71,6 +74,7 @@ impl PoolHealth {
         } else {
             history.error_weight += 1.0;
             history.unconfirmed_count = 0;
+            history.local_fault_count += u32::from(has_local_fault);
             // An outage of a database fails every request on every worker.
             history.consecutive_errors +=
                 u32::from(has_local_fault || matches!(execution_result, ExecutionResult::Error(_)));
@@ -93,6 +97,9 @@ impl PoolHealth {
 
     fn is_unhealthy(&self, index: usize) -> bool {
         let history = &self.histories[index];
+        if history.local_fault_count >= MAX_LOCAL_FAULTS {
+            return true;
+        }
         if history.error_weight < MIN_ERROR_WEIGHT {
             return false;
         }
@@ -161,6 +168,21 @@ mod tests {
     fn ten_minutes_of_bad_inputs_cause_five_replacements() {
         let replacements = list_replacements(8, 60_000, |_, _| create_ending(true));
         assert_eq!(replacements.len(), 5, "{replacements:?}");
+    }
+
+    #[test]
+    fn sixteen_local_faults_replace_a_worker_despite_results_between_them() {
+        let mut health = PoolHealth::new(1);
+        let is_followed_by_replacement = |_: &u32| {
+            for _ in 0..10 {
+                health.record_result(0, &create_ending(false), false);
+                assert!(!health.decide_replacement(0, Time::ZERO));
+            }
+            health.record_result(0, &ExecutionResult::Transient(String::new()), true);
+            health.decide_replacement(0, Time::ZERO)
+        };
+        let fault_counts = Vec::from_iter((1..=40).filter(is_followed_by_replacement));
+        assert_eq!(fault_counts, [16, 32]);
     }
 
     #[test]
