@@ -101,12 +101,17 @@ impl Run {
 
     /// Reports progress until `future` completes.
     pub async fn report_during<T>(&self, future: impl Future<Output = T>) -> T {
+        Self::report_all_during(std::slice::from_ref(self), future).await
+    }
+
+    /// Reports progress of each of `runs` until `future` completes.
+    pub async fn report_all_during<T>(runs: &[Self], future: impl Future<Output = T>) -> T {
         let mut future = std::pin::pin!(future);
         loop {
-            self.record_liveness();
+            runs.iter().for_each(Self::record_liveness);
             match tokio::time::timeout(REPORT_INTERVAL, &mut future).await {
                 Ok(output) => return output,
-                Err(_) => self.report_progress(None),
+                Err(_) => runs.iter().for_each(|run| run.report_progress(None)),
             }
         }
     }

@@ -143,10 +143,16 @@ impl Worker {
 
     /// Ends the runs whose parameters are invalid, and returns `None` if that leaves none.
     pub async fn encode_batch(&self, candidates: Vec<Run>) -> Option<EncodedBatch> {
+        let mut conversions = Vec::with_capacity(candidates.len());
+        Run::report_all_during(&candidates, async {
+            for run in &candidates {
+                conversions.push(super::convert_params_to_json(run.params.clone()).await);
+            }
+        })
+        .await;
         let mut members = Vec::with_capacity(candidates.len());
-        for run in candidates {
-            let conversion = super::convert_params_to_json(run.params.clone());
-            match run.report_during(conversion).await {
+        for (run, conversion) in candidates.into_iter().zip(conversions) {
+            match conversion {
                 Ok(params_json) => members.push((run, params_json)),
                 Err(message) => run.end(ExecutionResult::NotStarted(message.into())),
             }

@@ -1,9 +1,11 @@
 //! Several requests on one worker at once.
 
+use std::sync::mpsc;
 use std::time::Duration;
 
 use nearfield_membership::function::FunctionKind::Worker;
 use nearfield_membership::function::ProgressMode;
+use nearfield_transport::{offload_work, spawn_task};
 
 use crate::fixture::{TestRunner, assert_error_contains, build_worker_script};
 
@@ -51,6 +53,23 @@ fn a_fault_is_a_crash_of_the_unanswered_members_and_quotes_no_output() {
             [Err(format!("crashed: {expected}")), Ok("done".into())]
         );
     }
+}
+
+#[test]
+fn the_conversion_of_one_members_parameters_is_progress_of_all() {
+    const LARGE_BYTES: usize = 2 << 20;
+    const CONVERSION_THREAD_COUNT: usize = 4;
+    let mut runner = start_batch_worker("");
+    // These occupy every thread for large buffers until their senders are dropped.
+    let _senders = [(); CONVERSION_THREAD_COUNT].map(|()| {
+        let (sender, receiver) = mpsc::channel::<()>();
+        let work = offload_work(LARGE_BYTES, move || receiver.recv());
+        runner.runtime.block_on(async { spawn_task(work) });
+        sender
+    });
+    let large_params = format!(r#"{{"text":"{}"}}"#, "x".repeat(LARGE_BYTES));
+    let ids = runner.start_batch(["{}", &large_params, "{}"]);
+    runner.wait_until(|runner| runner.ids_with_progress == ids.into());
 }
 
 #[test]

@@ -1,4 +1,4 @@
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -49,6 +49,7 @@ pub fn is_process_alive(pid_path: &Path) -> bool {
 /// A runner with one function, whose tasks run only while a method waits.
 pub struct TestRunner {
     pub fractions: Vec<Option<f32>>,
+    pub ids_with_progress: BTreeSet<u64>,
     pub status: WorkerStatus,
     /// The result of each execution that has ended, or its error after the kind of its result.
     pub results: BTreeMap<u64, Result<String, String>>,
@@ -109,6 +110,7 @@ impl TestRunner {
         (runtime.block_on(async { runner.add_function(0, function) })).unwrap();
         Self {
             fractions: Vec::new(),
+            ids_with_progress: BTreeSet::new(),
             status: WorkerStatus::default(),
             results: BTreeMap::new(),
             execution_count: 0,
@@ -192,7 +194,10 @@ impl TestRunner {
             assert!(Instant::now() < deadline, "{:?}", self.status);
             let event = async { tokio::time::timeout(POLL_INTERVAL, self.events.recv()).await };
             match self.runtime.block_on(event).ok().flatten() {
-                Some(Event::Progress { fraction, .. }) => self.fractions.push(fraction),
+                Some(Event::Progress { id, fraction }) => {
+                    self.fractions.push(fraction);
+                    self.ids_with_progress.insert(id);
+                }
                 Some(Event::Workers { status, .. }) => self.status = status,
                 Some(Event::Ended {
                     id,
