@@ -23,6 +23,7 @@ model's `lost_withdrawals_of_a_holder_that_leaves`.
 
 **Two regressions,** found by an independent tester (a model), both with two nodes.
 
-- A replica with a full disk never stopped, since it could not store the outcome that it waited for. It no longer waits:
-  `replica_with_a_full_disk_does_not_wait_for_a_holder`.
+- A replica with a full disk never stopped, since it could not store the outcome that it waited for. A first fix ended the wait
+  below the free-space floor, where an independent tester (a model) showed that the reserve would have saved the outcome. The wait now ends
+  once the store is refused: `replicas_below_the_free_space_floor_wait_for_an_outcome_that_fits` and the test after it.
 - A replica waited for the other node's parent: see `stop-waits-for-a-parent.md`.

@@ -55,9 +55,14 @@ impl<S: Storage> Engine<S> {
     /// Returns whether another node still holds a claim from before the end of this node's drain,
     /// in a shard that would lose its quorum without the drained replicas.
     pub fn has_dependent_holder(&self) -> bool {
-        self.iter_dependent_claims().next().is_some()
-            && !self.has_overdue_sync()
-            && !self.acceptor.replica.database.is_full()
+        self.iter_dependent_claims().next().is_some() && !self.has_overdue_sync()
+    }
+
+    /// The outcome of `key` exceeds the reserve of this full disk, so waiting would not save it.
+    pub(super) fn handle_refused_store(&mut self, key: Key) {
+        if let Some(claims) = &mut self.departure.claims_at_drain {
+            claims.retain(|(other, _)| *other != key);
+        }
     }
 
     /// Lists the claims once the map shows this node as drained. Later ones could delay it for ever.

@@ -88,6 +88,38 @@ fn replica_with_a_full_disk_does_not_wait_for_a_holder() {
 }
 
 #[test]
+fn replicas_below_the_free_space_floor_wait_for_an_outcome_that_fits() {
+    let mut cluster = Cluster::start(3);
+    cluster.start_execution(0, 1, 50);
+    cluster.run_for_millis(100);
+    (0..3).for_each(|node| cluster.get_engine(node).get_storage_mut().set_full(true));
+    stop_nodes(&mut cluster, &[0, 1, 2]);
+    assert!(matches!(
+        cluster.events[&(0, 1)].last(),
+        Some(Event::Saved { .. })
+    ));
+}
+
+#[test]
+fn replica_does_not_wait_for_an_outcome_that_exceeds_its_reserve() {
+    for delay_ms in [0, 30_000] {
+        let mut cluster = Cluster::start(2);
+        cluster.function.result_bytes = Some(200_000);
+        cluster.start_execution(0, 1, 20);
+        cluster.run_for_millis(100);
+        let storage = cluster.get_engine(1).get_storage_mut();
+        storage.set_full(true);
+        storage.set_reserve_bytes(1000);
+        cluster.run_for_millis(delay_ms);
+        stop_nodes(&mut cluster, &[0, 1]);
+        assert!(!matches!(
+            cluster.events[&(0, 1)].last(),
+            Some(Event::Saved { .. })
+        ));
+    }
+}
+
+#[test]
 fn replica_does_not_wait_for_a_holder_that_keeps_running() {
     let mut cluster = Cluster::start(2);
     cluster.start_execution(0, 1, 60);
