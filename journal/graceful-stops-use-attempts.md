@@ -15,8 +15,14 @@ replica stays until the holders of its grants say that they have left, if the sh
 replicas. A first version waited only until the grant was gone, and exited before it had acknowledged the store.
 
 **Cost.** A stop of every node, or of one of two, takes as long as the executions that are running. A node adds up to 40 bytes
-to the map's messages. Releases up to 0.5.0 ignore the entries. An exit while no controller answers is not recorded, and its
-replicas do not wait beyond their own 5 s.
+to the map's messages. Releases up to 0.5.0 ignore the entries. While no controller answers, replicas do not wait
+beyond their own 5 s.
+
+**Exits without a controller** were not recorded at first. The node now syncs its generation to its disk before it exits, and its next
+registration reports it in an appended field. Until the node returns, replicas that have missed a withdrawal
+cannot tell the exit from a crash, so a rerun is a second attempt. A node with a full disk stores nothing, and one that returns on another host before its
+eviction is not believed. Test:
+`lost_withdrawal_of_a_holder_that_has_left_without_controllers_uses_no_attempt`.
 
 **Tests.** `crates/nearfield-replication/tests/cluster/graceful_stops.rs`, whose first two tests fail without the fix, and the
 model's `lost_withdrawals_of_a_holder_that_leaves`.

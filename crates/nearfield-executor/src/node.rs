@@ -6,7 +6,8 @@ use std::time::Duration;
 use nearfield_membership::function::FunctionConfig;
 use nearfield_membership::{Agent, AgentAction, AgentConfig, ControlMessage, VersionProposal};
 use nearfield_replication::{
-    Engine, OpenError, Storage, TimeBounds, is_salvaged, read_disk_label, read_stored_map,
+    Engine, OpenError, Storage, TimeBounds, is_salvaged, read_disk_label, read_left_generation,
+    read_stored_map,
 };
 use nearfield_wire::{
     Capabilities, Channel, Endpoint, FaceId, Outbox, Packet, Peer, Role, Sha256Digest, Time,
@@ -55,6 +56,7 @@ impl<S: Storage> ComputeNode<S> {
             launch: config.launch,
             dead_host_locks: config.dead_host_locks.clone(),
             is_salvaged: disk_label.is_none() && is_salvaged(&storage)?,
+            left_generation: read_left_generation(&storage).map_err(convert_open_error)?,
             disk_label,
             stored_map: read_stored_map(&storage).map_err(convert_open_error)?,
         };
@@ -448,6 +450,7 @@ impl<S: Storage> Endpoint for ComputeNode<S> {
             if self.has_moved_shards
                 && executor.may_exit()
                 && !executor.engine.has_dependent_holder()
+                && executor.engine.prepare_leave(now)
             {
                 self.agent.leave();
             }

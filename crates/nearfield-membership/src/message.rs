@@ -32,6 +32,10 @@ pub struct Registration {
     /// The disk has no label, but the outcomes of a corrupt store. Releases up to 0.5.0 omit this.
     #[serde(deserialize_with = "deserialize_appended_field")]
     pub is_salvaged: bool,
+    /// The disk's last incarnation, if it has exited after a drain. No controller may have heard of
+    /// that. Releases up to 0.5.0 omit this.
+    #[serde(deserialize_with = "deserialize_appended_field")]
+    pub left_generation: Option<u32>,
 }
 
 impl Registration {

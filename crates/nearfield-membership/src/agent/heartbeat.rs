@@ -76,6 +76,7 @@ impl Agent {
                 .as_ref()
                 .map(|map| map.get_position()),
             is_salvaged: self.config.is_salvaged,
+            left_generation: self.config.left_generation,
         })));
     }
 

@@ -27,6 +27,8 @@ pub struct AgentConfig {
     pub disk_label: Option<DiskLabel>,
     /// The disk has no label, but the outcomes of a corrupt store.
     pub is_salvaged: bool,
+    /// The disk's last incarnation, if it has stored that it exits after a drain.
+    pub left_generation: Option<u32>,
     /// The last map that the node stored. The driver stores each one before it acts on it.
     pub stored_map: Option<Arc<ClusterMap>>,
 }

@@ -179,6 +179,12 @@ pub(super) fn add_incarnation(registration: &Registration, draft: &mut Draft) {
     node.zone.clone_from(&descriptor.zone);
     node.address.clone_from(&descriptor.address);
     node.disk_generations = disk_generations;
+    if let Some(generation) = registration.left_generation
+        && !node.has_left(generation)
+        && (node.records.iter()).all(|record| record.incarnation.generation != generation)
+    {
+        node.record_leave(generation);
+    }
     // A rebuilt map lacks the generations of a node whose join no reporting node had seen.
     let label_generations = disk_label.iter().flat_map(|label| &label.generations);
     node.generation = label_generations

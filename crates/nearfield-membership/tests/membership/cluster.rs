@@ -112,6 +112,7 @@ impl Cluster {
             dead_host_locks: Vec::new(),
             disk_label: None,
             is_salvaged: false,
+            left_generation: None,
             stored_map: None,
         };
         let agent = Agent::new(config.clone(), self.now);

@@ -612,6 +612,7 @@ fn a_leader_without_a_recent_quorum_advises_no_recovery() {
             ..map.get_position()
         }),
         is_salvaged: false,
+        left_generation: None,
     };
     let message = ControlMessage::Register(registration.into());
     cluster

@@ -22,6 +22,7 @@ fn a_delayed_registration_does_not_kill_its_successor() {
         disk_label,
         map_position: None,
         is_salvaged: false,
+        left_generation: None,
     });
     cluster
         .controller
@@ -167,6 +168,7 @@ fn a_registration_without_the_appended_flag_decodes() {
             disk_label: None,
             map_position: None,
             is_salvaged,
+            left_generation: None,
         }))
     };
     let mut frame = Vec::new();
@@ -177,6 +179,10 @@ fn a_registration_without_the_appended_flag_decodes() {
     assert_eq!(decode_message(payload), Ok(create_message(true)));
     assert_eq!(
         decode_message(&payload[..payload.len() - 1]),
+        Ok(create_message(true))
+    );
+    assert_eq!(
+        decode_message(&payload[..payload.len() - 2]),
         Ok(create_message(false))
     );
 }

@@ -3,7 +3,7 @@
 use nearfield_membership::{ClusterId, ClusterMap, DiskLabel, Incarnation, NodeId};
 use serde::{Deserialize, Serialize};
 
-use super::{Database, MetadataTag, RecentWrites, read_value};
+use super::{Database, MetadataTag, RecentWrites, StorageResult, read_value};
 use crate::listing::LogPosition;
 use crate::{Storage, StorageError, SyncId, Table};
 
@@ -11,6 +11,7 @@ use crate::{Storage, StorageError, SyncId, Table};
 const FORMAT_VERSION: u32 = 2;
 const FORMAT_VERSION_KEY: [u8; 1] = [MetadataTag::FormatVersion as u8];
 const HEADER_KEY: [u8; 1] = [MetadataTag::DiskHeader as u8];
+const LEFT_GENERATION_KEY: [u8; 1] = [MetadataTag::LeftGeneration as u8];
 /// The number of latest incarnations that a disk remembers.
 const MAX_LINEAGE_LENGTH: usize = 1024;
 
@@ -54,6 +55,16 @@ pub fn read_disk_label(storage: &impl Storage) -> Result<Option<DiskLabel>, Open
             .map(|start| start.generation)
             .collect(),
     }))
+}
+
+/// Returns the generation of the disk's last incarnation, if that has exited after a drain.
+pub fn read_left_generation(storage: &impl Storage) -> Result<Option<u32>, OpenError> {
+    let last = read_header(storage)?.and_then(|header| header.lineage.last().copied());
+    let left_generation = read_value(storage, Table::Metadata, &LEFT_GENERATION_KEY)?;
+    Ok(
+        left_generation
+            .filter(|generation| last.is_some_and(|last| last.generation == *generation)),
+    )
 }
 
 fn read_header(storage: &impl Storage) -> Result<Option<DiskHeader>, OpenError> {
@@ -120,6 +131,12 @@ impl<S: Storage> Database<S> {
         database.delete_unreferenced_bodies()?;
 
         Ok(database)
+    }
+
+    /// Returns the sync after which [`read_left_generation`] finds `generation`.
+    pub fn write_left_generation(&mut self, generation: u32) -> StorageResult<SyncId> {
+        self.write(Table::Metadata, &LEFT_GENERATION_KEY, &generation)?;
+        Ok(self.schedule_sync())
     }
 }
 

@@ -13,7 +13,7 @@ mod stored_map;
 use std::ops::ControlFlow;
 
 use identity::DiskHeader;
-pub use identity::{OpenError, read_disk_label};
+pub use identity::{OpenError, read_disk_label, read_left_generation};
 pub(crate) use outcomes::{get_first_key, get_next_key};
 use recent_writes::RecentWrites;
 pub use salvage::{is_salvaged, repair_salvaged_outcomes};
@@ -45,6 +45,8 @@ pub(crate) enum MetadataTag {
     Sweep = 7,
     /// Present if this store replaces a corrupt one.
     Salvaged = 17,
+    /// The latest incarnation that has exited after a drain, as its generation.
+    LeftGeneration = 23,
     /// Followed by an outcome kind and a version's digest: the latest outcomes that have expired.
     Expirations = 12,
     /// A Unix second up to which the disk has applied expiries.

@@ -9,11 +9,13 @@ use nearfield_wire::{Key, Shard, Time};
 
 use super::Engine;
 use crate::message::{ClaimMessage, Message};
-use crate::{Ballot, Storage};
+use crate::{Ballot, Storage, SyncId};
 
 /// How long one of a shard's two replicas waits for the other's claims, unless that one drains too.
 /// It covers short executions, and SIGTERMs that are sent one after the other.
 const SERVING_HOLDER_TIMEOUT: Duration = Duration::from_secs(5);
+
+const LEAVE_FLUSH_DELAY: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub(super) struct Departure {
@@ -25,6 +27,8 @@ pub(super) struct Departure {
     serving_holder_deadline: Time,
     /// The map shows these as active until their claims have ended.
     pub draining_holders: BTreeSet<Incarnation>,
+    /// The sync of the record that this incarnation exits without a claim.
+    leave_sync: Option<SyncId>,
 }
 
 impl<S: Storage> Engine<S> {
@@ -50,6 +54,26 @@ impl<S: Storage> Engine<S> {
                 && !(operation.is_stored_on(topology.local)
                     && self.find_sole_peer(key).is_some_and(has_left))
         })
+    }
+
+    /// Stores that this incarnation exits without a claim, and returns whether it may. If no controller
+    /// hears of the exit, the next registration reports it, so that lost withdrawals use no attempt.
+    pub fn prepare_leave(&mut self, now: Time) -> bool {
+        let local = self.shared.topology.local;
+        if self.departure.leave_sync.is_none() && !self.acceptor.replica.database.is_full() {
+            self.process_input(now, |engine| {
+                let sync =
+                    (engine.acceptor.replica.database).write_left_generation(local.generation)?;
+                (engine.departure.leave_sync, engine.awaited_sync) = (Some(sync), sync);
+                // The next batch flushes the record.
+                engine.shared.wakeup.schedule(now + LEAVE_FLUSH_DELAY);
+                Ok(())
+            });
+        }
+        // A node that a controller has just drained waits 5 s for its answer, which covers the sync.
+        self.is_drained(local)
+            || self.has_overdue_sync()
+            || (self.departure.leave_sync).is_none_or(|sync| self.is_synced(sync))
     }
 
     /// Returns whether another node still holds a claim from before the end of this node's drain,

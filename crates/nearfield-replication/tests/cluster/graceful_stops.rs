@@ -53,6 +53,40 @@ fn lost_withdrawals_of_holders_that_have_left_use_no_attempt() {
 }
 
 #[test]
+fn lost_withdrawal_of_a_holder_that_has_left_without_controllers_uses_no_attempt() {
+    let mut cluster = Cluster::start(4);
+    let (key, executor) = (compute_key(1), cluster.find_non_replica(1));
+    for _ in 0..3 {
+        cluster.start_execution(executor, 1, 600);
+        let granted = Event::Granted { key, attempt: 1 };
+        assert_eq!(cluster.events[&(executor, 1)], [granted]);
+        cluster.run_for_millis(100);
+        cluster.is_controller_down = true;
+        for node in cluster.get_replicas(1) {
+            cluster.kill_node(node);
+        }
+        let (now, process) = (cluster.now, cluster.nodes[executor].process.as_mut());
+        process.unwrap().executions.clear();
+        cluster.get_engine(executor).cancel_operation(now, key);
+        cluster.history.record_cancellation(1);
+        stop_nodes(&mut cluster, &[executor]);
+        cluster.cut_power(executor, 0);
+        cluster.is_controller_down = false;
+        (0..4).for_each(|node| cluster.start_node(node));
+        cluster.wait_until_replicated();
+    }
+    // An earlier exit says nothing about a crash.
+    cluster.restart_node(executor);
+    cluster.wait_until_replicated();
+    cluster.start_execution(executor, 1, 600);
+    cluster.restart_node(executor);
+    cluster.wait_until_replicated();
+    cluster.start_execution(executor, 1, 600);
+    let granted = Event::Granted { key, attempt: 2 };
+    assert_eq!(cluster.events[&(executor, 1)], [granted]);
+}
+
+#[test]
 fn stop_of_every_node_saves_the_outcome_of_a_running_execution() {
     for (node_count, is_replica) in [(2, true), (3, true), (6, true), (6, false)] {
         let mut cluster = Cluster::start(node_count);

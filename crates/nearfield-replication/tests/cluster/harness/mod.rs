@@ -13,7 +13,7 @@ use nearfield_membership::{
 };
 use nearfield_replication::{
     Engine, Event, FailureReason, MemoryStorage, Outcome, Settings, read_disk_label,
-    read_stored_map,
+    read_left_generation, read_stored_map,
 };
 use nearfield_wire::Time;
 use nearfield_wire::harness::{Network, VirtualClock};
@@ -139,6 +139,7 @@ impl Cluster {
             dead_host_locks: Vec::new(),
             disk_label: read_disk_label(&node.disk).unwrap(),
             is_salvaged: false,
+            left_generation: read_left_generation(&node.disk).unwrap(),
             stored_map: read_stored_map(&node.disk).unwrap(),
         };
         let mut agent = Agent::new(config, self.now);

@@ -241,7 +241,8 @@ impl Cluster {
         }
         if !engine.has_unfinished_claims()
             && !engine.has_dependent_holder()
-            && std::mem::take(&mut process.is_drained)
+            && process.is_drained
+            && engine.prepare_leave(now)
         {
             process.agent.leave();
         }
