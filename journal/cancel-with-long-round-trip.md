@@ -12,3 +12,6 @@ connection whenever a probe between calls took 1 s, whatever the link's round tr
 **A regression,** found by a developer (a model) with `job-faults` seeds 2704 and 3860: the confirmation restarted the cancel's
 timer on any link, so the notice of a lost reply came late. Reporting it as progress made the routers' notices early instead, in 12
 of 15,000 seeds. It now restarts the timer only on a link whose round trip may be 1 s or more.
+
+**A gap in that,** found by an independent tester (a model): over TLS at a round trip of 0.78 s, `nearfield cancel` always failed, since a new
+connection's handshakes count too. The limit is now 400 ms. `cancellation_waits_for_its_reply_after_three_round_trips_of_800_ms` shows it.

@@ -12,8 +12,11 @@ pub(super) const MAX_URGENT_BYTES: usize = 8 << 10;
 /// A connection that stays silent this long is closed and dialed again, because TCP's
 /// retransmission back-off would notice a healed partition much later.
 const REDIAL_TIMEOUT: Duration = Duration::from_secs(5);
-/// Two round trips of this length leave the cluster only a third of the progress timeout.
-pub(super) const LONG_ROUND_TRIP: Duration = Duration::from_secs(1);
+/// A cancel on a new connection takes five round trips. At this length they leave the cluster only a
+/// third of the progress timeout.
+const LONG_ROUND_TRIP: Duration = Duration::from_millis(400);
+/// An earlier query for a cancel's confirmation leaves time for the reply.
+pub(super) const LATE_CONFIRMATION_DELAY: Duration = Duration::from_secs(1);
 /// A round trip is slow if it exceeds twice that to another edge router by this much.
 const MIN_ROUND_TRIP_GAIN: Duration = Duration::from_millis(20);
 /// What a slow probe adds to [`Connection::slowness`]. A prompt one subtracts 1.

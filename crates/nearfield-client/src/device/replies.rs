@@ -14,7 +14,7 @@ use nearfield_wire::{
 };
 
 use super::call::{Call, Download, NOTICE_MARGIN};
-use super::connection::{Connection, LONG_ROUND_TRIP};
+use super::connection::{Connection, LATE_CONFIRMATION_DELAY};
 use super::{Device, Event, ReplyOrigin, send_withdrawal};
 use crate::{CallResult, Progress, RequestStatus, VersionedStatus};
 
@@ -255,7 +255,7 @@ impl Device {
                     call.pending_edges &= 1 << source.edge;
                     // The reply takes a second round trip. On a faster link both fit the timeout.
                     if call.request.method == Method::Cancel
-                        && now - call.started_at >= LONG_ROUND_TRIP
+                        && now - call.started_at >= LATE_CONFIRMATION_DELAY
                         && open.may_have_long_round_trip()
                     {
                         call.last_progress = now;

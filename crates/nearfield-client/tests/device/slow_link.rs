@@ -157,6 +157,25 @@ fn cancellation_waits_for_two_round_trips_of_two_seconds() {
 }
 
 #[test]
+fn cancellation_waits_for_its_reply_after_three_round_trips_of_800_ms() {
+    let (mut harness, face) = Harness::start();
+    harness.submit(
+        1,
+        build_request().with_method(nearfield_wire::Method::Cancel),
+    );
+    harness.advance_with_delays(&[(face, 800)], 1_000);
+    // The handshakes of a new connection delay the query as much.
+    while harness.now.as_millis() < 2_000 || !harness.probe_replies.is_empty() {
+        harness.advance_with_delays(&[(face, 800)], harness.now.as_millis() + 1);
+    }
+    let confirmed_at_ms = harness.now.as_millis();
+    assert!(confirmed_at_ms < 3_000);
+    harness.send_message(face, LinkMessage::CheckWaiter(1));
+    harness.advance_with_delays(&[(face, 800)], confirmed_at_ms + 1_500);
+    assert_eq!(harness.take_reply(), None);
+}
+
+#[test]
 fn confirmation_on_a_fast_link_does_not_delay_the_failure_of_a_cancellation() {
     let (mut harness, face) = Harness::start();
     harness.submit(
