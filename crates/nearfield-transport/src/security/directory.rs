@@ -15,6 +15,7 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 
 use crate::create_durable_directory;
+use crate::security::node_certificate::BACKDATING;
 use crate::security::tokens::get_unix_us;
 use crate::security::{
     Access, Grant, NodeCertificate, NodeTls, RevocationList, RevokedNodes, Rights, SecurityError,
@@ -156,6 +157,9 @@ impl CredentialsDirectory {
                 let issued_unix_us = get_unix_us()
                     .max(revoked_unix_us.saturating_add(1_000_000))
                     .max(previous.map_or(0, |certificate| certificate.issued_unix_us));
+                if issued_unix_us > get_unix_us() + BACKDATING.as_micros() as u64 {
+                    return Err(SecurityError::FutureCertificate(node.name.clone()));
+                }
                 let issued = Duration::from_secs(issued_unix_us / 1_000_000);
                 let mut content =
                     certificates::create_node_certificate(node, &issuer, UNIX_EPOCH + issued)?;

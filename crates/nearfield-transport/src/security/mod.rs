@@ -66,6 +66,11 @@ pub enum SecurityError {
     Revoked(String),
     #[error("only an administrator or a monitor can have a certificate")]
     DeviceCertificate,
+    #[error(
+        "a new certificate of {0} would not be valid yet, because its last certificate or revocation is dated over 30 days \
+         ahead of this host's clock; correct the clock, or if it is correct, delete nodes/{0}.pem, or give a revoked node a new name"
+    )]
+    FutureCertificate(String),
     #[error("the token of {0:?} has expired")]
     Expired(String),
     #[error("{} does not exist; run `nearfield credentials create` where the authority's key is, and copy it from there", .0.display())]

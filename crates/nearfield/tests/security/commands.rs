@@ -3,7 +3,7 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
 use nearfield_transport::security::CredentialsDirectory;
@@ -144,5 +144,22 @@ fn a_file_of_tokens_loses_no_name() -> Result<()> {
     fs::write(get_path("names.csv"), lines.replace('\n', "\r"))?;
     run_command(&directory, issue)?;
     assert_eq!(fs::read_to_string(get_path("new.csv"))?.lines().count(), 3);
+    Ok(())
+}
+
+#[test]
+fn renewal_refuses_to_date_a_certificate_beyond_its_backdating() -> Result<()> {
+    let directory = write_cluster_file(CREDENTIALS_KEY, "")?;
+    run_command(&directory, "credentials create")?;
+    let path = directory.path().join("credentials/authority.pem");
+    // A revocation by a clock that was a year ahead has the same effect as such a renewal.
+    let future_time = SystemTime::UNIX_EPOCH.elapsed()? + Duration::from_hours(365 * 24);
+    let line = format!("Revoked node: router {}\n", future_time.as_micros());
+    fs::write(&path, fs::read_to_string(&path)? + &line)?;
+    let error = run_command(&directory, "credentials create --renew").unwrap_err();
+    assert!(
+        error.to_string().contains("would not be valid yet"),
+        "{error}"
+    );
     Ok(())
 }
