@@ -1,10 +1,12 @@
 //! Planned changes, which fail no request and rerun nothing.
 
+use std::fs;
 use std::time::Duration;
 
 use anyhow::Result;
+use nearfield_membership::NodeState;
 use nearfield_testkit::local::AddedRole;
-use nearfield_testkit::local::FaultAction::{Restart, RestartEmpty};
+use nearfield_testkit::local::FaultAction::{Kill, Pause, Restart, RestartEmpty};
 
 use crate::load::{run_during_plan, run_under_load};
 use crate::support::*;
@@ -143,4 +145,31 @@ fn a_cluster_shrinks_to_two_nodes_and_grows_again() -> Result<()> {
         wait_until_replicated(&cluster)
     })?;
     history.check_no_failures(&cluster)
+}
+
+#[test]
+fn removal_reports_a_node_that_the_controllers_have_forgotten() -> Result<()> {
+    let cluster = start_cluster(&["--compute-nodes", "3"])?;
+    let (config, controllers) = (
+        cluster.load_config()?,
+        ["controller-0", "controller-1", "controller-2"],
+    );
+    let paths = controllers.map(|name| config.get_node_directory(name).join("raft-state"));
+    apply_faults(&cluster, Kill, &controllers)?;
+    let old_states = paths.iter().map(fs::read).collect::<Result<Vec<_>, _>>()?;
+    apply_faults(&cluster, Restart, &controllers)?;
+    let name = cluster.add_node(AddedRole::Compute, None)?.name;
+    cluster.wait_until_ready(&name)?;
+    // The removal of a paused node waits for its lease.
+    cluster.apply_fault(Pause, &name)?;
+    std::thread::scope(|scope| {
+        scope.spawn(|| assert_command_fails(&cluster, &["node", "remove", &name], "error: "));
+        wait_for_map(&cluster, "the removal has started", |map| {
+            map.find_node(&name)
+                .is_some_and(|node| node.state == NodeState::Removed)
+        })?;
+        apply_faults(&cluster, Kill, &controllers)?;
+        (paths.iter().zip(old_states)).try_for_each(|(path, state)| fs::write(path, state))?;
+        apply_faults(&cluster, Restart, &controllers)
+    })
 }

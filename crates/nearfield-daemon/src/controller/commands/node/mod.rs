@@ -14,8 +14,9 @@ impl ControllerClient {
     pub async fn drain_node(&self, name: &str) -> anyhow::Result<usize> {
         let map = self.read_map().await?;
         let incarnation = find_node(&map, name)?.get_latest_incarnation();
-        let has_stopped_serving =
-            |map: &ClusterMap| !map.is_live(incarnation) || !map[incarnation.node].is_active();
+        let has_stopped_serving = |map: &ClusterMap| {
+            !map.is_live(incarnation) || !find_node(map, name).is_ok_and(Node::is_active)
+        };
         self.commit_operation(
             &Operation::Drain {
                 node: name.to_owned(),
@@ -25,7 +26,7 @@ impl ControllerClient {
         .await?;
         loop {
             let map = self.read_map().await?;
-            let node = &map[incarnation.node];
+            let node = find_node(&map, name)?;
             ensure!(
                 node.generation == incarnation.generation,
                 "{name} restarted during the drain and is serving again"
@@ -82,14 +83,16 @@ impl ControllerClient {
         let operation = Operation::AcceptDisk {
             node: name.to_owned(),
         };
-        self.commit_operation(&operation, |map| !map[node.id].has_absent_generations())
-            .await
+        self.commit_operation(&operation, |map| {
+            find_node(map, name).is_ok_and(|node| !node.has_absent_generations())
+        })
+        .await
     }
 
     /// Removes the node `name` and waits until it is dead, and without `force` also until nothing
     /// depends on it. Returns the number of its shards that have yet to move.
     pub async fn remove_node(&self, name: &str, force: bool) -> anyhow::Result<usize> {
-        let id = find_node(&self.read_map().await?, name)?.id;
+        find_node(&self.read_map().await?, name)?;
         let state = if force {
             NodeState::ForceRemoved
         } else {
@@ -100,12 +103,12 @@ impl ControllerClient {
                 node: name.to_owned(),
                 force,
             },
-            |map| map[id].state >= state,
+            |map| map.find_node(name).is_none_or(|node| node.state >= state),
         )
         .await?;
         loop {
             let map = self.read_map().await?;
-            let node = &map[id];
+            let node = find_node(&map, name)?;
             if node.records.is_empty() {
                 let dependent_count = count_dependent_shards(&map, node);
                 if force {
@@ -117,9 +120,9 @@ impl ControllerClient {
                 let blocked_count = map.count_shards(|copyset| {
                     let lacks_quorum =
                         map.count_live_members(copyset) < nearfield_membership::QUORUM;
-                    copyset.depends_on(id)
+                    copyset.depends_on(node.id)
                         && copyset.next.is_none()
-                        && (lacks_quorum || copyset.missing_disks.contains(&id))
+                        && (lacks_quorum || copyset.missing_disks.contains(&node.id))
                 });
                 ensure!(
                     blocked_count < dependent_count,
