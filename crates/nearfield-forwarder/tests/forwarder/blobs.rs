@@ -276,7 +276,7 @@ fn device_that_stalled_on_one_blob_is_asked_last_for_the_next() {
 
 /// Sends one call from a device at each of `edges`. Only the fourth probes, once per second, and
 /// serves the blob.
-fn assert_prompt_takeover(mut network: Network, zone: &Zone, edges: [NodeId; 5]) {
+fn assert_prompt_takeover(mut network: Network, zone: &Zone, edges: [NodeId; 5], max_ms: u128) {
     let blob = create_content(1000);
     let mut devices = Vec::new();
     for (index, edge) in edges.into_iter().enumerate() {
@@ -292,7 +292,7 @@ fn assert_prompt_takeover(mut network: Network, zone: &Zone, edges: [NodeId; 5])
         if elapsed_ms % 1000 == 500 {
             LinkMessage::Probe(0).send(face, &mut network.out);
         }
-        assert!(elapsed_ms < 2_500, "the healthy device was not asked");
+        assert!(elapsed_ms < max_ms, "the healthy device was not asked");
         network.serve_content(devices[3], Some(&blob));
     });
     assert!(result == Ok(blob));
@@ -301,7 +301,7 @@ fn assert_prompt_takeover(mut network: Network, zone: &Zone, edges: [NodeId; 5])
 #[test]
 fn device_that_has_probed_during_a_stall_is_asked_before_silent_ones() {
     let (network, zone) = create_zone(2, 1);
-    assert_prompt_takeover(network, &zone, [zone.edges[0]; 5]);
+    assert_prompt_takeover(network, &zone, [zone.edges[0]; 5], 1_500);
 }
 
 #[test]
@@ -311,7 +311,7 @@ fn upload_skips_three_edge_routers_whose_devices_are_silent() {
         let peer = Peer::new_node(format!("edge-{index}"), Role::Edge, "quay");
         network.add_peer(peer, &zone.routers)
     });
-    assert_prompt_takeover(network, &zone, edges);
+    assert_prompt_takeover(network, &zone, edges, 2_500);
 }
 
 #[test]
