@@ -58,6 +58,12 @@ fn overload_keeps_goodput_and_fairness() {
     }
 }
 
+/// In this seed, a closed link ends one entry, whose waiter joins another entry of the same link.
+#[test]
+fn a_router_survives_a_closed_link_during_a_change_of_version() {
+    assert_eq!(run_suite_seed(Suite::Versions, 956, false).failure, None);
+}
+
 /// A known issue, in about 3 of 100 seeds. The test searches, since any protocol change redraws them.
 #[test]
 #[should_panic(expected = "a caller within its share has a p99 of")]

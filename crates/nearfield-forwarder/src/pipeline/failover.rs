@@ -33,8 +33,10 @@ impl<O: Observer> Forwarder<O> {
     pub(super) fn remove_next_hop(&mut self, now: Time, hop: HopIndex, out: &mut impl Outbox) {
         self.fib.remove_hop(hop);
         self.route_changes.record_change(now);
-        for id in self.pit.list_entries(Some(hop)).into_iter().rev() {
-            self.pit.set_hop(id, None);
+        let ids = self.pit.list_entries(Some(hop));
+        // The waiters of one entry can join another, which must no longer name `hop` by then.
+        ids.iter().rev().for_each(|id| self.pit.set_hop(*id, None));
+        for id in ids.into_iter().rev() {
             self.reroute_entry(now, id, Cause::NoNextHop, out);
         }
     }
