@@ -146,7 +146,7 @@ impl ControllerClient {
                 {
                     // Releases up to 0.5.0 keep no order.
                     Err(AdminError::Refused { failure, .. })
-                        if failure.code == ErrorCode::NotFound =>
+                        if failure.code == ErrorCode::UnknownFunction =>
                     {
                         Ok(None)
                     }
@@ -253,5 +253,51 @@ fn downgrade_operation(operation: Operation, capabilities: Capabilities) -> Oper
             map_version,
         },
         operation => operation,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_activation_proceeds_without_an_order_under_a_leader_of_0_5_0() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        // The reply of release 0.5.0 to a path that it lacks.
+        let failure =
+            nearfield_wire::Failure::new(ErrorCode::UnknownFunction, "this node does not serve it");
+        let body = String::from_utf8(failure.to_json()).unwrap();
+        let reply = format!(
+            "HTTP/1.1 404 Not Found\r\nContent-Length: {}\r\n\r\n{body}",
+            body.len()
+        );
+        std::thread::spawn(move || {
+            for mut stream in listener.incoming().flatten() {
+                _ = BufReader::new(&stream).skip_until(b'}');
+                _ = stream.write_all(reply.as_bytes());
+            }
+        });
+        let config = format!(
+            "[[node]]\nname = 'controller-0'\nrole = 'controller'\nzone = 'quay'\n\
+             ndn_address = '{address}'\nhttp_address = '{address}'"
+        );
+        let client = ControllerClient::new(toml::from_str(&config).unwrap()).unwrap();
+        let request = ActivationRequest {
+            function: "/f".into(),
+            version: "1".into(),
+            share_ppm: 1,
+            is_start: true,
+        };
+        let tasks = tokio::task::LocalSet::new();
+        assert!(
+            !tasks
+                .run_until(client.order_activation(&request))
+                .await
+                .unwrap()
+        );
     }
 }
