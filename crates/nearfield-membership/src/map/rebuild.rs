@@ -155,6 +155,17 @@ pub(crate) fn merge_trivial_fork(
     })
 }
 
+impl ClusterMap {
+    /// Returns whether a recovery may have merged a fork that had reached `version`. Those of releases up to
+    /// 0.5.0 have left no record, and any version before them counts.
+    pub fn may_have_merged_fork_since(&self, version: u64) -> bool {
+        let first_lineage =
+            (self.recovery_bases.first()).map_or(&self.lineage, |(_, lineage)| lineage);
+        version < first_lineage.get_first_version()
+            || (self.merged_forks.iter()).any(|(fork_version, _)| *fork_version >= version)
+    }
+}
+
 /// Returns whether `base` lacks the changes that `fork` made in its `version`.
 fn is_forked_version(base: &ClusterMap, fork: &ClusterMap, version: u64) -> bool {
     let earlier_branch = (fork.recovery_bases.iter())

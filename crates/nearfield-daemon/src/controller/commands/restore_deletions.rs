@@ -124,6 +124,40 @@ mod tests {
         }
     }
 
+    /// Returns what `restore` commits for a deletion that a node has missed, after a recovery from version 50
+    /// that has merged forks with `fork_versions`.
+    fn restore_after_recovery(fork_versions: &[u64]) -> Vec<Selector> {
+        let record = DatedDeletion {
+            has_offline_node: true,
+            ..create_record(100, false)
+        };
+        let mut map = json!(create_map(1000, std::slice::from_ref(&record.deletion)));
+        map["recovery_bases"] = json!([[50, [[0, 1]]]]);
+        map["merged_forks"] = (fork_versions.iter())
+            .map(|version| json!([version, [[0, 2]]]))
+            .collect();
+        select_missing_deletions(vec![&record], &serde_json::from_value(map).unwrap())
+    }
+
+    #[test]
+    fn a_deletion_is_repeated_only_if_a_merged_fork_has_reached_its_number() {
+        for (fork_versions, expected_count) in [(&[][..], 0), (&[4], 0), (&[4, 5], 1)] {
+            assert_eq!(restore_after_recovery(fork_versions).len(), expected_count);
+        }
+    }
+
+    mod known_issues {
+        #[test]
+        #[should_panic(expected = "it selects the rest of the original's second")]
+        fn a_repeated_deletion_spares_every_result_that_was_saved_after_the_original() {
+            let selectors = super::restore_after_recovery(&[5]);
+            assert!(
+                (selectors.iter()).all(|selector| selector.saved_before <= Some(100)),
+                "it selects the rest of the original's second"
+            );
+        }
+    }
+
     #[test]
     fn a_restored_deletion_is_repeated_if_a_recovery_has_not_renumbered_it() {
         let record = create_record(100, false);

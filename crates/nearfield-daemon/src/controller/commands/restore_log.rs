@@ -64,7 +64,7 @@ impl DatedDeletion {
     }
 
     /// Returns whether `map` has the deletion itself, or one with a time bound that covers it. An
-    /// entry spares a fork's outcomes if its number precedes the map's last recovery.
+    /// entry spares a fork's outcomes if its number precedes the recovery that has merged the fork.
     pub fn is_in_map(&self, map: &ClusterMap) -> bool {
         let selector = self.get_bounded_selector();
         map.get_deletions().iter().any(|entry| {
@@ -72,7 +72,9 @@ impl DatedDeletion {
             match entry.selector.saved_before {
                 Some(_) => follows_recovery && entry.selector.covers(&selector),
                 None => {
-                    (follows_recovery || !self.has_offline_node)
+                    (follows_recovery
+                        || !self.has_offline_node
+                        || !map.may_have_merged_fork_since(entry.number))
                         && self.matches_entry(map.get_cluster_id(), entry)
                 }
             }
