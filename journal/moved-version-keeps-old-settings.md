@@ -8,6 +8,6 @@
 
 **Fix.** If the version is still published, the node stops taking its requests after 0.5 s, and `deploy` waits for that.
 
-**Cost.** A change of settings that replaces workers returns up to 0.5 s later. Requests that are queued on such a node move.
+**Cost.** A change of settings that replaces workers returns up to 0.5 s later. Requests that are queued on such a node [still run there](move-drops-queued-work.md).
 
 **Test.** `node_that_a_version_has_left_takes_no_request_after_the_deployment`.

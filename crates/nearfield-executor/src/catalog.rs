@@ -109,6 +109,20 @@ impl Catalog {
         self.served.contains(&index) && self.get_start_error(index).is_none()
     }
 
+    /// Returns whether the map publishes the code of entry `index` and its command can start, offered or not.
+    pub fn can_run_published_version(&self, index: usize) -> bool {
+        let Installed {
+            config,
+            digest,
+            start_error,
+            ..
+        } = &self.installed[index];
+        start_error.is_none()
+            && (self.functions.get(&config.name.to_string()))
+                .and_then(|function| function.find_published(&config.version))
+                .is_some_and(|pinned| pinned.digest == *digest)
+    }
+
     pub fn get_start_error(&self, index: usize) -> Option<&str> {
         self.installed[index].start_error.as_deref()
     }

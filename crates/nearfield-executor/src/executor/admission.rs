@@ -214,7 +214,7 @@ impl<S: Storage> Executor<S> {
         if !was_admitted && job.waiters.are_all_calls(Waiter::is_shed) {
             return self.refuse_job(now, key, work, Refusal::Shed.into(), needs_lookup, out);
         }
-        let index = match self.find_runnable_function(now, job.identity.as_ref()) {
+        let index = match self.find_function_for_work(now, key, work.as_deref()) {
             Ok(index) => index,
             Err(error) => {
                 let reply = self.describe_admission_error(job.identity.as_ref(), error);
@@ -320,6 +320,29 @@ impl<S: Storage> Executor<S> {
         }
         let error = self.find_refusal(now).map(AdmissionError::Refusal);
         error.map_or(Ok(function_index), Err)
+    }
+
+    /// Like `find_runnable_function`, but a node that a version has left still runs the `work` that it has
+    /// admitted. Another node could refuse that, and a detached request has no caller to repeat it. A submitted
+    /// job moves, since its holders find another node.
+    pub(super) fn find_function_for_work(
+        &self,
+        now: Time,
+        key: Key,
+        work: Option<&Work>,
+    ) -> Result<usize, AdmissionError> {
+        let identity = self.jobs.get_job(key).identity.as_ref();
+        match (self.find_runnable_function(now, identity), work) {
+            (Err(AdmissionError::NotInstalled), Some(work))
+                if work.ticket.is_some()
+                    && self.submissions.find_complete(key).is_none()
+                    && self.catalog.can_run_published_version(work.function_index) =>
+            {
+                let error = self.find_refusal(now).map(AdmissionError::Refusal);
+                error.map_or(Ok(work.function_index), Err)
+            }
+            (result, _) => result,
+        }
     }
 
     /// Returns why this node makes no claim at present, whatever its load.

@@ -43,7 +43,7 @@ impl<S: Storage> Executor<S> {
             return false;
         }
         let job = self.jobs.get_job(key);
-        let index = self.find_runnable_function(now, job.identity.as_ref()).ok();
+        let index = (self.find_function_for_work(now, key, job.phase.get_work())).ok();
         let Some(index) = index.filter(|_| index == job.phase.get_function_index()) else {
             // Its router then finds another node.
             self.readmit_job(now, key, out);

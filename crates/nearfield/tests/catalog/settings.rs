@@ -324,3 +324,45 @@ fn node_that_a_version_has_left_takes_no_request_after_the_deployment() -> Resul
     assert_eq!(reply.get_text(), "old");
     Ok(())
 }
+
+#[test]
+fn node_that_a_version_has_left_finishes_its_queued_requests() -> Result<()> {
+    let project = Project::new(&format_worker_keys(NODES[0]))?;
+    let script = std::fs::read_to_string(project.get_path("worker.sh"))?;
+    let hold_path = project.get_path("hold");
+    let answer = format!("while [ -e {hold_path:?} ]; do sleep 0.1; done; answer=$NEARFIELD_NODE");
+    project.write_file(
+        "worker.sh",
+        script.replace("read -r answer < model.txt", &answer),
+    )?;
+    let cluster = start_cluster(&[])?;
+    project.deploy(&cluster)?;
+    project.write_file("hold", "")?;
+    std::thread::scope(|scope| {
+        let cluster = &cluster;
+        let calls = ["{}", r#"{"n": 0}"#].map(|params| {
+            scope.spawn(move || cluster.call_with_deadline("edge-0", FUNCTION, params, TIMEOUT))
+        });
+        let deployment = wait_until("a request is queued", TIMEOUT, || {
+            let versions = get_functions(cluster, NODES[0])?.versions;
+            Ok(versions
+                .iter()
+                .any(|status| (status.running, status.queued) == (1, 1)))
+        })
+        .and_then(|()| project.write_declaration(&format_worker_keys(NODES[1])))
+        .and_then(|()| project.deploy(cluster));
+        std::fs::remove_file(&hold_path)?;
+        deployment?;
+        assert_answers(cluster, 1..2, "1", NODES[1]);
+        for call in calls {
+            assert_eq!(call.join().unwrap()?.get_text(), NODES[0]);
+        }
+        anyhow::Ok(())
+    })?;
+    wait_until("compute-0 has no installation", TIMEOUT, || {
+        Ok(get_functions(&cluster, NODES[0])?
+            .versions
+            .iter()
+            .all(|status| status.function != FUNCTION))
+    })
+}
