@@ -84,7 +84,15 @@ counted as age: with 25 forward steps a second, the audit saw 29 calls fail with
 | `TCP_INFO`'s time since the last data | Not built. It is monotonic, but near zero on a socket with a backlog that still receives. |
 
 I judged a step back and another forward between two reads too rare to handle, and the final audit hit it twice. A timestamp that precedes the
-socket's previous one now has no age. The gap remains if the socket was idle for longer than the step, and the second step falls between the arrival and its read.
+socket's previous one now has no age. A gap remained if the socket was idle for longer than the step, and the second step fell between the arrival and its read.
+
+A read that empties the socket now checks an age above 10 ms against `TCP_INFO`, which costs one system call. With timestamps that a preloaded library
+moved back by 5 s, 10 of 10 calls on idle connections had failed, and now none does. `steps_back_and_forward_do_not_age_input_on_an_idle_socket` was the
+expected failure. `TCP_INFO` cannot date a read that fills its buffer, so `steps_back_and_forward_do_not_age_input_that_fills_the_read_buffer` is one now.
+A `timerfd` with `TFD_TIMER_CANCEL_ON_SET` would report every step. It was not built, because only a step of the machine's own clock could test it.
+
+`input_keeps_its_arrival_time_when_more_follows` is the expected failure for requests that wait together. The kernel discards the earlier timestamp, so
+only a sender's clock in each request could restore it.
 
 ## The backlog after an outage
 

@@ -16,7 +16,7 @@ use tokio::net::{TcpStream, UnixStream};
 use super::connection_table::Entry;
 use super::last_arrival::LastArrival;
 use super::output::{OutputState, get_unacknowledged_bytes};
-use super::timestamp::{ClockSample, TimestampConverter};
+use super::timestamp::{ClockSample, TimestampConverter, limit_age};
 
 /// Room for one `SCM_TIMESTAMPNS` message.
 const CONTROL_BUFFER_BYTES: usize = 64;
@@ -73,11 +73,15 @@ impl Socket {
         let _ = SockRef::from(&self.stream).set_linger(Some(Duration::ZERO));
     }
 
-    fn record_arrival(&mut self, timestamp: Option<SystemTime>) {
+    /// `is_drained` means that the read has emptied the socket, so it includes the latest input.
+    pub(super) fn record_arrival(&mut self, timestamp: Option<SystemTime>, is_drained: bool) {
         let now = ClockSample::read_clocks();
-        let arrival = timestamp.map_or(now.time, |timestamp| {
+        let mut arrival = timestamp.map_or(now.time, |timestamp| {
             self.timestamps.compute_arrival(now, timestamp)
         });
+        if is_drained {
+            arrival = limit_age(self.stream.as_fd(), now.time, arrival);
+        }
         self.last_arrival.set_time(arrival);
     }
 }
@@ -144,7 +148,7 @@ impl AsyncRead for Socket {
                     }
                 }
                 _ => {
-                    self.record_arrival(timestamp);
+                    self.record_arrival(timestamp, output.remaining() > 0);
                     return Poll::Ready(Ok(()));
                 }
             }

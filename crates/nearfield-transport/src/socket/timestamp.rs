@@ -1,11 +1,16 @@
 //! Converts the kernel's receive timestamps, which are on the wall clock, to monotonic time.
 
 use std::mem::replace;
-use std::time::SystemTime;
+use std::os::fd::{AsRawFd, BorrowedFd};
+use std::time::{Duration, SystemTime};
 
 use nearfield_wire::Time;
+use nix::libc;
 
 use crate::read_clock;
+
+/// `TCP_INFO` counts in the kernel's ticks, which are at most this long.
+const MAX_KERNEL_TICK: Duration = Duration::from_millis(10);
 
 /// Both clocks at one instant.
 #[derive(Clone, Copy)]
@@ -58,11 +63,48 @@ impl TimestampConverter {
     }
 }
 
+/// Corrects the `arrival` of the latest input on `socket` if TCP's monotonic clock contradicts it. Steps
+/// of the wall clock that cancel each other between two reads show in no [`ClockSample`].
+pub(super) fn limit_age(socket: BorrowedFd, now: Time, arrival: Time) -> Time {
+    let age = now - arrival;
+    if age <= MAX_KERNEL_TICK {
+        return arrival;
+    }
+    match read_idle_time(socket) {
+        Some(idle_time) if age > idle_time + MAX_KERNEL_TICK => now - idle_time,
+        _ => arrival,
+    }
+}
+
+/// Returns the time since `socket` last received data.
+fn read_idle_time(socket: BorrowedFd) -> Option<Duration> {
+    // SAFETY: `tcp_info` consists of integers.
+    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    let mut size = size_of_val(&info) as libc::socklen_t;
+    // SAFETY: the kernel writes at most `size` bytes to `info`.
+    let status = unsafe {
+        libc::getsockopt(
+            socket.as_raw_fd(),
+            libc::IPPROTO_TCP,
+            libc::TCP_INFO,
+            (&raw mut info).cast(),
+            &raw mut size,
+        )
+    };
+    (status == 0).then(|| Duration::from_millis(info.tcpi_last_data_recv.into()))
+}
+
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
+    use std::ops::Range;
+
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::{TcpListener, TcpStream};
 
     use super::*;
+    use crate::socket::{Acceptor, DEVICE_TCP_SETTINGS, Socket};
+
+    const PAUSE: Duration = Duration::from_millis(400);
 
     fn create_sample(time_s: u64, offset_s: u64) -> ClockSample {
         ClockSample {
@@ -89,17 +131,76 @@ mod tests {
         }
     }
 
+    /// Sends one byte on a connection that has been idle for an hour, and reads it after `PAUSE`. Its
+    /// timestamp is earlier by `step`. Returns its arrival time, and the times before and after the write.
+    async fn receive_byte(step: Duration, is_drained: bool) -> (Time, Range<Time>) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut writer = TcpStream::connect(listener.local_addr().unwrap())
+            .await
+            .unwrap();
+        let mut reader = Socket::new(listener.accept().await.unwrap().0);
+        let start = ClockSample::read_clocks();
+        reader.timestamps.last_timestamp = start.wall_time - Duration::from_hours(1);
+        writer.write_u8(7).await.unwrap();
+        reader.stream.read_u8().await.unwrap();
+        let end = read_clock();
+        tokio::time::sleep(PAUSE).await;
+        reader.record_arrival(Some(start.wall_time - step), is_drained);
+        (reader.last_arrival.get_time(), start.time..end)
+    }
+
+    #[tokio::test]
+    async fn steps_back_and_forward_do_not_age_input_on_an_idle_socket() {
+        for step in [Duration::ZERO, Duration::from_secs(5)] {
+            let (arrival, write_times) = receive_byte(step, true).await;
+            assert!(
+                arrival > write_times.start - PAUSE / 2,
+                "the arrival time is too early"
+            );
+            assert!(
+                arrival < write_times.end + PAUSE / 2,
+                "the arrival time is too late"
+            );
+        }
+    }
+
     mod known_issues {
         use super::*;
 
-        #[test]
+        /// TCP merges the segments that wait in a socket, and keeps the latest timestamp.
+        #[tokio::test]
+        #[should_panic(expected = "the arrival time is too late")]
+        async fn input_keeps_its_arrival_time_when_more_follows() {
+            let listener =
+                Acceptor::bind("127.0.0.1:0".parse().unwrap(), DEVICE_TCP_SETTINGS).unwrap();
+            let mut writer = TcpStream::connect(listener.get_address().unwrap())
+                .await
+                .unwrap();
+            let (mut reader, _) = listener.accept_socket().await;
+            // The kernel starts its timestamps shortly after the first socket asks for them.
+            tokio::time::sleep(PAUSE).await;
+            writer.write_u8(1).await.unwrap();
+            let sent_at = read_clock();
+            tokio::time::sleep(PAUSE).await;
+            writer.write_u8(2).await.unwrap();
+            while reader.stream.peek(&mut [0; 2]).await.unwrap() < 2 {}
+            reader.read_u16().await.unwrap();
+            let arrival = reader.last_arrival.get_time();
+            assert!(
+                arrival < sent_at + PAUSE / 2,
+                "the arrival time is too late"
+            );
+        }
+
+        /// `TCP_INFO` does not date input that has more behind it.
+        #[tokio::test]
         #[should_panic(expected = "the arrival time is too early")]
-        fn steps_back_and_forward_do_not_age_input_on_an_idle_socket() {
-            let timestamp = create_sample(200, 970).wall_time;
-            let now = create_sample(200, 1000);
-            let arrival =
-                TimestampConverter::new(create_sample(100, 1000)).compute_arrival(now, timestamp);
-            assert_eq!(arrival, now.time, "the arrival time is too early");
+        async fn steps_back_and_forward_do_not_age_input_that_fills_the_read_buffer() {
+            let (arrival, write_times) = receive_byte(Duration::from_secs(5), false).await;
+            assert!(
+                arrival > write_times.start - PAUSE / 2,
+                "the arrival time is too early"
+            );
         }
     }
 }
