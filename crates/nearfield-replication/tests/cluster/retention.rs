@@ -509,3 +509,28 @@ fn longer_retention_keeps_every_live_result() {
     assert!((1..30).contains(&expected.len()));
     assert_eq!(list_live_requests(&mut cluster), expected);
 }
+
+mod known_issues {
+    use super::*;
+
+    /// `set_retention` commits what a leader of release 0.5.0 does: a longer retention, and no deletion.
+    #[test]
+    #[should_panic(expected = "the expired result has returned")]
+    fn old_disk_revives_no_result_that_expired_before_an_old_leader_lengthened_its_retention() {
+        let mut cluster = Cluster::start(3);
+        cluster.set_retention(SHORT_RETENTION);
+        cluster.expect_outcome(Call::Claim, 0, 0);
+        cluster.run_for_millis(500);
+        let old_disk = cluster.get_engine(0).get_storage().clone();
+        cluster.wait_until(10, |cluster| (0..3).all(|node| !has_copy(cluster, node)));
+        cluster.set_retention(None);
+        cluster.replace_disk(0, old_disk);
+        cluster.wait_until_replicated();
+        cluster.kill_node(1);
+        let event = cluster.run_call(Call::Lookup, 0, 0);
+        assert!(
+            !matches!(event, Event::Saved { .. }),
+            "the expired result has returned"
+        );
+    }
+}
