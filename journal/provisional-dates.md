@@ -32,8 +32,7 @@ too much if a lone clock was slow and its executor has restarted. `reported_age_
 
 `retention_counts_while_one_of_two_clocks_is_fast` is the expected failure.
 
-From reading, a slow clock can still end a result early if its executor and all its copies are down when another outcome causes a mark.
-That mark's lag omits the executor. No test shows it.
+**Later.** `time-mark-lags.md` gives each executor its own lag, and corrects a fast clock's dates.
 
 **Cost.** A header variant that is stripped for releases up to 0.5.0, a trailing heartbeat field, and a metadata key. Each period of
 open time in which an outcome is saved adds one entry to the map's deletions, and one sweep of every store. No mark is added while any

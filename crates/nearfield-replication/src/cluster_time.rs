@@ -96,6 +96,19 @@ impl<'a> ClockReadings<'a> {
         let hosts = self.hosts.values().cloned();
         TimeBounds::compute_median(hosts.filter_map(TimeBounds::compute_median).collect())
     }
+
+    /// Returns the latest time that the earlier of the two hosts in the middle can have. Of an odd number
+    /// of hosts, that is the end of [`Self::compute_bounds`].
+    pub(crate) fn compute_earlier_time(&self) -> Option<Duration> {
+        let hosts = self
+            .hosts
+            .values()
+            .cloned()
+            .filter_map(TimeBounds::compute_median);
+        let mut times = Vec::from_iter(hosts.map(|clock| clock.latest));
+        times.sort_unstable();
+        Some(times[times.len().checked_sub(1)? / 2])
+    }
 }
 
 #[cfg(test)]

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Ballot;
 use crate::ballot::HeldClaim;
-use crate::limits::{MAX_INLINE_BYTES, SEGMENT_BYTES};
+use crate::limits::{EXPIRY_MARGIN, MAX_INLINE_BYTES, SEGMENT_BYTES};
 use crate::rule::Rule;
 
 /// What an execution produced.
@@ -82,21 +82,45 @@ pub(crate) enum ProvisionalDate {
     UpperBound,
     /// This executor knew no second clock, so the date can also be too early.
     Unconfirmed(Incarnation),
+    /// Replaces `UpperBound` in new outcomes. The other clock was earlier by `difference_seconds`.
+    Disputed { difference_seconds: u32 },
+}
+
+impl ProvisionalDate {
+    /// Returns the latest Unix second at which an outcome with the date `saved_at` can have been saved.
+    fn correct_date(self, saved_at: u64, mark: TimeMark) -> u64 {
+        let is_in_future = saved_at.saturating_sub(mark.unix_seconds) > EXPIRY_MARGIN.as_secs();
+        let date = match self {
+            Self::Unconfirmed(executor) => match mark.find_lag(executor) {
+                Some(lag) if lag.is_measured => saved_at.saturating_add(lag.seconds),
+                _ => mark.unix_seconds,
+            },
+            // The later clock was wrong, so the earlier one was right, unless a node has found its own slow.
+            Self::Disputed { difference_seconds } if is_in_future => (saved_at
+                .saturating_sub(difference_seconds.into()))
+            .saturating_add(mark.max_lag_seconds),
+            Self::Disputed { .. } | Self::UpperBound => saved_at,
+        };
+        date.min(mark.unix_seconds)
+    }
 }
 
 impl Stamp {
-    /// Returns the Unix second by which deletions select the outcome. An unconfirmed date stands unless
-    /// its lag is known, since a later one would hide the outcome although no clock was wrong.
+    /// Returns the Unix second by which deletions select the outcome. An unconfirmed date stands unless a
+    /// process has found that clock slow, since a later one would hide the outcome although no clock was wrong.
     pub fn get_selection_time(self, deletions: &[Deletion]) -> Option<u64> {
         let corrected = self.apply_time_mark(deletions).saved_at;
-        let has_known_lag = || {
-            TimeMark::find(deletions, self.map_version)
-                .is_some_and(|mark| mark.max_lag_seconds < u64::MAX)
+        let Some(ProvisionalDate::Unconfirmed(executor)) = self.provisional_date else {
+            return corrected;
         };
-        match self.provisional_date {
-            Some(_) if !has_known_lag() => corrected.min(self.saved_at),
-            _ => corrected,
-        }
+        let lag =
+            TimeMark::find(deletions, self.map_version).and_then(|mark| mark.find_lag(executor));
+        let lag_seconds = match lag {
+            Some(lag) if lag.is_measured => return corrected,
+            Some(lag) if lag.seconds > EXPIRY_MARGIN.as_secs() => lag.seconds,
+            _ => 0,
+        };
+        corrected.min(self.saved_at.map(|date| date.saturating_add(lag_seconds)))
     }
 
     /// Returns the stamp that retentions apply to, given the time marks in `deletions`.
@@ -107,12 +131,9 @@ impl Stamp {
         };
         let mark = TimeMark::find(deletions, self.map_version);
         let corrected = match (provisional_date, mark) {
-            (ProvisionalDate::UpperBound, None) => saved_at,
-            (ProvisionalDate::UpperBound, Some(mark)) => saved_at.min(mark.unix_seconds),
+            (_, Some(mark)) => provisional_date.correct_date(saved_at, mark),
             (ProvisionalDate::Unconfirmed(_), None) => u64::MAX - 1,
-            (ProvisionalDate::Unconfirmed(_), Some(mark)) => {
-                (saved_at.saturating_add(mark.max_lag_seconds)).min(mark.unix_seconds)
-            }
+            (_, None) => saved_at,
         };
         Self {
             saved_at: Some(corrected),

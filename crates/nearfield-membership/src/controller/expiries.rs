@@ -7,10 +7,11 @@
 //! It also adds the [`TimeMark`]s that correct provisional dates.
 
 use std::cmp::Ordering;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use nearfield_wire::config::split_address;
 use nearfield_wire::{OutcomeClass, Selector, Time};
 
 use super::Operation;
@@ -19,12 +20,17 @@ use crate::{HEARTBEAT_INTERVAL, Heartbeat, TimeReport};
 
 /// How long a new leader delays a longer retention while a member has not reported.
 const REPORT_TIMEOUT: Duration = HEARTBEAT_INTERVAL.saturating_mul(3);
+/// Exceeds the time in which a node reads a controller's corrected clock, or a silent one is declared dead.
+const TIME_MARK_TIMEOUT: Duration = Duration::from_secs(15);
+/// Correct clocks may differ by this much. A time mark omits such a lag unless an outcome is known to need it.
+const MAX_UNLISTED_LAG_SECONDS: u64 = 10;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Expiries {
     latest_expiries: BTreeMap<NodeId, u64>,
     time_reports: BTreeMap<NodeId, (Incarnation, TimeReport)>,
     report_deadline: Option<Time>,
+    time_mark_deadline: Option<Time>,
 }
 
 impl Expiries {
@@ -39,15 +45,12 @@ impl Expiries {
     /// It waits until every incarnation that is not dead knows the time. Each has then saved its last
     /// outcome with a provisional date before its report, so no mark makes an outcome expire early.
     fn plan_time_mark(&self, draft: &mut Draft) {
-        let mut mark = TimeMark {
-            unix_seconds: 0,
-            max_lag_seconds: 0,
-        };
+        let mut mark_seconds = 0;
+        let mut measured_lags = BTreeMap::new();
+        let mut executors = BTreeSet::<Incarnation>::new();
         let mut is_needed = false;
         for record in draft.iter_records() {
-            let report = (self.time_reports.get(&record.incarnation.node))
-                .filter(|(sender, _)| *sender == record.incarnation);
-            let outcomes = match report.map(|(_, report)| report) {
+            let outcomes = match self.get_time_report(record.incarnation) {
                 None | Some(TimeReport::Unknown) => return,
                 Some(TimeReport::LocalClock) => continue,
                 Some(TimeReport::Known {
@@ -55,8 +58,12 @@ impl Expiries {
                     lag_seconds,
                     provisional_outcomes,
                 }) => {
-                    mark.unix_seconds = mark.unix_seconds.max(*unix_seconds);
-                    mark.max_lag_seconds = mark.max_lag_seconds.max(*lag_seconds);
+                    mark_seconds = mark_seconds.max(*unix_seconds);
+                    measured_lags.insert(record.incarnation, *lag_seconds);
+                    // The nodes that store its outcomes may be down.
+                    if *lag_seconds > MAX_UNLISTED_LAG_SECONDS {
+                        executors.insert(record.incarnation);
+                    }
                     provisional_outcomes
                 }
             };
@@ -65,16 +72,49 @@ impl Expiries {
                 && TimeMark::find(draft.get_deletions(), outcomes.map_version).is_none()
             {
                 is_needed = true;
-                // Only an executor's own monotonic clock can measure its lag.
-                let mut executors = outcomes.unconfirmed_executors.iter();
-                if executors.any(|executor| draft.get_record(*executor).is_none()) {
-                    mark.max_lag_seconds = u64::MAX;
-                }
+                executors.extend(&outcomes.unconfirmed_executors);
             }
         }
         if is_needed {
-            draft.add_deletion(mark.to_selector());
+            let lags = BTreeMap::from_iter(
+                (executors.into_iter())
+                    .map(|executor| (executor, compute_lag(draft, executor, &measured_lags))),
+            );
+            let max_lag_seconds = measured_lags.into_values().max().unwrap_or(0);
+            draft.add_deletion(TimeMark::create_selector(
+                mark_seconds,
+                max_lag_seconds,
+                &lags,
+            ));
         }
+    }
+
+    fn get_time_report(&self, incarnation: Incarnation) -> Option<&TimeReport> {
+        let (sender, report) = self.time_reports.get(&incarnation.node)?;
+        (*sender == incarnation).then_some(report)
+    }
+
+    /// Returns whether the deletions by age in `operations` must wait, because a time mark may be about
+    /// to correct a slow clock's dates. They wait for at most `TIME_MARK_TIMEOUT`.
+    pub fn awaits_time_mark(
+        &mut self,
+        now: Time,
+        operations: &[Operation],
+        map: &ClusterMap,
+    ) -> bool {
+        if !operations.iter().any(deletes_by_age) {
+            self.time_mark_deadline = None;
+            return false;
+        }
+        now < *self
+            .time_mark_deadline
+            .get_or_insert(now + TIME_MARK_TIMEOUT)
+            && map.iter_records().any(|record| {
+                matches!(
+                    self.get_time_report(record.incarnation),
+                    None | Some(TimeReport::Unknown)
+                )
+            })
     }
 
     /// Returns whether a longer retention must wait. The first call starts `REPORT_TIMEOUT`.
@@ -118,6 +158,36 @@ impl Expiries {
             })
         }))
     }
+}
+
+/// Only the monotonic clock of `executor` can measure its lag. If it is dead, its host's other processes
+/// have at least read the same wall clock.
+fn compute_lag(
+    map: &ClusterMap,
+    executor: Incarnation,
+    measured_lags: &BTreeMap<Incarnation, u64>,
+) -> ClockLag {
+    if let Some(&seconds) = measured_lags.get(&executor) {
+        return ClockLag {
+            seconds,
+            is_measured: true,
+        };
+    }
+    let get_host = |incarnation: Incarnation| {
+        let address = map.get_node(incarnation.node)?.address.as_str();
+        Some(split_address(address).map_or(address, |(host, _)| host))
+    };
+    let host_lags = (measured_lags.iter())
+        .filter(|(incarnation, _)| get_host(**incarnation) == get_host(executor))
+        .map(|(_, seconds)| *seconds);
+    ClockLag {
+        seconds: host_lags.max().unwrap_or(0),
+        is_measured: false,
+    }
+}
+
+pub(super) fn deletes_by_age(operation: &Operation) -> bool {
+    matches!(operation, Operation::Delete { selector, .. } if selector.saved_before.is_some())
 }
 
 pub(super) fn lengthens_retention(operation: &Operation, map: &ClusterMap) -> bool {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use nearfield_wire::Time;
 
-use super::expiries::{Expiries, lengthens_retention};
+use super::expiries::{Expiries, deletes_by_age, lengthens_retention};
 use super::observations::Observations;
 use super::proposals::Proposals;
 use super::reconfiguration::Reconfigurator;
@@ -308,8 +308,10 @@ impl Leader {
     /// Applies the nodes' proposals and the operators' operations.
     fn apply_requests(&mut self, now: Time, draft: &mut Draft) {
         let awaits_reports = self.expiries.awaits_reports(now, draft);
+        let awaits_time_mark = self.expiries.awaits_time_mark(now, &self.operations, draft);
         let delayed_operations = Vec::from_iter(self.operations.extract_if(.., |operation| {
             awaits_reports && lengthens_retention(operation, draft)
+                || awaits_time_mark && deletes_by_age(operation)
         }));
         let restored_functions =
             Vec::from_iter(

@@ -38,7 +38,7 @@ pub use record::MapRecord;
 pub use retention::FormerRetention;
 use serde::{Deserialize, Serialize};
 pub use size::count_encoded_bytes;
-pub use time_marks::TimeMark;
+pub use time_marks::{ClockLag, TimeMark};
 
 use crate::rules::Rule;
 

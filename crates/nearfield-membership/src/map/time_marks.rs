@@ -3,43 +3,112 @@
 //! A time mark is stored as a [`Deletion`] that selects nothing, so that controllers of releases up to
 //! 0.5.0 keep it, and replicas sweep their outcomes as after any deletion.
 
+use std::collections::BTreeMap;
+
 use nearfield_wire::Selector;
 
-use super::Deletion;
+use super::{Deletion, Incarnation, NodeId};
 
-/// Followed by `max_lag_seconds`. No outcome has a version that begins with a comma.
+/// Followed by `max_lag_seconds`, a semicolon and the executors' lags. No outcome has a version that begins with a comma.
 const VERSION_PREFIX: &str = ",time-mark=";
 
 /// Bounds the times of the outcomes with provisional dates whose executors had an earlier map version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct TimeMark {
+pub struct TimeMark<'a> {
     /// None of them was saved after this Unix second.
     pub unix_seconds: u64,
-    /// None of their dates is earlier than the true time by more than this.
+    /// The most by which any running node's own clock was behind.
     pub max_lag_seconds: u64,
+    /// The first format has none.
+    encoded_lags: Option<&'a str>,
 }
 
-impl TimeMark {
+/// The most by which an executor's own clock was behind while the cluster time was open.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ClockLag {
+    pub seconds: u64,
+    /// False if the executor was dead, so that `seconds` is what its host's other processes measured.
+    pub is_measured: bool,
+}
+
+impl<'a> TimeMark<'a> {
     /// Returns the first mark after `map_version` in `deletions`, which are ordered by number.
-    pub fn find(deletions: &[Deletion], map_version: u64) -> Option<Self> {
+    pub fn find(deletions: &'a [Deletion], map_version: u64) -> Option<Self> {
         let start = deletions.partition_point(|deletion| deletion.number <= map_version);
         deletions[start..].iter().find_map(Self::from_deletion)
     }
 
-    pub fn from_deletion(Deletion { selector, .. }: &Deletion) -> Option<Self> {
-        let lag = selector.version.as_ref()?.strip_prefix(VERSION_PREFIX)?;
+    pub fn from_deletion(Deletion { selector, .. }: &'a Deletion) -> Option<Self> {
+        let text = selector.version.as_ref()?.strip_prefix(VERSION_PREFIX)?;
+        let mut parts = text.splitn(2, ';');
         Some(Self {
             unix_seconds: selector.saved_since?,
-            max_lag_seconds: lag.parse().ok()?,
+            max_lag_seconds: parts.next()?.parse().ok()?,
+            encoded_lags: parts.next(),
         })
     }
 
-    pub(crate) fn to_selector(self) -> Selector {
+    /// Returns `None` if the leader knew nothing about the clock of `executor`.
+    pub fn find_lag(self, executor: Incarnation) -> Option<ClockLag> {
+        let Some(encoded_lags) = self.encoded_lags else {
+            // The first format had one lag for all executors, or `u64::MAX` for none.
+            return (self.max_lag_seconds < u64::MAX).then_some(ClockLag {
+                seconds: self.max_lag_seconds,
+                is_measured: true,
+            });
+        };
+        encoded_lags.split(';').find_map(|entry| {
+            let mut fields = entry.split(':');
+            let node = NodeId(fields.next()?.parse().ok()?);
+            if Incarnation::new(node, fields.next()?.parse().ok()?) != executor {
+                return None;
+            }
+            Some(ClockLag {
+                seconds: fields.next()?.parse().ok()?,
+                is_measured: fields.next()?.parse().ok()?,
+            })
+        })
+    }
+
+    pub(crate) fn create_selector(
+        unix_seconds: u64,
+        max_lag_seconds: u64,
+        lags: &BTreeMap<Incarnation, ClockLag>,
+    ) -> Selector {
         let function = "/nearfield".parse().expect("the name is valid");
-        let version = format!("{VERSION_PREFIX}{}", self.max_lag_seconds);
+        let entries = Vec::from_iter(lags.iter().map(|(executor, lag)| {
+            let Incarnation { node, generation } = executor;
+            format!(
+                "{}:{generation}:{}:{}",
+                node.0, lag.seconds, lag.is_measured
+            )
+        }));
+        let version = format!("{VERSION_PREFIX}{max_lag_seconds};{}", entries.join(";"));
         Selector {
-            saved_since: Some(self.unix_seconds),
+            saved_since: Some(unix_seconds),
             ..Selector::for_version(function, &version, None)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lag_of_the_first_format_applies_to_every_executor() {
+        for (lag_seconds, expected) in [(7, Some(7)), (u64::MAX, None)] {
+            let selector = Selector {
+                version: Some(format!(",time-mark={lag_seconds}")),
+                ..TimeMark::create_selector(100, 0, &BTreeMap::new())
+            };
+            let deletion = Deletion {
+                number: 1,
+                selector,
+            };
+            let mark = TimeMark::from_deletion(&deletion).unwrap();
+            let lag = mark.find_lag(Incarnation::new(NodeId(7), 1));
+            assert_eq!(lag.map(|lag| lag.seconds), expected);
         }
     }
 }

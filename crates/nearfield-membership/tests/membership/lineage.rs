@@ -130,7 +130,8 @@ fn delete_outcomes(cluster: &mut Cluster, function: &str, saved_before: Option<u
         map_version: cluster.get_map().get_version(),
     };
     cluster.submit_operation(operation).unwrap();
-    cluster.run_for(seconds(1));
+    // A deletion by age waits 15 s for the nodes' times, which these agents never report.
+    cluster.run_for(seconds(if saved_before.is_some() { 16 } else { 1 }));
     cluster.get_map().get_deletions().last().unwrap().clone()
 }
 

@@ -25,7 +25,7 @@ pub(super) struct Clocks {
     holdover_times: BTreeMap<NodeId, (Time, TimeBounds)>,
     /// The process's start, and a time that its disk shows to have passed by then.
     stored_time: Option<(Time, Duration)>,
-    /// The unconfirmed date that was furthest behind the monotonic clock, with its instant.
+    /// While the time was open, this host's date that was furthest behind the monotonic clock, with its instant.
     slowest_date: Option<(Time, Duration)>,
     /// The controllers' addresses in the cluster file, by name.
     configured_controllers: BTreeMap<String, String>,
@@ -42,7 +42,7 @@ impl Clocks {
         Some(date.saturating_add(now - time))
     }
 
-    /// Returns how far the unconfirmed dates were behind, given the cluster time `bounds` at `now`.
+    /// Returns how far this host's dates were behind, given the cluster time `bounds` at `now`.
     fn compute_lag_seconds(&self, now: Time, bounds: TimeBounds) -> u64 {
         self.read_slowest_date(now).map_or(0, |date| {
             let lag = bounds.latest.saturating_sub(date);
@@ -210,15 +210,28 @@ impl<S: Storage> Engine<S> {
         self.clocks.expires_by_local_clock = has_old_peer && !readings.has_second_clock();
         let stored_time = self.acceptor.replica.get_stored_time();
         let (start, stored_time) = *self.clocks.stored_time.get_or_insert((now, stored_time));
-        if !is_confirmed {
-            bounds.latest = bounds.latest.max(stored_time.saturating_add(now - start));
-            let slowest_date = self.clocks.read_slowest_date(now).unwrap_or(Duration::MAX);
-            self.clocks.slowest_date = Some((now, slowest_date.min(bounds.latest)));
-        }
-        let provisional_date = match is_confirmed {
-            true => (!bounds.is_precise()).then_some(ProvisionalDate::UpperBound),
-            false => Some(ProvisionalDate::Unconfirmed(topology.local)),
+        let min_date = stored_time.saturating_add(now - start);
+        let (provisional_date, own_date) = if !is_confirmed {
+            bounds.latest = bounds.latest.max(min_date);
+            (
+                Some(ProvisionalDate::Unconfirmed(topology.local)),
+                Some(bounds.latest),
+            )
+        } else if bounds.is_precise() {
+            (None, None)
+        } else {
+            let earlier_time = readings.compute_earlier_time().unwrap_or(bounds.latest);
+            let difference = bounds.latest.saturating_sub(earlier_time.max(min_date));
+            let difference_seconds = difference.as_secs().try_into().unwrap_or(u32::MAX);
+            (
+                Some(ProvisionalDate::Disputed { difference_seconds }),
+                Some(local_clock.latest.max(min_date)),
+            )
         };
+        if let Some(date) = own_date {
+            let slowest_date = self.clocks.read_slowest_date(now).unwrap_or(Duration::MAX);
+            self.clocks.slowest_date = Some((now, slowest_date.min(date)));
+        }
         (self.acceptor.replica.lifetimes).set_cluster_time(now, bounds, provisional_date);
 
         let offset = (local_clock.earliest.abs_diff(bounds.earliest))

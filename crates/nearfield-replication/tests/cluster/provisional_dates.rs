@@ -208,8 +208,194 @@ fn deletion_by_age_uses_the_provisional_date_if_its_lag_is_unknown() {
     assert!(!is_saved(&mut cluster, 0));
 }
 
+/// Returns the true Unix second.
+fn get_unix_seconds(cluster: &Cluster) -> u64 {
+    1_800_000_000 + cluster.now.as_millis() / 1000
+}
+
+fn create_deletion(cluster: &Cluster, saved_before: u64) -> Operation {
+    Operation::Delete {
+        selector: Selector {
+            saved_before: Some(saved_before),
+            ..Selector::new("/ocr".parse().unwrap())
+        },
+        map_version: cluster.get_map().get_version(),
+    }
+}
+
+/// Returns whether request 0 is saved after the deletion of what was saved before `saved_before`.
+fn survives_deletion(cluster: &mut Cluster, saved_before: u64) -> bool {
+    let operation = create_deletion(cluster, saved_before);
+    cluster.submit_operation(operation).unwrap();
+    run_for_seconds(cluster, 1);
+    is_saved(cluster, 0)
+}
+
+/// Node 3 has only earlier outcomes, which cause a time mark while the host with request 0 is down.
+#[test]
+fn time_mark_for_another_outcome_ends_no_result_of_a_stopped_slow_host_early() {
+    let mut cluster = Cluster::bootstrap(4, Settings::default(), 0);
+    cluster.set_retention(Some(Duration::from_secs(3600)));
+    for node in 0..4 {
+        cluster.nodes.push(Node {
+            clock_offset_seconds: if node < 3 { -DAY_SECONDS } else { 0 },
+            shared_host_index: (node < 3).then_some(0),
+            ..Node::default()
+        });
+        cluster.start_node(node);
+    }
+    cluster.wait_until_replicated();
+    cluster.expect_outcomes(Call::Claim, 3, 1..10);
+    run_for_seconds(&mut cluster, 2);
+    cluster.kill_node(3);
+    for node in 0..3 {
+        cluster.wait_until_replicated();
+        run_for_seconds(&mut cluster, 5);
+        cluster.restart_node(node);
+    }
+    cluster.wait_until_replicated();
+    cluster.expect_outcome(Call::Claim, 0, 0);
+    (0..3).for_each(|node| cluster.kill_node(node));
+    (3..7).for_each(|node| cluster.start_node(node));
+    run_for_seconds(&mut cluster, 20);
+    for node in (0..3).map(|node| node.to_string()) {
+        cluster
+            .submit_operation(Operation::ConfirmDead { node })
+            .unwrap();
+    }
+    cluster.wait_until(60, |cluster| !cluster.get_map().get_deletions().is_empty());
+    for node in 0..3 {
+        cluster.nodes[node].clock_offset_seconds = 0;
+        cluster.start_node(node);
+    }
+    cluster.wait_until_replicated();
+    assert!(is_saved(&mut cluster, 0));
+}
+
+#[test]
+fn deletion_by_age_keeps_the_newer_result_of_a_slow_clock_after_a_restart_of_the_executor() {
+    let mut cluster = save_on_only_host(-DAY_SECONDS);
+    let saved_at = get_unix_seconds(&cluster);
+    cluster.restart_node(0);
+    run_for_seconds(&mut cluster, 15);
+    set_clock_offsets(&mut cluster, 0);
+    cluster.start_node(2);
+    run_for_seconds(&mut cluster, 10);
+    assert!(survives_deletion(&mut cluster, saved_at - 1));
+    assert!(!survives_deletion(&mut cluster, saved_at + 3));
+}
+
+#[test]
+fn deletion_by_age_waits_for_the_time_mark() {
+    let mut cluster = save_on_only_host(-DAY_SECONDS);
+    let saved_at = get_unix_seconds(&cluster);
+    cluster.start_node(2);
+    run_for_seconds(&mut cluster, 10);
+    set_clock_offsets(&mut cluster, 0);
+    let operation = create_deletion(&cluster, saved_at - 1);
+    cluster.submit_operation(operation).unwrap();
+    run_for_seconds(&mut cluster, 5);
+    assert_eq!(cluster.get_map().get_deletions().len(), 2);
+    assert!(is_saved(&mut cluster, 0));
+}
+
+/// The host's clock is correct when it saves request 0. The other host then starts with a slow one.
+#[test]
+fn lag_of_another_host_does_not_postdate_a_result() {
+    let mut cluster = save_on_only_host(0);
+    cluster.nodes.push(Node {
+        clock_offset_seconds: -DAY_SECONDS,
+        ..Node::default()
+    });
+    cluster.start_node(2);
+    run_for_seconds(&mut cluster, 30);
+    cluster.nodes[2].clock_offset_seconds = 0;
+    expect_expiry_after(&mut cluster, RETENTION_SECONDS - 30);
+}
+
+#[test]
+fn retention_counts_from_the_save_once_a_wrong_one_of_two_clocks_is_corrected() {
+    for offset_seconds in [DAY_SECONDS, -25, -DAY_SECONDS] {
+        let mut cluster = save_with_disagreeing_clocks(offset_seconds);
+        run_for_seconds(&mut cluster, 40);
+        set_clock_offsets(&mut cluster, 0);
+        expect_expiry_after(&mut cluster, RETENTION_SECONDS - 40);
+    }
+}
+
+#[test]
+fn deletion_by_age_selects_by_the_correct_one_of_two_clocks_after_every_node_has_restarted() {
+    for offset_seconds in [DAY_SECONDS, -DAY_SECONDS] {
+        let mut cluster = save_with_disagreeing_clocks(offset_seconds);
+        let saved_at = get_unix_seconds(&cluster);
+        (0..2).for_each(|node| cluster.kill_node(node));
+        run_for_seconds(&mut cluster, 30);
+        set_clock_offsets(&mut cluster, 0);
+        (0..2).for_each(|node| cluster.start_node(node));
+        run_for_seconds(&mut cluster, 10);
+        assert!(survives_deletion(&mut cluster, saved_at - 1));
+        assert!(!survives_deletion(&mut cluster, saved_at + 3));
+    }
+}
+
+/// The earlier clock is no better than the later one, which node 1 has measured.
+#[test]
+fn two_wrong_clocks_end_no_result_early_while_a_node_keeps_running() {
+    for restarts_executor in [false, true] {
+        let mut cluster = Cluster::start(2);
+        cluster.set_retention(Some(Duration::from_secs(RETENTION_SECONDS)));
+        cluster.nodes[0].clock_offset_seconds = DAY_SECONDS;
+        cluster.nodes[1].clock_offset_seconds = -DAY_SECONDS;
+        (0..2).for_each(|node| cluster.restart_node(node));
+        run_for_seconds(&mut cluster, 30);
+        cluster.expect_outcome(Call::Claim, 0, 0);
+        run_for_seconds(&mut cluster, 30);
+        set_clock_offsets(&mut cluster, 0);
+        if restarts_executor {
+            cluster.restart_node(0);
+        }
+        expect_expiry_after(&mut cluster, RETENTION_SECONDS - 30);
+    }
+}
+
 mod known_issues {
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "the result has outlived its retention")]
+    fn retention_counts_from_the_save_once_a_fast_only_clock_is_corrected() {
+        let mut cluster = save_on_only_host(DAY_SECONDS);
+        cluster.start_node(2);
+        run_for_seconds(&mut cluster, 40);
+        set_clock_offsets(&mut cluster, 0);
+        expect_expiry_after(&mut cluster, RETENTION_SECONDS - 40);
+    }
+
+    /// The disks are the same as if the clock had been right, and the host down for a day.
+    #[test]
+    #[should_panic(expected = "the deletion has selected a newer result")]
+    fn deletion_by_age_keeps_the_newer_result_of_a_slow_clock_that_a_reboot_corrects() {
+        let mut cluster = save_on_only_host(-DAY_SECONDS);
+        let saved_at = get_unix_seconds(&cluster);
+        (0..2).for_each(|node| cluster.kill_node(node));
+        set_clock_offsets(&mut cluster, 0);
+        (0..3).for_each(|node| cluster.start_node(node));
+        run_for_seconds(&mut cluster, 20);
+        let is_kept = survives_deletion(&mut cluster, saved_at - 1);
+        assert!(is_kept, "the deletion has selected a newer result");
+    }
+
+    /// The disks are the same as if the other clock had been slow, and the result saved 25 s later.
+    #[test]
+    #[should_panic(expected = "the result has outlived its retention")]
+    fn retention_counts_from_the_save_if_the_executor_restarts_after_a_fast_date_has_passed() {
+        let mut cluster = save_with_disagreeing_clocks(25);
+        (0..2).for_each(|node| cluster.kill_node(node));
+        run_for_seconds(&mut cluster, 30);
+        set_clock_offsets(&mut cluster, 0);
+        (0..2).for_each(|node| cluster.start_node(node));
+        expect_expiry_after(&mut cluster, RETENTION_SECONDS - 30);
+    }
 
     /// No node can tell that the later clock is the wrong one until it is corrected.
     #[test]
