@@ -180,7 +180,10 @@ impl Cluster {
                     now,
                     face,
                     &Peer {
-                        capabilities: Capabilities::SUPPORTED,
+                        capabilities: match node.old_peers.contains(&sender) {
+                            true => Capabilities::default(),
+                            false => Capabilities::SUPPORTED,
+                        },
                         ..Peer::new_node(sender.to_string(), Role::Compute, "")
                     },
                 ),
