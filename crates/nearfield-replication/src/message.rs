@@ -47,6 +47,9 @@ pub(crate) enum Message {
     /// The sender has reset the identity, which the receiver may have in its index of failures without
     /// being a replica. Requires `Capabilities::CLAIM_NOTICES`.
     Reset(Key),
+    /// Precedes the reply to `QueryHolder` if the execution may call a function that its node does not
+    /// run. Requires `Capabilities::CLAIM_NOTICES`.
+    RemoteCallee(Key, Ballot),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

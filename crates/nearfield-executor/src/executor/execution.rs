@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use nearfield_replication::{Notice, Outcome, Storage};
+use nearfield_wire::binding::list_callees;
 use nearfield_wire::{ErrorCode, Key, Outbox, Source, Stage, Time};
 use smallvec::SmallVec;
 
@@ -200,6 +201,19 @@ impl<S: Storage> Executor<S> {
         counters.reruns += u64::from(attempt > 1);
     }
 
+    /// Returns whether the job is bound to a version of a callee that this node cannot run.
+    fn has_remote_callee(&self, key: Key) -> bool {
+        let binding = String::from_utf8_lossy(self.jobs.get_job(key).identity.as_ref().version);
+        list_callees(&binding).any(|(name, version)| {
+            !self.catalog.iter_served().any(|index| {
+                let config = self.catalog.get_installed(index);
+                config.version == version
+                    && config.name.to_string() == name
+                    && self.catalog.is_runnable(index)
+            })
+        })
+    }
+
     fn create_execution(
         &mut self,
         now: Time,
@@ -211,6 +225,9 @@ impl<S: Storage> Executor<S> {
             unreachable!("the scheduler starts only granted jobs");
         };
         self.engine.leave_upload_election(key, true);
+        if self.has_remote_callee(key) {
+            self.engine.record_remote_callee(key);
+        }
         let id = self.jobs.add_execution(key);
 
         let job = self.jobs.get_job_mut(key);

@@ -11,7 +11,7 @@ use super::Engine;
 use crate::message::{ClaimMessage, Message};
 use crate::{Ballot, Storage, SyncId};
 
-/// How long one of a shard's two replicas waits for the other's claims, unless that one drains too.
+/// How long one of a shard's two replicas waits for a parent on the other that may need its functions.
 /// It covers short executions, and SIGTERMs that are sent one after the other.
 const SERVING_HOLDER_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -25,6 +25,8 @@ pub(super) struct Departure {
     pub claims_at_drain: Option<BTreeSet<(Key, Ballot)>>,
     /// `Time::ZERO` until `claims_at_drain` is set.
     serving_holder_deadline: Time,
+    /// The claims whose executions may call a function that their holders do not run.
+    pub remote_callers: BTreeSet<(Key, Ballot)>,
     /// The map shows these as active until their claims have ended.
     pub draining_holders: BTreeSet<Incarnation>,
     /// The sync of the record that this incarnation exits without a claim.
@@ -35,6 +37,12 @@ impl<S: Storage> Engine<S> {
     /// Records that this incarnation makes no further claim, and exits once its claims have ended.
     pub fn start_drain(&mut self) {
         self.departure.is_draining = true;
+    }
+
+    /// Records that the execution of `key` may call a function that this node does not run. It could
+    /// then wait for a replica's restart, while the replica waits for it.
+    pub fn record_remote_callee(&mut self, key: Key) {
+        self.coordinator.record_remote_callee(key);
     }
 
     /// Like [`holds_claims`](Self::holds_claims), but a draining node disregards an outcome that it
@@ -139,6 +147,7 @@ impl<S: Storage> Engine<S> {
     fn can_holder_store_alone(&self, key: Key, ballot: Ballot) -> bool {
         let (topology, shard) = (&self.shared.topology, key.get_shard());
         self.shared.now >= self.departure.serving_holder_deadline
+            && self.departure.remote_callers.contains(&(key, ballot))
             && !self.departure.draining_holders.contains(&ballot.owner)
             && self.find_sole_peer(key) == Some(ballot.owner)
             && ballot.configuration == topology.get_configuration(shard).number

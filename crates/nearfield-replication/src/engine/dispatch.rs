@@ -43,6 +43,10 @@ impl<S: Storage> Engine<S> {
             Message::Read(key, message) => self.dispatch_read_message(sender.node, key, message)?,
             Message::Clock(message) => self.handle_clock_message(sender.node, message),
             Message::Draining => _ = self.departure.draining_holders.insert(sender),
+            Message::RemoteCallee(key, ballot) if self.departure.claims_at_drain.is_some() => {
+                self.departure.remote_callers.insert((key, ballot));
+            }
+            Message::RemoteCallee(..) => {}
             Message::Reset(key) => self.handle_reset_notice(key)?,
             Message::Notice(key, notice) => {
                 self.coordinator.discard_latency_sample(sender.node);

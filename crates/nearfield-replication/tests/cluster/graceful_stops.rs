@@ -10,6 +10,12 @@ fn start_drain(cluster: &mut Cluster, node: usize) {
     process.agent.start_drain(cluster.now);
 }
 
+/// Starts request 1 on node 0, as a parent of a function that only other nodes run.
+fn start_parent(cluster: &mut Cluster, runtime_seconds: u64) {
+    cluster.start_execution(0, 1, runtime_seconds);
+    cluster.get_engine(0).record_remote_callee(compute_key(1));
+}
+
 /// Stops `nodes` as SIGTERM does, and waits until they have exited.
 fn stop_nodes(cluster: &mut Cluster, nodes: &[usize]) {
     nodes.iter().for_each(|node| start_drain(cluster, *node));
@@ -114,9 +120,12 @@ fn replica_of_a_shard_that_keeps_its_quorum_stops_during_an_execution() {
 #[test]
 fn replica_with_a_full_disk_does_not_wait_for_a_holder() {
     let mut cluster = Cluster::start(2);
-    cluster.start_execution(0, 1, 600);
+    cluster.function.result_bytes = Some(200_000);
+    cluster.start_execution(0, 1, 20);
     cluster.run_for_millis(100);
-    cluster.get_engine(1).get_storage_mut().set_full(true);
+    let storage = cluster.get_engine(1).get_storage_mut();
+    storage.set_full(true);
+    storage.set_reserve_bytes(1000);
     stop_nodes(&mut cluster, &[1]);
     assert!(cluster.get_engine(0).holds_claims());
 }
@@ -154,9 +163,9 @@ fn replica_does_not_wait_for_an_outcome_that_exceeds_its_reserve() {
 }
 
 #[test]
-fn replica_does_not_wait_for_a_holder_that_keeps_running() {
+fn replica_does_not_wait_for_a_parent_that_may_need_it() {
     let mut cluster = Cluster::start(2);
-    cluster.start_execution(0, 1, 60);
+    start_parent(&mut cluster, 60);
     start_drain(&mut cluster, 1);
     cluster.run_for_millis(7000);
     assert!(cluster.nodes[1].process.is_none());
@@ -168,9 +177,20 @@ fn replica_does_not_wait_for_a_holder_that_keeps_running() {
 }
 
 #[test]
-fn replica_waits_for_a_holder_that_starts_to_drain_after_it() {
+fn one_of_two_replicas_waits_for_an_execution_that_calls_none_of_its_functions() {
     let mut cluster = Cluster::start(2);
     cluster.start_execution(0, 1, 50);
+    stop_nodes(&mut cluster, &[1]);
+    assert!(matches!(
+        cluster.events[&(0, 1)].last(),
+        Some(Event::Saved { .. })
+    ));
+}
+
+#[test]
+fn replica_waits_for_a_holder_that_starts_to_drain_after_it() {
+    let mut cluster = Cluster::start(2);
+    start_parent(&mut cluster, 50);
     start_drain(&mut cluster, 1);
     cluster.run_for_millis(3000);
     stop_nodes(&mut cluster, &[0]);
@@ -187,7 +207,7 @@ fn nodes_that_stop_one_after_the_other_keep_the_outcome() {
     {
         let mut cluster = Cluster::start(node_count);
         cluster.function.result_bytes = Some(result_bytes);
-        cluster.start_execution(0, 1, 60);
+        start_parent(&mut cluster, 60);
         for node in (0..node_count).rev() {
             stop_nodes(&mut cluster, &[node]);
         }
@@ -204,7 +224,7 @@ fn nodes_that_stop_one_after_the_other_keep_the_outcome() {
 #[test]
 fn nodes_that_stop_after_a_restart_during_the_execution_keep_the_outcome() {
     let mut cluster = Cluster::start(2);
-    cluster.start_execution(0, 1, 100);
+    start_parent(&mut cluster, 100);
     stop_nodes(&mut cluster, &[1]);
     cluster.start_node(1);
     cluster.wait_until_replicated();
@@ -218,7 +238,7 @@ fn nodes_that_stop_after_a_restart_during_the_execution_keep_the_outcome() {
 #[test]
 fn holder_whose_replica_has_left_stays_until_its_own_disk_has_the_outcome() {
     let mut cluster = Cluster::start(2);
-    cluster.start_execution(0, 1, 20);
+    start_parent(&mut cluster, 20);
     stop_nodes(&mut cluster, &[1]);
     cluster.nodes[0].is_sync_stalled = true;
     start_drain(&mut cluster, 0);
@@ -233,9 +253,9 @@ mod known_issues {
 
     #[test]
     #[should_panic(expected = "the replica waits for the holder")]
-    fn second_of_three_replicas_does_not_wait_for_a_holder_that_keeps_running() {
+    fn second_of_three_replicas_does_not_wait_for_a_parent_that_may_need_it() {
         let mut cluster = Cluster::start(3);
-        cluster.start_execution(0, 1, 600);
+        start_parent(&mut cluster, 600);
         stop_nodes(&mut cluster, &[2]);
         start_drain(&mut cluster, 1);
         cluster.run_for_millis(60_000);

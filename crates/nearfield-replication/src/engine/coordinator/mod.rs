@@ -35,6 +35,8 @@ struct Entry {
     /// count a pause of this process.
     quorum_wait: Duration,
     is_attached: bool,
+    /// The execution may call a function that this node does not run.
+    has_remote_callee: bool,
     /// When to ask the replica that the operation has omitted.
     hedge_deadline: Time,
     next_transfer_report: Time,
@@ -145,6 +147,7 @@ impl Coordinator {
             timer_duration: Duration::ZERO,
             quorum_wait: Duration::ZERO,
             is_attached: false,
+            has_remote_callee: false,
             hedge_deadline: Time::MAX,
             next_transfer_report: shared.now,
         };
@@ -234,9 +237,18 @@ impl Coordinator {
         self.latencies.discard_sample(sender);
     }
 
+    pub fn record_remote_callee(&mut self, key: Key) {
+        if let Some(entry) = self.operations.get_mut(&key) {
+            entry.has_remote_callee = true;
+        }
+    }
+
     pub fn handle_query(&mut self, shared: &mut Shared, sender: NodeId, key: Key, ballot: Ballot) {
         if ballot.owner == shared.topology.local {
             let entry = self.operations.get_mut(&key);
+            if entry.as_ref().is_some_and(|entry| entry.has_remote_callee) {
+                (shared.links).send_claim_notice(sender, Message::RemoteCallee(key, ballot));
+            }
             let status = entry.map_or(HolderStatus::Left, |entry| {
                 entry.operation.handle_query(sender, ballot)
             });
