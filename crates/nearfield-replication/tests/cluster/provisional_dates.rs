@@ -361,6 +361,27 @@ fn two_wrong_clocks_end_no_result_early_while_a_node_keeps_running() {
 mod known_issues {
     use super::*;
 
+    /// The disks are the same as if only the fast clock had been wrong, and the hosts down for a day.
+    #[test]
+    #[should_panic(expected = "the result has expired early")]
+    fn two_wrong_clocks_end_no_result_early_if_every_node_restarts() {
+        let mut cluster = Cluster::bootstrap(2, Settings::default(), 0);
+        cluster.set_retention(Some(Duration::from_secs(RETENTION_SECONDS)));
+        for (node, clock_offset_seconds) in [(0, DAY_SECONDS), (1, -DAY_SECONDS)] {
+            cluster.nodes.push(Node {
+                clock_offset_seconds,
+                ..Node::default()
+            });
+            cluster.start_node(node);
+        }
+        cluster.wait_until_replicated();
+        cluster.expect_outcome(Call::Claim, 0, 0);
+        (0..2).for_each(|node| cluster.kill_node(node));
+        set_clock_offsets(&mut cluster, 0);
+        (0..2).for_each(|node| cluster.start_node(node));
+        expect_expiry_after(&mut cluster, RETENTION_SECONDS);
+    }
+
     /// Node 2 does not report its clock, so no time mark is added.
     #[test]
     #[should_panic(expected = "the result has outlived its retention")]
