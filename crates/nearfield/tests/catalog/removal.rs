@@ -93,3 +93,19 @@ fn restore_removes_a_function_while_a_compute_node_is_paused() -> Result<()> {
     assert_eq!(cluster.call("edge-0", FUNCTION, "{}")?.status, 404);
     cluster.apply_fault(Resume, "compute-0")
 }
+
+/// A node announces its routes with the map version at which it has started.
+#[test]
+fn restore_succeeds_while_the_node_with_the_highest_route_epoch_is_paused() -> Result<()> {
+    let project = Project::new("")?;
+    let cluster = LocalCluster::start(env!("CARGO_BIN_EXE_nearfield"), &[])?;
+    let backup = project.get_path("backup");
+    project.deploy_model(&cluster, "1", "old")?;
+    cluster.run_command(&["backup", &backup.to_string_lossy()])?;
+    cluster.apply_fault(nearfield_testkit::local::FaultAction::Restart, "compute-0")?;
+    cluster.run_command(&["status", "--wait", "60s"])?;
+    cluster.apply_fault(Pause, "compute-0")?;
+    cluster.run_command(&["restore", &backup.to_string_lossy()])?;
+    assert_eq!(wait_for_answer(&cluster, 0)?, "old");
+    cluster.apply_fault(Resume, "compute-0")
+}

@@ -20,6 +20,8 @@ use crate::monitor::status::{NodeStatus, RoleStatus, STATUS_PATH};
 
 /// How long the nodes may take to confirm a change.
 const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(30);
+/// After this time, an epoch that routers keep learning comes from a compute node that does not answer.
+const EPOCH_RESET_DURATION: Duration = Duration::from_secs(5);
 
 /// Lists the active version and then the others with their shares, as text that can be compared.
 fn describe_versions<'a>(
@@ -109,7 +111,10 @@ impl ControllerClient {
                 .filter(|node| !self.offline_nodes.contains(&node.name))
                 .map(|node| self.admin.post_json(node, RESET_EPOCHS_PATH, &latest_epoch));
             let replies = join_all(requests).await;
-            if !replies.iter().any(|reply| matches!(reply, Ok(true))) {
+            if !replies.iter().any(|reply| matches!(reply, Ok(true)))
+                || read_clock() - started_at > EPOCH_RESET_DURATION
+                    && self.do_routers_follow_map(&map).await
+            {
                 let errors = replies.into_iter().filter_map(Result::err);
                 for error in
                     errors.filter(|error| !error.is_stopped() && !error.is_unsynchronized())
@@ -128,6 +133,25 @@ impl ControllerClient {
             self.report_and_wait("resetting the routers' routes".into())
                 .await;
         }
+    }
+
+    /// Returns whether every running router has only the versions of `map`, with epochs that its next
+    /// version would supersede.
+    async fn do_routers_follow_map(&self, map: &ClusterMap) -> bool {
+        let routers = (self.config.list_nodes(Role::ZoneRouter))
+            .chain(self.config.list_nodes(Role::Edge))
+            .filter(|node| !self.offline_nodes.contains(&node.name));
+        let statuses = poll_nodes::<NodeStatus>(&self.admin, routers, STATUS_PATH).await;
+        statuses
+            .into_iter()
+            .all(|(_, status)| match status.map(|status| status.detail) {
+                Ok(RoleStatus::Router(status)) => status.functions.iter().all(|route| {
+                    route.epoch <= map.get_version()
+                        && describe_route(Some(route))
+                            == describe_map(map, &route.function.to_string())
+                }),
+                other => other.is_err_and(|error| error.is_stopped()),
+            })
     }
 
     pub(super) async fn wait_for_propagation(&self, function: &FunctionName) -> anyhow::Result<()> {
