@@ -31,11 +31,15 @@ const MAX_EDGE_SILENCE: Duration = PROGRESS_TIMEOUT.saturating_sub(Duration::fro
 /// An unmodified NDN client gets the largest result in one Data.
 pub(crate) const MAX_RELAYED_FRAME_BYTES: usize = MAX_BLOB_BYTES + MAX_FRAME_BYTES;
 
+/// A PIT token, a name and a sequence number.
+type InterestKey = (Vec<u8>, Vec<u8>, u64);
+
 /// The calls that await their replies on one connection.
 #[derive(Default)]
 struct PendingCalls {
-    /// By PIT token, name and sequence number.
-    interests: BTreeMap<(Vec<u8>, Vec<u8>, u64), ChildCall>,
+    interests: BTreeMap<InterestKey, ChildCall>,
+    /// A native client's calls whose runs have ended. It still gets their replies.
+    orphans: BTreeMap<InterestKey, ChildCall>,
     interest_count: u64,
     /// The calls whose large results the function has yet to pull, by PIT token.
     downloads: HashMap<u64, ChildCall>,
@@ -77,7 +81,7 @@ pub(crate) async fn relay_connection(
     let abandon_calls = async {
         loop {
             run_ends.changed().await.map_err(io::Error::other)?;
-            let frames = calls.borrow().encode_abandonments();
+            let frames = calls.borrow_mut().abandon_orphans();
             to_edge.send(frames).await.map_err(io::Error::other)?;
         }
     };
@@ -222,18 +226,24 @@ impl PendingCalls {
         }
     }
 
-    /// Withdraws from each call whose run has ended.
-    fn encode_abandonments(&self) -> Vec<u8> {
+    /// Returns the updates that abandon the calls whose runs have ended since the last invocation.
+    fn abandon_orphans(&mut self) -> Vec<u8> {
+        self.downloads.retain(|_, call| call.get_parent().is_some());
+        (self.transfers).retain(|_, token| self.downloads.contains_key(token));
         let mut frames = Vec::new();
-        let orphans = (self.interests.iter()).filter(|(_, call)| call.get_parent().is_none());
-        for token in orphans.filter_map(|((token, ..), _)| decode_token(token)) {
-            let update = InterestUpdate {
-                token,
-                lifetime_ms: 0,
-                priority: Priority::Low,
-                flags: InterestFlags::ABANDONED,
-            };
-            LinkMessage::Update(update).encode(&mut frames);
+        let is_orphan =
+            |_: &_, call: &mut ChildCall| !self.has_stock_client && call.get_parent().is_none();
+        for (key, call) in self.interests.extract_if(.., is_orphan) {
+            if let Some(token) = decode_token(&key.0) {
+                let update = InterestUpdate {
+                    token,
+                    lifetime_ms: 0,
+                    priority: Priority::Low,
+                    flags: InterestFlags::ABANDONED,
+                };
+                LinkMessage::Update(update).encode(&mut frames);
+            }
+            self.orphans.insert(key, call);
         }
         frames
     }
@@ -258,8 +268,10 @@ impl PendingCalls {
         is_match: impl Fn(&ChildCall) -> bool,
     ) -> Option<ChildCall> {
         let keys = (token.into(), name.into(), 0)..=(token.into(), name.into(), u64::MAX);
-        let mut calls = self.interests.extract_if(keys, |_, call| is_match(call));
-        Some(calls.next()?.1)
+        let (_, call) = [&mut self.orphans, &mut self.interests]
+            .into_iter()
+            .find_map(|calls| (calls.extract_if(keys.clone(), |_, call| is_match(call))).next())?;
+        Some(call)
     }
 
     fn handle_edge_frame(&mut self, frame: Vec<u8>) -> (Destination, Vec<u8>) {
@@ -302,8 +314,9 @@ impl PendingCalls {
                 }
                 // The state of pending work is no outcome, so the call stays unsettled.
                 Ok(LinkMessage::Status(status)) => {
-                    (self.interests)
-                        .retain(|(token, ..), _| decode_token(token) != Some(status.token));
+                    for calls in [&mut self.orphans, &mut self.interests] {
+                        calls.retain(|(token, ..), _| decode_token(token) != Some(status.token));
+                    }
                 }
                 _ => {}
             },

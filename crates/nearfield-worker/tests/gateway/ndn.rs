@@ -76,6 +76,18 @@ fn encode_reply(interest_frame: &[u8], failure: Option<Failure>) -> Vec<u8> {
     frame
 }
 
+fn encode_abandonment(token: u64) -> Vec<u8> {
+    let update = InterestUpdate {
+        token,
+        lifetime_ms: 0,
+        priority: Priority::Low,
+        flags: InterestFlags::ABANDONED,
+    };
+    let mut frame = Vec::new();
+    LinkMessage::Update(update).encode(&mut frame);
+    frame
+}
+
 /// Both ends of one relayed connection.
 struct Relay {
     function: TcpStream,
@@ -183,15 +195,7 @@ fn a_call_that_its_client_has_abandoned_is_no_progress_and_stays_unsettled() {
         let interest = relay
             .send_to_edge(encode_interest(Some(1), LIFETIME_MS))
             .await;
-        let update = InterestUpdate {
-            token: 1,
-            lifetime_ms: 0,
-            priority: Priority::Low,
-            flags: InterestFlags::ABANDONED,
-        };
-        let mut frame = Vec::new();
-        LinkMessage::Update(update).encode(&mut frame);
-        relay.send_to_edge(frame).await;
+        relay.send_to_edge(encode_abandonment(1)).await;
         assert!(
             !fixture
                 .gateway
@@ -234,5 +238,26 @@ fn an_error_after_a_pause_is_not_saved_although_no_call_has_arrived() {
     run_test(async |fixture| {
         std::thread::sleep(Duration::from_millis(1100));
         fixture.assert_unsettled("paused");
+    });
+}
+
+#[test]
+fn a_call_that_outlives_its_run_is_abandoned_once_and_still_gets_its_reply() {
+    run_test(async |fixture| {
+        let mut relay = Relay::connect(fixture, 0).await;
+        let mut interests = Vec::new();
+        for token in 1..=3 {
+            let frame = encode_interest(Some(token), LIFETIME_MS);
+            interests.push(relay.send_to_edge(frame).await);
+            fixture.assert_unsettled("no outcome");
+            let frame = read_frame(&mut relay.edge, MAX_FRAME_BYTES).await.unwrap();
+            assert_eq!(frame, encode_abandonment(token));
+            fixture.begin_run("1");
+        }
+        for interest in interests {
+            let reply = encode_reply(&interest, None);
+            assert_eq!(relay.send_to_function(reply.clone()).await, reply);
+        }
+        fixture.assert_calls_settled();
     });
 }
