@@ -49,6 +49,9 @@ _SOCKET_DESCRIPTOR = 0
 _MAX_MESSAGE_LENGTH = 2048
 _READ_BUFFER_BYTES = 128 << 10
 _STEP_REPORT_INTERVAL = 0.1
+# A longer request line is decoded with progress reports.
+_MAX_SHORT_LINE_LENGTH = 64 << 10
+_FRACTIONS_PER_REPORT = 10_000
 _UNREACHABLE_ERRNOS = {errno.EHOSTDOWN, errno.EHOSTUNREACH, errno.ENETDOWN, errno.ENETUNREACH}
 # A full or failing disk, or a lack of descriptors, is not the request's fault. It may be the
 # worker's, as after a leak.
@@ -539,6 +542,13 @@ _encode_json = json.JSONEncoder(
 _decode_json = json.JSONDecoder(parse_float=_parse_fraction).raw_decode
 
 
+def _decode_header(line: str) -> Any:
+    """Leaves out the parameters of a long line. The node writes them last."""
+    if len(line) > _MAX_SHORT_LINE_LENGTH and (end := line.find('],"params":')) >= 0:
+        line = line[:end] + "]}"
+    return _decode_json(line)[0]
+
+
 class _Blobs(dict[str, bytes]):
     """Finds a blob by any spelling of its digest that the node accepts."""
 
@@ -663,15 +673,19 @@ class _Connection:
             if not line.endswith(b"\n"):
                 return []
             text = line.decode()
-            header, _ = _decode_json(text)
+            header = _decode_header(text)
             batch_size = header.get("batch_size", 1)
             blobs = {}
             for blob in header["blobs"]:
                 content = blobs[blob["sha256"]] = self._reader.read(blob["length"])
                 if len(content) < blob["length"]:
                     return []
-            params, traceparent = header["params"], header.get("traceparent")
+            params, traceparent = header.get("params"), header.get("traceparent")
             batch.append(_RequestMessage(header["id"], text, blobs, params, traceparent))
+        # The node reads no report until it has written the whole batch.
+        for message in batch:
+            if message.unused_params is None:
+                message.unused_params = self._decode_params(message)
         self._next_step_report_time = time.monotonic() + _STEP_REPORT_INTERVAL
         return batch
 
@@ -679,11 +693,26 @@ class _Connection:
         """Returns a request that shares no mutable object with an earlier one for `message`."""
         params, message.unused_params = message.unused_params, None
         if params is None:
-            params = _decode_json(message.line)[0]["params"]
+            params = self._decode_params(message)
         on_progress = partial(self.send_progress, message.request_id)
         request = Request(params, _Blobs(message.blobs), on_progress, message.traceparent)
         self._requests[message.request_id] = request
         return request
+
+    def _decode_params(self, message: _RequestMessage) -> Any:
+        """Reports progress, since millions of fractions take seconds before a handler can."""
+        report = _encode_line({"type": "progress", "id": message.request_id})
+        fraction_count = 0
+
+        def parse_fraction(text: str) -> float | Decimal:
+            nonlocal fraction_count
+            fraction_count += 1
+            if fraction_count % _FRACTIONS_PER_REPORT == 0:
+                with self._send_lock.acquire():
+                    self._socket.sendall(report)
+            return _parse_fraction(text)
+
+        return json.loads(message.line, parse_float=parse_fraction)["params"]
 
     def release_requests(self) -> None:
         """Drops the references to the parameters of a handler that has returned."""

@@ -93,7 +93,9 @@ class Node:
     def _send_request(self, blobs: dict[str, bytes], **fields: object) -> None:
         self._request_id += 1
         blob_list = [{"sha256": key, "length": len(content)} for key, content in blobs.items()]
-        header = json.dumps({"id": self._request_id, "blobs": blob_list, **fields})
+        params = fields.pop("params")
+        message = {"id": self._request_id, **fields, "blobs": blob_list, "params": params}
+        header = json.dumps(message, separators=(",", ":"))
         header = header.replace('"NUMBER ', "").replace(' NUMBER"', "")
         self._connection.sendall(b"".join([header.encode(), b"\n", *blobs.values()]))
 
@@ -164,6 +166,15 @@ def test_only_the_current_request_reports_progress(node: Node) -> None:
     node.run_request(action="echo", value=1)
     node.run_request(action="report_progress")
     assert [message["fraction"] for message in node.progress_messages] == [0.5]
+
+
+def test_decoding_many_fractions_reports_progress(node: Node) -> None:
+    value = {"list": [], "params": [index / 8 for index in range(50_000)]}
+    reply = node.run_request({"aa": b"blob"}, action="echo", value=value)
+    assert json.loads(reply) == value
+    assert {message["id"] for message in node.progress_messages} == {1}
+    blobs = {"aa": b"1", "bb": b"2"}
+    assert node.run_request(blobs, action="join_blobs", value=value) == b"21"
 
 
 def test_a_percentage_is_refused_as_a_fraction() -> None:
