@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, HashMap};
 use std::io;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -15,14 +15,14 @@ use nearfield_wire::link::{
 };
 use nearfield_wire::transfer::serve_range;
 use nearfield_wire::{
-    Channel, Content, Envelope, Failure, Interest, InterestFlags, InterestOptions, Method, Nack,
-    Packet, Priority, Reference, Signature,
+    Attachments, Channel, Content, Envelope, ErrorCode, Failure, Interest, InterestFlags,
+    InterestOptions, Method, Nack, Packet, Priority, Reference, Signature,
 };
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader, split};
 use tokio::sync::mpsc;
 
 use super::session::Session;
-use crate::gateway::parent::{CallRequest, ChildCall};
+use crate::gateway::parent::{CallRequest, ChildCall, ParentRun};
 
 const QUEUE_LENGTH: usize = 16;
 const REDIAL_INTERVAL: Duration = Duration::from_millis(200);
@@ -45,9 +45,19 @@ struct PendingCalls {
     downloads: HashMap<u64, ChildCall>,
     /// The PIT token of each of the function's transfers.
     transfers: HashMap<u64, u64>,
+    /// By PIT token.
+    offers: HashMap<u64, InputOffer>,
     /// Such a client matches replies by name, which has no version, and cannot abandon a call.
     has_stock_client: bool,
     last_edge_frame_at: Option<Instant>,
+}
+
+/// A native client's call whose Interest has left out an input. The client answers `missing-blob`
+/// by repeating the Interest with that input, so the function does not see the failure.
+struct InputOffer {
+    parent: Weak<ParentRun>,
+    started_at: Instant,
+    is_refused: bool,
 }
 
 enum Destination {
@@ -198,6 +208,18 @@ impl PendingCalls {
             ..Envelope::default()
         };
         let frame = interest.encode_with(&envelope, call.timeout.as_millis() as u64);
+        let mut inputs = interest.options.attachments.iter();
+        if is_native
+            && inputs.any(|(digest, content)| Attachments::is_offer(digest, content))
+            && let Some(token) = decode_token(interest.token)
+        {
+            (self.offers).retain(|_, offer| offer.parent.strong_count() > 0);
+            self.offers.entry(token).or_insert(InputOffer {
+                parent: Weak::clone(&call.parent),
+                started_at: call.started_at,
+                is_refused: false,
+            });
+        }
         self.interest_count += 1;
         let key = (
             interest.token.into(),
@@ -274,6 +296,21 @@ impl PendingCalls {
         Some(call)
     }
 
+    /// Returns whether `failure` only asks the client for the inputs that it has offered.
+    fn record_refused_offer(&mut self, token: &[u8], failure: &Failure) -> bool {
+        failure.code == ErrorCode::MissingBlob
+            && (decode_token(token).and_then(|token| self.offers.get_mut(&token)))
+                .is_some_and(|offer| !std::mem::replace(&mut offer.is_refused, true))
+    }
+
+    /// After a refusal the client's progress timeout runs ahead of the edge router's, so the client
+    /// may have failed `call` without a Nack.
+    fn remove_offer(&mut self, token: &[u8], call: &mut ChildCall) {
+        let offer = decode_token(token).and_then(|token| self.offers.remove(&token));
+        call.may_have_timed_out |= offer
+            .is_some_and(|offer| offer.is_refused && offer.started_at.elapsed() > MAX_EDGE_SILENCE);
+    }
+
     fn handle_edge_frame(&mut self, frame: Vec<u8>) -> (Destination, Vec<u8>) {
         self.record_edge_frame();
         match Packet::parse(&frame) {
@@ -281,9 +318,10 @@ impl PendingCalls {
                 let is_bound = |call: &ChildCall| {
                     covers_version(call.version.as_bytes(), data.identity.version)
                 };
-                let Some(call) = self.take_call(data.token, data.name, is_bound) else {
+                let Some(mut call) = self.take_call(data.token, data.name, is_bound) else {
                     return (Destination::Discard, frame);
                 };
+                self.remove_offer(data.token, &mut call);
                 match (data.content, decode_token(data.token)) {
                     (Content::Reference(_), Some(token)) if !call.omits_content => {
                         self.downloads.insert(token, call);
@@ -292,8 +330,13 @@ impl PendingCalls {
                 }
             }
             Ok(Packet::Nack(nack)) => {
-                if let Some(call) = self.take_call(nack.token, nack.name, |_| true) {
-                    let failure = call.fail(nack.parse_failure());
+                let failure = nack.parse_failure();
+                // After a refused offer, the call stays unsettled until its repetition is settled.
+                if let Some(mut call) = self.take_call(nack.token, nack.name, |_| true)
+                    && !self.record_refused_offer(nack.token, &failure)
+                {
+                    self.remove_offer(nack.token, &mut call);
+                    let failure = call.fail(failure);
                     let frame = encode_nack(nack.token, nack.name, &failure);
                     return (Destination::Function, frame);
                 }

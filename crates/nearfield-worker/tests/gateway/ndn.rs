@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use nearfield_transport::read_frame;
 use nearfield_wire::link::{InterestUpdate, LinkMessage};
 use nearfield_wire::{
-    Content, Data, Failure, FunctionName, IdentityRef, InterestFlags, Nack, OutgoingInterest,
-    Packet, Priority, Signature, compute_parameters_digest,
+    Attachments, Content, Data, ErrorCode, Failure, FunctionName, IdentityRef, InterestFlags,
+    InterestOptions, Nack, OutgoingInterest, Packet, Priority, Sha256Digest, Signature,
+    compute_parameters_digest, compute_sha256,
 };
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
@@ -14,11 +16,26 @@ use tokio::time::sleep;
 
 use crate::support::*;
 
+const INPUT: &[u8] = b"input";
 const LIFETIME_MS: u64 = 100_000;
 const MAX_FRAME_BYTES: usize = 1 << 16;
 
 /// Encodes a stock client's Interest, or with a `token` a native client's.
 fn encode_interest(token: Option<u64>, lifetime_ms: u64) -> Vec<u8> {
+    encode_interest_with_inputs(token, lifetime_ms, &[])
+}
+
+/// Encodes a native client's Interest that attaches `content` as `INPUT`. An empty one is an offer.
+fn encode_upload(content: &'static [u8]) -> Vec<u8> {
+    let inputs = [(compute_sha256(INPUT), content.into())];
+    encode_interest_with_inputs(Some(1), LIFETIME_MS, &inputs)
+}
+
+fn encode_interest_with_inputs(
+    token: Option<u64>,
+    lifetime_ms: u64,
+    inputs: &[(Sha256Digest, Bytes)],
+) -> Vec<u8> {
     let function: FunctionName = CALLEE.parse().unwrap();
     let token_bytes = token.map_or(Vec::new(), |token| token.to_be_bytes().into());
     let interest = OutgoingInterest {
@@ -26,7 +43,10 @@ fn encode_interest(token: Option<u64>, lifetime_ms: u64) -> Vec<u8> {
         flags: token.map_or(InterestFlags::empty(), |_| {
             InterestFlags::NATIVE | InterestFlags::PROGRESS
         }),
-        options: Default::default(),
+        options: InterestOptions {
+            attachments: Attachments::new(inputs).unwrap(),
+            ..Default::default()
+        },
         identity: IdentityRef {
             function: function.as_bytes(),
             version: b"",
@@ -95,6 +115,14 @@ struct Relay {
 }
 
 impl Relay {
+    /// Sends the function's `frame`, and answers it with a failure of `code`.
+    async fn refuse_interest(&mut self, frame: Vec<u8>, code: ErrorCode) {
+        let interest = self.send_to_edge(frame).await;
+        let failure = Failure::new(code, "refused");
+        self.send_to_function(encode_reply(&interest, Some(failure)))
+            .await;
+    }
+
     async fn connect(fixture: &Fixture, edge_index: usize) -> Self {
         let function = fixture
             .connect_function("NEARFIELD_EDGES", edge_index)
@@ -260,4 +288,44 @@ fn a_call_that_outlives_its_run_is_abandoned_once_and_still_gets_its_reply() {
         }
         fixture.assert_calls_settled();
     });
+}
+
+#[test]
+fn a_refused_offer_is_settled_by_the_outcome_of_its_upload() {
+    run_test(async |fixture| {
+        let mut relay = Relay::connect(fixture, 0).await;
+        let started_at = std::time::Instant::now();
+        relay
+            .refuse_interest(encode_upload(b""), ErrorCode::MissingBlob)
+            .await;
+        relay
+            .refuse_interest(encode_upload(INPUT), ErrorCode::FunctionError)
+            .await;
+        if started_at.elapsed() < Duration::from_secs(2) {
+            fixture.assert_calls_settled();
+        }
+    });
+}
+
+#[test]
+fn a_refused_offer_stays_unsettled_without_a_timely_outcome() {
+    use ErrorCode::{FunctionError, MissingBlob};
+    for (first_content, delay_ms, upload_code, expected_text) in [
+        (&b""[..], 0, None, "no outcome"),
+        (b"", 0, Some(MissingBlob), "got missing-blob"),
+        (b"", 2100, Some(FunctionError), "may have timed out"),
+        (INPUT, 0, Some(FunctionError), "got missing-blob"),
+    ] {
+        run_test(async |fixture| {
+            let mut relay = Relay::connect(fixture, 0).await;
+            relay
+                .refuse_interest(encode_upload(first_content), MissingBlob)
+                .await;
+            sleep(Duration::from_millis(delay_ms)).await;
+            if let Some(code) = upload_code {
+                relay.refuse_interest(encode_upload(INPUT), code).await;
+            }
+            fixture.assert_unsettled(expected_text);
+        });
+    }
 }
