@@ -47,6 +47,8 @@ struct OpenCall {
 pub(crate) struct CallLog {
     open_calls: RefCell<BTreeMap<CallId, OpenCall>>,
     pub call_count: Cell<u64>,
+    /// The function has been sent an error that every run would get.
+    pub has_callee_error: Cell<bool>,
     /// The HTTP connections that have delivered no request.
     pub unused_connection_count: Cell<usize>,
     /// The connections in its backlog have delivered no request either.
@@ -147,6 +149,10 @@ impl CallLog {
         (self.receipts.borrow().iter())
             .find_map(|receipt| receipt.upgrade()?.find_unread_reply())
             .or_else(|| self.unread_reply.borrow().clone())
+    }
+
+    pub fn has_open_call(&self) -> bool {
+        !self.open_calls.borrow().is_empty()
     }
 
     pub fn has_awaited_call(&self) -> bool {

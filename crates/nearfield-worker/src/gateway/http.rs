@@ -26,6 +26,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::sync::Notify;
 
 use super::session::Session;
+use crate::gateway::error_delay::delay_error;
 use crate::gateway::event_stream::EventFilter;
 use crate::gateway::http_body::{BufferedRequest, attach_parent_blobs, build_request};
 use crate::gateway::http_failover::Failover;
@@ -136,7 +137,14 @@ impl Connection {
             StatusCode::OK => self.relay_result(response, call),
             // The state of pending work is no outcome, so the call stays unsettled.
             status if status.is_success() => self.relay_body(response, Filter::None),
-            _ => return Err(call.fail(read_failure(response.into_body()).await)),
+            _ => {
+                let failure = read_failure(response.into_body()).await;
+                drop(failover);
+                if let Some(delay) = delay_error(&call, &failure) {
+                    delay.await;
+                }
+                return Err(call.fail(failure));
+            }
         })
     }
 

@@ -13,6 +13,7 @@ mod child_request;
 mod edge_health;
 mod edges;
 mod endpoint;
+mod error_delay;
 mod event_stream;
 mod http;
 mod http_body;
@@ -41,6 +42,7 @@ pub use crate::gateway::child_request::ChildRequest;
 use crate::gateway::edges::EdgeList;
 pub use crate::gateway::edges::{Edges, MAX_EDGE_COUNT};
 pub use crate::gateway::endpoint::Endpoint;
+use crate::gateway::error_delay::InterruptedRequests;
 pub use crate::gateway::parent::ParentRun;
 use crate::gateway::suspected_timeouts::SuspectedTimeouts;
 
@@ -54,6 +56,7 @@ pub struct Gateway {
     /// By execution ID.
     identities: RefCell<HashMap<u64, Identity>>,
     suspected_timeouts: RefCell<SuspectedTimeouts>,
+    interrupted_requests: RefCell<InterruptedRequests>,
 }
 
 impl Gateway {
@@ -66,6 +69,7 @@ impl Gateway {
             runs,
             identities: RefCell::default(),
             suspected_timeouts: RefCell::default(),
+            interrupted_requests: RefCell::default(),
         })
     }
 
@@ -77,6 +81,9 @@ impl Gateway {
     pub fn begin_run(&self, executions: impl IntoIterator<Item = (u64, Identity)>, run: ParentRun) {
         let run = Rc::new(run);
         for (id, identity) in executions {
+            if self.interrupted_requests.borrow_mut().remove(&identity) {
+                run.error_delay.get_or_init(Default::default);
+            }
             self.runs.borrow_mut().insert(id, run.clone());
             self.identities.borrow_mut().insert(id, identity);
         }
@@ -112,6 +119,9 @@ impl Gateway {
         let unsettled_call = run.find_unsettled_call(|| {
             (self.suspected_timeouts.borrow_mut()).record_run(&identity, run.calls.call_count.get())
         });
+        if run.calls.has_callee_error.get() && run.calls.has_open_call() {
+            self.interrupted_requests.borrow_mut().insert(&identity);
+        }
         // The other members of a batch have `max_runtime` from the latest reply.
         run.restart_clock();
         unsettled_call

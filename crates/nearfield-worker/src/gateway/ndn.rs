@@ -3,10 +3,12 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, HashMap};
 use std::io;
+use std::ops::RangeInclusive;
 use std::rc::{Rc, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures_util::stream::{self, StreamExt};
 use nearfield_transport::{BoxedStream, YieldingStream, read_frame};
 use nearfield_wire::binding::covers_version;
 use nearfield_wire::limits::{MAX_BLOB_BYTES, MAX_FRAME_BYTES, PROGRESS_TIMEOUT};
@@ -22,6 +24,7 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader, split};
 use tokio::sync::mpsc;
 
 use super::session::Session;
+use crate::gateway::error_delay::delay_error;
 use crate::gateway::parent::{CallRequest, ChildCall, ParentRun};
 
 const QUEUE_LENGTH: usize = 16;
@@ -104,12 +107,33 @@ pub(crate) async fn relay_connection(
             }
         };
         let (edge_reader, edge_writer) = split(YieldingStream::new(stream));
-        let read_edge = read_frames(edge_reader, async |frame| {
+        let relay_edge_frame = async |frame| {
             let output = calls.borrow_mut().handle_edge_frame(frame);
             send_frames(output).await
+        };
+        // A delayed Nack's call stays in `calls`, where its client or its run's end may abandon it.
+        let (to_delay, mut delay_queue) = mpsc::unbounded_channel();
+        let read_edge = read_frames(edge_reader, async |frame| {
+            let Some(delay) = calls.borrow().delay_nack(&session, &frame) else {
+                return relay_edge_frame(frame).await;
+            };
+            _ = to_delay.send(async {
+                delay.await;
+                frame
+            });
+            Ok(())
         });
+        let relay_delayed_nacks = async {
+            let delays = stream::poll_fn(|context| delay_queue.poll_recv(context));
+            let mut frames = delays.buffer_unordered(usize::MAX);
+            while let Some(frame) = frames.next().await {
+                relay_edge_frame(frame).await.map_err(io::Error::other)?;
+            }
+            Ok(())
+        };
         tokio::select! {
             result = read_edge => result,
+            result = relay_delayed_nacks => result,
             result = write_frames(edge_writer, edge_queue) => result,
         }
     };
@@ -282,6 +306,23 @@ impl PendingCalls {
         Some(frames)
     }
 
+    /// Returns the result of `delay_error`, if `frame` is the Nack of a pending call.
+    fn delay_nack(
+        &self,
+        session: &Session,
+        frame: &[u8],
+    ) -> Option<impl Future<Output = ()> + use<>> {
+        session.run.borrow().upgrade()?.error_delay.get()?;
+        let Ok(Packet::Nack(nack)) = Packet::parse(frame) else {
+            return None;
+        };
+        let (_, call) = (self
+            .interests
+            .range(create_key_range(nack.token, nack.name)))
+        .next()?;
+        delay_error(call, &nack.parse_failure())
+    }
+
     /// Removes the earliest call with `token` and `name` that `is_match` accepts.
     fn take_call(
         &mut self,
@@ -289,7 +330,7 @@ impl PendingCalls {
         name: &[u8],
         is_match: impl Fn(&ChildCall) -> bool,
     ) -> Option<ChildCall> {
-        let keys = (token.into(), name.into(), 0)..=(token.into(), name.into(), u64::MAX);
+        let keys = create_key_range(token, name);
         let (_, call) = [&mut self.orphans, &mut self.interests]
             .into_iter()
             .find_map(|calls| (calls.extract_if(keys.clone(), |_, call| is_match(call))).next())?;
@@ -367,6 +408,10 @@ impl PendingCalls {
         }
         (Destination::Function, frame)
     }
+}
+
+fn create_key_range(token: &[u8], name: &[u8]) -> RangeInclusive<InterestKey> {
+    (token.into(), name.into(), 0)..=(token.into(), name.into(), u64::MAX)
 }
 
 fn encode_nack(token: &[u8], name: &[u8], failure: &Failure) -> Vec<u8> {

@@ -18,6 +18,7 @@ use tokio::sync::watch;
 
 use crate::gateway::ChildRequest;
 use crate::gateway::call_log::{CallId, CallLog, UnsettledCall};
+use crate::gateway::error_delay::ErrorDelay;
 
 const BUSY_RETRY_AFTER_MS: u32 = 1000;
 
@@ -43,6 +44,8 @@ pub struct ParentRun {
     /// The sum of the durations of the calls that have been answered.
     wait_duration: Cell<Duration>,
     pub(crate) calls: CallLog,
+    /// Set if the request's previous run has left calls open after a callee's error.
+    pub(crate) error_delay: OnceCell<ErrorDelay>,
     last_live_at: Cell<Instant>,
     longest_pause: Cell<Duration>,
     pending_call_count: Cell<usize>,
@@ -76,7 +79,7 @@ pub(crate) struct ChildCall {
     pub may_have_timed_out: bool,
     /// The client's timer started before the gateway's, so a slower reply may lose against it.
     max_reply_delay: Duration,
-    id: CallId,
+    pub id: CallId,
     pub function: String,
     encoded_function: Vec<u8>,
     pub started_at: Instant,
@@ -108,6 +111,7 @@ impl ParentRun {
             started_at: Cell::new(Instant::now()),
             wait_duration: Cell::default(),
             calls: CallLog::default(),
+            error_delay: OnceCell::new(),
             last_live_at: Cell::new(Instant::now()),
             longest_pause: Cell::default(),
             blobs: if config.calls.is_empty() {
@@ -277,6 +281,12 @@ impl ParentRun {
     }
 }
 
+/// Returns whether every run of a parent would get `failure` for the same call.
+pub(crate) fn is_repeatable(failure: &Failure) -> bool {
+    use ErrorCode::{FunctionError, InvalidParams, TooLarge};
+    matches!(failure.code, FunctionError | InvalidParams | TooLarge)
+}
+
 impl Drop for ParentRun {
     fn drop(&mut self) {
         if let Some(run_ends) = self.run_ends.get()
@@ -349,11 +359,13 @@ impl ChildCall {
 
     /// Records `failure`, and returns the one to send to the function.
     pub fn fail(self, mut failure: Failure) -> Failure {
-        use ErrorCode::{DeadlineExceeded, FunctionError, InvalidParams, TooLarge};
-        if matches!(failure.code, FunctionError | InvalidParams | TooLarge) {
+        if is_repeatable(&failure) {
+            if let Some(parent) = self.get_parent() {
+                parent.calls.has_callee_error.set(true);
+            }
             self.settle();
         } else if let Some(parent) = self.get_parent() {
-            if failure.code == DeadlineExceeded && self.is_shortened {
+            if failure.code == ErrorCode::DeadlineExceeded && self.is_shortened {
                 failure = parent.create_busy_failure(&self.function);
             }
             (parent.wait_duration).update(|duration| duration + self.started_at.elapsed());

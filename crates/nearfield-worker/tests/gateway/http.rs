@@ -16,7 +16,7 @@ const EVENT_STREAM_START: &[u8] = b"HTTP/1.1 200 OK\r\ncontent-type: text/event-
     transfer-encoding: chunked\r\n\r\n1a\r\nevent: progress\ndata: {}\n\n\r\n";
 const LAST_CHUNK: &str = "\r\n0\r\n\r\n";
 
-async fn send_call(fixture: &Fixture, query: &str) -> TcpStream {
+pub async fn send_call(fixture: &Fixture, query: &str) -> TcpStream {
     let mut stream = fixture.connect_function("NEARFIELD_HTTP_EDGES", 0).await;
     let request =
         format!("POST /v1/call{CALLEE}?{query} HTTP/1.1\r\ncontent-length: 2\r\n\r\n{{}}");
@@ -25,7 +25,7 @@ async fn send_call(fixture: &Fixture, query: &str) -> TcpStream {
 }
 
 /// Reads up to the end of `delimiter` or of the stream.
-async fn read_until(stream: &mut TcpStream, delimiter: &str) -> String {
+pub async fn read_until(stream: &mut TcpStream, delimiter: &str) -> String {
     let mut text = String::new();
     while !text.ends_with(delimiter)
         && let Ok(byte) = stream.read_u8().await
@@ -62,7 +62,7 @@ async fn serve_edge(
     }
 }
 
-async fn accept_call(edge: &TcpListener) -> TcpStream {
+pub async fn accept_call(edge: &TcpListener) -> TcpStream {
     serve_edge(edge, async |_| false).await
 }
 

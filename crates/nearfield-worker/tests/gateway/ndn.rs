@@ -14,6 +14,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::time::sleep;
 
+use crate::http::{accept_call, read_until, send_call};
 use crate::support::*;
 
 const INPUT: &[u8] = b"input";
@@ -326,6 +327,153 @@ fn a_refused_offer_stays_unsettled_without_a_timely_outcome() {
                 relay.refuse_interest(encode_upload(INPUT), code).await;
             }
             fixture.assert_unsettled(expected_text);
+        });
+    }
+}
+
+/// Makes three calls from `first_token` on, answers two with saved errors, and returns the third.
+async fn fail_two_of_three_calls(relay: &mut Relay, first_token: u64) -> Vec<u8> {
+    let mut interests = Vec::new();
+    for token in first_token..first_token + 3 {
+        let frame = encode_interest(Some(token), LIFETIME_MS);
+        interests.push(relay.send_to_edge(frame).await);
+    }
+    let failure = Failure::new(ErrorCode::FunctionError, "invalid image");
+    let encode_error = |interest: &Vec<u8>| encode_reply(interest, Some(failure.clone()));
+    let frames = Vec::from_iter(interests[..2].iter().flat_map(encode_error));
+    relay.edge.write_all(&frames).await.unwrap();
+    interests.pop().unwrap()
+}
+
+async fn read_is_nack(relay: &mut Relay) -> bool {
+    let frame = read_frame(&mut relay.function, MAX_FRAME_BYTES)
+        .await
+        .unwrap();
+    matches!(Packet::parse(&frame), Ok(Packet::Nack(_)))
+}
+
+/// Ends a run at its callees' errors, and begins the next one.
+async fn interrupt_run(fixture: &Fixture) -> Relay {
+    let mut relay = Relay::connect(fixture, 0).await;
+    fail_two_of_three_calls(&mut relay, 1).await;
+    assert!(read_is_nack(&mut relay).await && read_is_nack(&mut relay).await);
+    fixture.assert_unsettled("no outcome");
+    read_frame(&mut relay.edge, MAX_FRAME_BYTES).await.unwrap();
+    fixture.begin_run("1");
+    relay
+}
+
+#[test]
+fn a_rerun_gets_its_callees_errors_after_its_other_replies() {
+    run_test(async |fixture| {
+        let mut relay = interrupt_run(fixture).await;
+        let started_at = std::time::Instant::now();
+        let interest = fail_two_of_three_calls(&mut relay, 4).await;
+        sleep(Duration::from_millis(50)).await;
+        relay
+            .edge
+            .write_all(&encode_reply(&interest, None))
+            .await
+            .unwrap();
+        let mut nack_flags = Vec::new();
+        for _ in 0..3 {
+            nack_flags.push(read_is_nack(&mut relay).await);
+        }
+        // On a slow host the delay may have expired.
+        if started_at.elapsed() < Duration::from_secs(1) {
+            assert_eq!(nack_flags, [false, true, true]);
+            fixture.assert_calls_settled();
+        }
+    });
+}
+
+#[test]
+fn a_call_without_a_reply_stays_unsettled_in_every_rerun() {
+    run_test(async |fixture| {
+        let mut relay = interrupt_run(fixture).await;
+        for first_token in [4, 7, 10] {
+            fail_two_of_three_calls(&mut relay, first_token).await;
+            assert!(read_is_nack(&mut relay).await && read_is_nack(&mut relay).await);
+            fixture.assert_unsettled("no outcome");
+            read_frame(&mut relay.edge, MAX_FRAME_BYTES).await.unwrap();
+            fixture.begin_run("1");
+        }
+    });
+}
+
+#[test]
+fn a_call_that_is_abandoned_while_its_error_is_delayed_stays_unsettled() {
+    run_test(async |fixture| {
+        let mut relay = interrupt_run(fixture).await;
+        let started_at = std::time::Instant::now();
+        let interest = fail_two_of_three_calls(&mut relay, 4).await;
+        sleep(Duration::from_millis(50)).await;
+        relay.send_to_edge(encode_abandonment(4)).await;
+        let is_delayed = started_at.elapsed() < Duration::from_secs(1);
+        relay
+            .edge
+            .write_all(&encode_reply(&interest, None))
+            .await
+            .unwrap();
+        for _ in 0..3 {
+            read_is_nack(&mut relay).await;
+        }
+        if is_delayed {
+            fixture.assert_unsettled("may have timed out");
+        }
+    });
+}
+
+#[test]
+fn a_rerun_gets_an_http_error_after_its_other_reply() {
+    let body = Failure::new(ErrorCode::FunctionError, "invalid image").to_json();
+    let head = format!(
+        "HTTP/1.1 422 Error\r\ncontent-length: {}\r\n\r\n",
+        body.len()
+    );
+    run_test(async |fixture| {
+        let mut relay = interrupt_run(fixture).await;
+        let interest = relay
+            .send_to_edge(encode_interest(Some(4), LIFETIME_MS))
+            .await;
+        let started_at = std::time::Instant::now();
+        let mut function = send_call(fixture, "").await;
+        let mut edge = accept_call(&fixture.edges[0]).await;
+        edge.write_all(&[head.as_bytes(), &body].concat())
+            .await
+            .unwrap();
+        let arrival = tokio::time::timeout(Duration::from_millis(50), function.readable()).await;
+        assert!(arrival.is_err() || started_at.elapsed() >= Duration::from_secs(1));
+        relay.send_to_function(encode_reply(&interest, None)).await;
+        assert!(
+            read_until(&mut function, "}}")
+                .await
+                .contains("invalid image")
+        );
+        fixture.assert_calls_settled();
+    });
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the error precedes the result")]
+    fn a_rerun_settles_a_call_of_over_a_second_before_its_callees_errors() {
+        run_test(async |fixture| {
+            let mut relay = interrupt_run(fixture).await;
+            let interest = fail_two_of_three_calls(&mut relay, 4).await;
+            let timeout = Duration::from_secs(10);
+            _ = tokio::time::timeout(timeout, relay.function.peek(&mut [0])).await;
+            relay
+                .edge
+                .write_all(&encode_reply(&interest, None))
+                .await
+                .unwrap();
+            assert!(
+                !read_is_nack(&mut relay).await,
+                "the error precedes the result"
+            );
         });
     }
 }
