@@ -10,4 +10,6 @@ so a parent that it activates can be `unavailable` until its callee is restored.
 
 **Cost.** The summary's lines follow that order.
 
-**Test.** `deployment_activates_a_new_callee_before_its_caller`.
+**A gap,** found by another independent tester (a model): a callee whose active version had been retired counted as active.
+
+**Tests.** `deployment_activates_a_new_callee_before_its_caller` and `deployment_activates_a_retired_callee_before_its_caller`.

@@ -8,7 +8,18 @@ use crate::support::*;
 
 #[test]
 fn deployment_activates_a_new_callee_before_its_caller() -> Result<()> {
+    check_callee_is_activated_first(&Project::start(&[])?)
+}
+
+#[test]
+fn deployment_activates_a_retired_callee_before_its_caller() -> Result<()> {
     let project = Project::start(&[])?;
+    project.deploy_program("/child", "0", "", "true")?;
+    project.run_command("function retire /child 0 --force")?;
+    check_callee_is_activated_first(&project)
+}
+
+fn check_callee_is_activated_first(project: &Project) -> Result<()> {
     project.deploy_program("/parent", "1", "", "printf one")?;
     let declare_function = |name, version, keys| {
         format!(

@@ -246,7 +246,7 @@ impl ControllerClient {
         let callees = Vec::from_iter(configs.iter().flat_map(|config| config.calls.clone()));
         configs.sort_by_key(|config| {
             !callees.contains(&config.name)
-                || (map.get_active_versions()).contains_key(&config.name.to_string())
+                || map.find_active_version(&config.name.to_string()).is_some()
         });
         let deployments = configs
             .into_iter()
