@@ -19,7 +19,7 @@ pub(crate) struct Description {
     pub traceparent: Option<Traceparent>,
     /// That of the accepting node. An older map may lack the request's versions.
     pub map_version: u64,
-    /// That of the latest cancellation of the identity that the accepting node knew.
+    /// That of the latest cancellation of the identity that may predate the submission.
     pub epoch: u64,
     pub has_private_inputs: bool,
 }

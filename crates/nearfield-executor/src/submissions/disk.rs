@@ -136,20 +136,23 @@ impl SubmissionTable {
             submission.send_acknowledgements(|_| true, out);
         }
         let mut remaining_count = MAX_CHUNKS_PER_SYNC;
-        while remaining_count > 0
-            && let Some(mut entry) = writes.chunk_counts.first_entry()
-        {
-            let (id, written_count) = (*entry.key(), entry.get_mut());
+        for (&id, written_count) in &mut writes.chunk_counts {
             let submission = &self.submissions[&id];
             for chunk in (iter_chunks(submission).skip(*written_count)).take(remaining_count) {
                 (*written_count, remaining_count) = (*written_count + 1, remaining_count - 1);
                 engine.write_submission_chunk(now, (id, *written_count as u32), chunk);
             }
-            if remaining_count > 0 {
+            if remaining_count == 0 {
+                break;
+            } else if submission.may_write_header() {
                 engine.write_submission_chunk(now, (id, 0), encode_header(submission));
                 writes.unsynced_ids.push(id);
-                entry.remove();
             }
+        }
+        for id in &writes.unsynced_ids {
+            writes.chunk_counts.remove(id);
+        }
+        if remaining_count < MAX_CHUNKS_PER_SYNC || !writes.unsynced_ids.is_empty() {
             writes.sync = engine.schedule_sync();
         }
     }

@@ -236,7 +236,12 @@ impl SubmissionTable {
                     && faces
                         .iter()
                         .all(|face| submission.answered_faces.contains(face));
-            // A cancellation cannot name a submission whose only holder is down.
+            // Nodes forget fences, so one that these answers report may predate the `submit`.
+            if submission.may_have_ended {
+                let epoch = &mut submission.description.epoch;
+                *epoch = (*epoch).max(cancellations.get_epoch(key));
+            }
+            // A later cancellation cannot name a copy that has not spread yet.
             submission.is_unknown_to_peers =
                 !submission.holders.iter().any(|holder| holder.has_copy());
             let is_fenced = submission.description.epoch < cancellations.get_epoch(key)

@@ -140,6 +140,12 @@ impl Submission {
         !self.is_shared && self.description.caller == caller
     }
 
+    /// The creator writes its header only once a peer has synced a copy. No tombstone or cancellation
+    /// would name a submission that only its own disk has, so that job would run after a restart.
+    pub fn may_write_header(&self) -> bool {
+        !self.is_unaccepted || self.holders.iter().any(|holder| holder.is_stored)
+    }
+
     /// Returns whether a further `submit` may join the submission.
     pub fn is_renewable(&self) -> bool {
         !(self.has_legacy_holder && self.has_lost_holder)

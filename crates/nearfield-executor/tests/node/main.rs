@@ -16,6 +16,7 @@ mod progress;
 mod queries;
 mod redundancy;
 mod references;
+mod returning_holders;
 mod saved_outcomes;
 mod scheduling;
 mod successors;

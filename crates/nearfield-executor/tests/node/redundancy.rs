@@ -456,7 +456,7 @@ fn cancellation_ends_a_loaded_copy_that_has_not_spread() {
     for delay_ms in (0..3000).step_by(100) {
         let mut cluster = Cluster::with_settings(create_settings());
         cluster.move_shards([1, 2]);
-        // Node 0 crashes after it has synced its copy, and before any replica has one.
+        // Node 0 crashes after it has created its copy, and before any replica has one.
         cluster.delivers_executor_messages = false;
         let call = Call {
             method: Method::Submit,
@@ -465,9 +465,9 @@ fn cancellation_ends_a_loaded_copy_that_has_not_spread() {
         cluster.send_interest(0, &create_plain_identity(100));
         cluster.send_call(0, &create_plain_identity(0), call);
         cluster.advance_time(50);
+        assert_eq!(cluster.count_job_copies(), [1, 0, 0]);
         let disk = cluster.get_disk(0).clone();
         cluster.restart_node(0, disk);
-        assert_eq!(cluster.count_job_copies(), [1, 0, 0]);
         for index in 0..NODE_COUNT {
             cluster.send_interest(index, &create_plain_identity(200 + index as u32));
         }

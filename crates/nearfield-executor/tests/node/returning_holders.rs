@@ -1,0 +1,163 @@
+//! A copy on the disk of a returning node runs only if its job is still pending, and then it does.
+
+use nearfield_replication::MemoryStorage;
+use nearfield_wire::Method;
+use nearfield_wire::link::RequestState;
+
+use crate::cluster::*;
+
+const CANCELLED: Option<Reply> = Some(Reply::Status(RequestState::Cancelled, None));
+
+fn send_request(cluster: &mut Cluster, node_index: usize, method: Method, number: u32) -> u64 {
+    let call = Call {
+        method,
+        ..Call::new()
+    };
+    cluster.send_call(node_index, &create_plain_identity(number), call)
+}
+
+#[track_caller]
+fn submit_job(cluster: &mut Cluster, node_index: usize) {
+    let token = send_request(cluster, node_index, Method::Submit, 0);
+    cluster.advance_time(400);
+    assert!(matches!(cluster.get_reply(token), Some(Reply::Status(..))));
+}
+
+/// Returns the disk of the node, which processes nothing until its next incarnation.
+fn stop_node(cluster: &mut Cluster, node_index: usize) -> MemoryStorage {
+    cluster.hosts[node_index].is_paused = true;
+    cluster.close_faces_to_node(node_index);
+    cluster.get_disk(node_index).clone()
+}
+
+fn start_node(cluster: &mut Cluster, node_index: usize, disk: MemoryStorage) {
+    drop(cluster.network.hold_inputs(node_index));
+    cluster.start_next_incarnation(node_index, disk);
+    cluster.advance_time(2500);
+}
+
+fn restart_node(cluster: &mut Cluster, node_index: usize) {
+    let disk = stop_node(cluster, node_index);
+    start_node(cluster, node_index, disk);
+}
+
+fn occupy_slots(cluster: &mut Cluster, first_number: u32) {
+    for index in 0..NODE_COUNT {
+        cluster.send_interest(index, &create_plain_identity(first_number + index as u32));
+    }
+    cluster.advance_time(10);
+}
+
+fn reset_outcome(cluster: &mut Cluster) {
+    let executor = cluster.hosts[1].node.get_executor_mut().unwrap();
+    assert!(executor.start_reset(cluster.now, &create_plain_identity(0)));
+    cluster.advance_time(400);
+}
+
+/// Counts the runs of job 0 by the current incarnations.
+fn count_runs(cluster: &Cluster) -> usize {
+    let identity = create_plain_identity(0);
+    let executions = cluster.hosts.iter().flat_map(|host| &host.executions);
+    executions.filter(|run| run.identity == identity).count()
+}
+
+/// The router of a node that is cut off fails over, and another node accepts the same `submit`.
+#[test]
+fn copy_that_no_peer_has_synced_does_not_outlast_its_process() {
+    let mut cluster = Cluster::new();
+    cluster.send_interest(0, &create_plain_identity(100));
+    cluster.delivers_executor_messages = false;
+    send_request(&mut cluster, 0, Method::Submit, 0);
+    cluster.advance_time(50);
+    assert_eq!(cluster.count_job_copies(), [1, 0, 0]);
+    let disk = stop_node(&mut cluster, 0);
+    cluster.delivers_executor_messages = true;
+    submit_job(&mut cluster, 1);
+    cluster.finish_execution(1, Err("error"));
+    reset_outcome(&mut cluster);
+
+    start_node(&mut cluster, 0, disk);
+    cluster.advance_time(8000);
+    assert_eq!(count_runs(&cluster), 1);
+    assert_eq!(cluster.count_job_copies(), [0; 3]);
+}
+
+/// Node 0, which is no replica, returns with the last copy of job 0, and no message reaches it yet.
+/// Every slot is in use, and a call of the same request is queued.
+fn load_last_copy(cluster: &mut Cluster) {
+    cluster.move_shards([1, 2]);
+    submit_job(cluster, 0);
+    cluster.delivers_executor_messages = false;
+    restart_node(cluster, 0);
+    for index in [1, 2] {
+        stop_node(cluster, index);
+        start_node(cluster, index, MemoryStorage::new());
+    }
+    assert_eq!(cluster.count_job_copies(), [1, 0, 0]);
+    occupy_slots(cluster, 100);
+    send_request(cluster, 1, Method::Call, 0);
+    cluster.delivers_executor_messages = true;
+}
+
+/// Returns the number of later runs of job 0.
+fn cancel_and_count_runs(cluster: &mut Cluster) -> usize {
+    let token = send_request(cluster, 1, Method::Cancel, 0);
+    cluster.advance_time(50);
+    assert_eq!(cluster.get_reply(token), CANCELLED);
+    (0..NODE_COUNT).for_each(|index| cluster.finish_execution(index, Ok(b"")));
+    cluster.advance_time(8000);
+    count_runs(cluster)
+}
+
+/// The delays cover the time between the replicas' answers and the copy's next announcement.
+#[test]
+fn cancellation_after_the_answers_ends_a_copy_that_has_not_spread() {
+    for delay_ms in (1300..3000).step_by(100) {
+        let mut cluster = Cluster::new();
+        load_last_copy(&mut cluster);
+        cluster.advance_time(delay_ms);
+        assert_eq!(cancel_and_count_runs(&mut cluster), 0, "{delay_ms} ms");
+    }
+}
+
+/// Only node 2 remembers the fence, and only the disk of node 0 keeps the second job.
+#[test]
+fn earlier_cancellation_does_not_end_the_last_copy_of_a_later_job() {
+    let mut cluster = Cluster::new();
+    occupy_slots(&mut cluster, 100);
+    submit_job(&mut cluster, 1);
+    let token = send_request(&mut cluster, 1, Method::Cancel, 0);
+    cluster.advance_time(50);
+    assert_eq!(cluster.get_reply(token), CANCELLED);
+    (0..NODE_COUNT).for_each(|index| cluster.finish_execution(index, Ok(b"")));
+    (0..2).for_each(|index| restart_node(&mut cluster, index));
+    cluster.hosts[2].is_paused = true;
+    submit_job(&mut cluster, 0);
+    assert_eq!(cluster.count_job_copies(), [1, 1, 0]);
+
+    drop(cluster.network.hold_inputs(2));
+    cluster.hosts[2].is_paused = false;
+    cluster.delivers_executor_messages = false;
+    restart_node(&mut cluster, 0);
+    stop_node(&mut cluster, 1);
+    start_node(&mut cluster, 1, MemoryStorage::new());
+    assert_eq!(cluster.count_job_copies(), [1, 0, 0]);
+    cluster.delivers_executor_messages = true;
+    cluster.advance_time(8000);
+    assert_eq!(cluster.count_job_copies(), [1; 3]);
+    assert_eq!(count_runs(&cluster), 1);
+}
+
+mod known_issues {
+    use super::*;
+
+    /// An open bug: see `journal/old-cancel-dropped-later-job.md`.
+    #[test]
+    #[should_panic(expected = "the cancelled job has run")]
+    fn cancellation_ends_a_job_that_only_an_unreachable_disk_has() {
+        let mut cluster = Cluster::new();
+        load_last_copy(&mut cluster);
+        let run_count = cancel_and_count_runs(&mut cluster);
+        assert_eq!(run_count, 0, "the cancelled job has run");
+    }
+}
