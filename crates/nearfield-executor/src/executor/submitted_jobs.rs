@@ -201,7 +201,8 @@ impl<S: Storage> Executor<S> {
         tombstone: &Tombstone,
         out: &mut impl Outbox,
     ) {
-        if let Some(key) = (self.submissions).end_submission(id, tombstone, &self.engine, out) {
+        if let Some(key) = (self.submissions).end_submission(now, id, tombstone, &self.engine, out)
+        {
             if matches!(tombstone, Tombstone::Unconditional) {
                 let sync = self.engine.schedule_sync();
                 (self.submissions.unsynced_tombstones).insert(key.get_shard(), sync);

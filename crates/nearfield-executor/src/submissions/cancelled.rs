@@ -1,7 +1,7 @@
 //! Keeps the record of each cancelled submission on the current replicas of its identity.
 //!
 //! A node that missed a cancellation may return with its copy after any number of shard moves and
-//! disk replacements. A finished job needs no record, because its outcome ends such a copy.
+//! disk replacements. A finished job has only [tombstones](super::tombstones), on its holders.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

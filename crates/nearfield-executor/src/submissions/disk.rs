@@ -12,17 +12,14 @@ use nearfield_wire::{Outbox, Time};
 use serde::{Deserialize, Serialize};
 
 use super::cancelled::RECORD_INDEX;
-use super::{Renewals, Submission, SubmissionTable, Tombstone};
+use super::tombstones::TOMBSTONE_INDEX;
+use super::{Renewals, Submission, SubmissionTable};
 use crate::submission_message::Description;
 
 const CHUNK_BYTES: usize = 64 << 10;
 
 /// More would delay the event loop, and the claims that share the sync.
 const MAX_CHUNKS_PER_SYNC: usize = 32;
-
-/// The chunk of a tombstone. It has a sequence number, which orders evictions, and then the renewals
-/// of a [`Tombstone::Finished`].
-const TOMBSTONE_INDEX: u32 = u32::MAX;
 
 /// The copy's [`Renewals`] follow it, unless an earlier release has written it.
 #[derive(Serialize, Deserialize)]
@@ -39,9 +36,6 @@ pub(super) struct PendingWrites {
     chunk_counts: BTreeMap<u64, usize>,
     /// Each removed copy, with the index of its last chunk.
     deletions: Vec<(u64, usize)>,
-    /// Each ended submission, with the one whose tombstone it replaces.
-    tombstones: Vec<(u64, Tombstone, Option<u64>)>,
-    last_tombstone_number: u64,
     /// The submissions whose headers `sync` covers.
     unsynced_ids: Vec<u64>,
     sync: SyncId,
@@ -64,10 +58,6 @@ impl PendingWrites {
         }
     }
 
-    pub fn add_tombstone(&mut self, id: u64, tombstone: &Tombstone, evicted_id: Option<u64>) {
-        self.tombstones.push((id, tombstone.clone(), evicted_id));
-    }
-
     pub fn remove_copy(&mut self, submission: &Submission) {
         self.chunk_counts.remove(&submission.id);
         self.unsynced_ids.retain(|id| *id != submission.id);
@@ -83,16 +73,7 @@ impl SubmissionTable {
             self.cancelled.load_record(&chunk);
         }
         let tombstones = chunks.extract_if(.., |((_, index), _)| *index == TOMBSTONE_INDEX);
-        let tombstones = tombstones.map(|((id, _), chunk)| {
-            let (number, tombstone) = decode_tombstone(&chunk);
-            ((number, id), tombstone)
-        });
-        for ((number, id), tombstone) in BTreeMap::from_iter(tombstones) {
-            self.pending_writes.last_tombstone_number = number;
-            if let Some(evicted_id) = self.ended_ids.insert(id, tombstone) {
-                engine.delete_submission_chunk(now, (evicted_id, TOMBSTONE_INDEX));
-            }
-        }
+        (self.tombstones).load_tombstones(tombstones.map(|((id, _), chunk)| (id, chunk)));
         for chunks in chunks.chunk_by(|((id, _), _), ((other_id, _), _)| id == other_id) {
             match decode_copy(now, chunks)
                 .filter(|copy| (self.find_tombstone(copy.key, copy.id, &copy.renewals)).is_none())
@@ -114,15 +95,8 @@ impl SubmissionTable {
     ) {
         self.cancelled.write_records(now, engine, out);
         (self.unsynced_tombstones).retain(|_, sync| !engine.is_synced(*sync));
+        self.tombstones.write_tombstones(now, engine);
         let writes = &mut self.pending_writes;
-        for (id, tombstone, evicted_id) in writes.tombstones.drain(..) {
-            writes.last_tombstone_number += 1;
-            let chunk = encode_tombstone(writes.last_tombstone_number, &tombstone);
-            engine.write_submission_chunk(now, (id, TOMBSTONE_INDEX), chunk);
-            if let Some(evicted_id) = evicted_id {
-                engine.delete_submission_chunk(now, (evicted_id, TOMBSTONE_INDEX));
-            }
-        }
         for (id, last_index) in writes.deletions.drain(..) {
             (0..=last_index)
                 .for_each(|index| engine.delete_submission_chunk(now, (id, index as u32)));
@@ -166,21 +140,6 @@ fn iter_chunks(submission: &Submission) -> impl Iterator<Item = Bytes> {
     })
 }
 
-fn encode_tombstone(number: u64, tombstone: &Tombstone) -> Bytes {
-    let mut chunk = number.to_be_bytes().to_vec();
-    if let Tombstone::Finished(renewals) = tombstone {
-        chunk.extend(postcard::to_allocvec(renewals).expect("a map has a known length"));
-    }
-    chunk.into()
-}
-
-fn decode_tombstone(chunk: &[u8]) -> (u64, Tombstone) {
-    let (number, renewals) = chunk.split_first_chunk().unwrap_or((&[0; 8], &[]));
-    let tombstone =
-        postcard::from_bytes(renewals).map_or(Tombstone::Unconditional, Tombstone::Finished);
-    (u64::from_be_bytes(*number), tombstone)
-}
-
 fn encode_header(submission: &Submission) -> Bytes {
     let header = Header {
         description: submission.description.clone(),
@@ -207,5 +166,6 @@ fn decode_copy(now: Time, chunks: &[((u64, u32), Bytes)]) -> Option<Submission> 
     submission.renewals = postcard::from_bytes::<Renewals>(renewals).unwrap_or_default();
     (submission.is_stored, submission.may_have_ended) = (true, true);
     (submission.is_unknown_to_peers, submission.created_at) = (true, Time::ZERO);
+    submission.may_have_absent_holder = true;
     Some(submission)
 }

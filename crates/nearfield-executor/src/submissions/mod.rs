@@ -10,6 +10,7 @@ mod disk;
 mod renewals;
 mod replicas;
 mod submission;
+mod tombstones;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -27,9 +28,9 @@ pub(crate) use self::replicas::{
     list_replica_faces, select_handover_quorum,
 };
 pub(crate) use self::submission::{ANNOUNCEMENT_INTERVAL, Submission};
+use self::tombstones::TombstoneTable;
 use crate::cancellations::CancellationTable;
 use crate::peer_message::VersionName;
-use crate::recent_map::RecentMap;
 use crate::reply::Reply;
 use crate::submission_message::{Announcement, CopyState, SubmissionMessage};
 
@@ -48,8 +49,7 @@ pub(crate) struct SubmissionTable {
     /// The repairs that are fetching their inputs, followed by those that wait for their turn.
     repair_queue: VecDeque<u64>,
     ids_by_key: BTreeSet<(Key, u64)>,
-    /// Keeps a holder that has missed the end of a submission from spreading it again.
-    ended_ids: RecentMap<u64, Tombstone>,
+    tombstones: TombstoneTable,
     pending_writes: PendingWrites,
     capacity_bytes: u64,
 }
@@ -64,7 +64,7 @@ impl SubmissionTable {
             submissions: BTreeMap::new(),
             repair_queue: VecDeque::new(),
             ids_by_key: BTreeSet::new(),
-            ended_ids: RecentMap::default(),
+            tombstones: TombstoneTable::default(),
             pending_writes: PendingWrites::default(),
             capacity_bytes,
         }
@@ -113,7 +113,9 @@ impl SubmissionTable {
     pub fn find_tombstone(&self, key: Key, id: u64, renewals: &Renewals) -> Option<&Tombstone> {
         match self.cancelled.contains(key, id) {
             true => Some(&Tombstone::Unconditional),
-            false => (self.ended_ids.get(id)).filter(|tombstone| tombstone.covers(renewals)),
+            false => {
+                (self.tombstones.find_tombstone(id)).filter(|tombstone| tombstone.covers(renewals))
+            }
         }
     }
 
@@ -162,25 +164,17 @@ impl SubmissionTable {
     /// if this node had one.
     pub fn end_submission(
         &mut self,
+        now: Time,
         id: u64,
         tombstone: &Tombstone,
         engine: &Engine<impl Storage>,
         out: &mut impl Outbox,
     ) -> Option<Key> {
-        match self.ended_ids.get_mut(id) {
-            Some(known) => {
-                if known.merge(tombstone) {
-                    self.pending_writes.add_tombstone(id, known, None);
-                }
-            }
-            None => {
-                let evicted_id = self.ended_ids.insert(id, tombstone.clone());
-                self.pending_writes.add_tombstone(id, tombstone, evicted_id);
-            }
-        }
+        self.tombstones.add_tombstone(id, tombstone);
         let copy = self.submissions.get(&id)?;
         let tombstone = self.find_tombstone(copy.key, id, &copy.renewals)?.clone();
         let submission = self.remove_copy(id, out)?;
+        self.tombstones.record_ended_copy(now, &submission);
         for holder in &submission.holders {
             send_tombstone(id, &tombstone, holder.face, engine, out);
         }
@@ -199,7 +193,7 @@ impl SubmissionTable {
         for id in self.list_ids(key) {
             if reply.is_permanent() {
                 let tombstone = Tombstone::Finished(self.submissions[&id].renewals.clone());
-                self.end_submission(id, &tombstone, engine, out);
+                self.end_submission(now, id, &tombstone, engine, out);
             } else if let Some(submission) = self.find_submission(id) {
                 submission.record_failure(now);
             }
@@ -381,7 +375,10 @@ impl SubmissionTable {
 
     pub fn handle_close(&mut self, now: Time, face: FaceId, out: &mut impl Outbox) {
         self.fetcher.handle_close(now, face, &mut send_to(out));
+        self.tombstones.handle_close(face);
         for submission in self.submissions.values_mut() {
+            submission.may_have_absent_holder |=
+                (submission.holders.iter()).any(|holder| holder.face == face);
             submission.has_lost_holder |=
                 (submission.holders.iter()).any(|holder| holder.face == face && holder.has_copy());
             submission.holders.retain(|holder| holder.face != face);

@@ -90,6 +90,8 @@ pub(crate) struct Submission {
     pub renewal_sent_at: Time,
     /// A holder has disconnected, or has not acknowledged a renewal in time.
     pub has_lost_holder: bool,
+    /// A node that is not among `holders` may have a copy, and would miss the tombstone.
+    pub may_have_absent_holder: bool,
     /// A holder lacks `SUBMISSION_RENEWALS`, so any holder's outcome can end every copy.
     has_legacy_holder: bool,
     pub announced_at: Time,
@@ -120,6 +122,7 @@ impl Submission {
             renewals: Renewals::default(),
             renewal_sent_at: Time::ZERO,
             has_lost_holder: false,
+            may_have_absent_holder: false,
             has_legacy_holder: false,
             announced_at: Time::ZERO,
             last_job_at: now,

@@ -148,8 +148,69 @@ fn earlier_cancellation_does_not_end_the_last_copy_of_a_later_job() {
     assert_eq!(count_runs(&cluster), 1);
 }
 
+/// Node 1 runs more jobs than the table of recent tombstones holds.
+fn run_other_jobs(cluster: &mut Cluster) {
+    for number in 1000..67_000 {
+        send_request(cluster, 1, Method::Submit, number);
+        let host = &mut cluster.hosts[1];
+        let (id, result) = (host.executions.pop().unwrap().id, Default::default());
+        let executor = host.node.get_executor_mut().unwrap();
+        let result = ExecutionResult::Result(result);
+        executor.handle_execution_ended(cluster.now, id, result, &mut host.out);
+        cluster.advance_time(1);
+    }
+}
+
+#[test]
+fn tombstone_that_a_holder_has_missed_outlasts_later_jobs() {
+    for ends_before_close in [false, true] {
+        let mut cluster = Cluster::new();
+        cluster.move_shards([1, 2]);
+        submit_job(&mut cluster, 1);
+        cluster.move_shards([0, 1]);
+        cluster.advance_time(1500);
+        cluster.move_shards([1, 2]);
+        assert_eq!(cluster.count_job_copies(), [1; 3]);
+        cluster.hosts[0].is_paused = true;
+        if !ends_before_close {
+            cluster.close_faces_to_node(0);
+        }
+        cluster.finish_execution(1, Err("error"));
+        let disk = stop_node(&mut cluster, 0);
+        reset_outcome(&mut cluster);
+        run_other_jobs(&mut cluster);
+
+        start_node(&mut cluster, 0, disk.clone());
+        assert_eq!(cluster.count_job_copies(), [0; 3]);
+        // The tombstone is also on the disks.
+        (1..NODE_COUNT).for_each(|index| restart_node(&mut cluster, index));
+        stop_node(&mut cluster, 0);
+        start_node(&mut cluster, 0, disk);
+        assert_eq!(cluster.count_job_copies(), [0; 3]);
+    }
+}
+
 mod known_issues {
     use super::*;
+
+    /// An open bug: see `journal/finished-job-ran-again.md`.
+    #[test]
+    #[should_panic(expected = "the finished job has run again")]
+    fn tombstone_of_a_finished_job_outlasts_the_disks_of_its_holders() {
+        let mut cluster = Cluster::new();
+        submit_job(&mut cluster, 1);
+        let disk = cluster.get_disk(0).clone();
+        cluster.finish_execution(1, Err("error"));
+        reset_outcome(&mut cluster);
+        for index in [1, 2] {
+            stop_node(&mut cluster, index);
+            start_node(&mut cluster, index, MemoryStorage::new());
+        }
+        stop_node(&mut cluster, 0);
+        start_node(&mut cluster, 0, disk);
+        cluster.advance_time(8000);
+        assert_eq!(count_runs(&cluster), 0, "the finished job has run again");
+    }
 
     /// An open bug: see `journal/old-cancel-dropped-later-job.md`.
     #[test]
