@@ -160,6 +160,10 @@ impl CancellationTable {
         locks.any(|(_, lock)| now < lock.expiry)
     }
 
+    pub fn is_locked_by(&self, now: Time, key: Key, cancellation_id: u64) -> bool {
+        (self.locks.get(&(key, cancellation_id))).is_some_and(|lock| now < lock.expiry)
+    }
+
     /// Lists the cancellations that lock `key`, and whose end this node relays to its directory.
     pub fn iter_directory_locks(&self, now: Time, key: Key) -> impl Iterator<Item = u64> {
         (self.locks.range((key, 0)..=(key, u64::MAX)))

@@ -41,6 +41,9 @@ impl<S: Storage> Executor<S> {
         };
         let kind = match round {
             Round::Prepare => QueryKind::Prepare,
+            Round::Confirmation if request.progress.is_confirmed => {
+                return self.start_next_round(now, request, out);
+            }
             Round::Confirmation => return self.request_confirmation(now, request, out),
             Round::Stop => QueryKind::Stop,
             Round::Settlement | Round::Lookup => {
@@ -64,18 +67,11 @@ impl<S: Storage> Executor<S> {
         out: &mut impl Outbox,
     ) {
         let refusal = match (round, result.answer) {
-            (Round::Prepare, Answer::Absent | Answer::Silent)
-                if let Some((_, version)) = &result.other_version =>
-            {
-                self.send_abort(now, &request, out);
-                let identity = request.identity.with_version(version);
-                (request.waiter.iter_mut())
-                    .for_each(|waiter| waiter.flags.remove(InterestFlags::ANY_VERSION));
-                return self.start_cancellation(now, identity, request.waiter, out);
+            (Round::Prepare, _) => return self.finish_preparation(now, request, &result, out),
+            (Round::Confirmation, Answer::Absent) => {
+                request.progress.is_confirmed = true;
+                None
             }
-            (Round::Prepare, _) => request
-                .plan_rounds(&self.engine, &result, self.has_legacy_peer())
-                .err(),
             (Round::Commit, answer) => {
                 let has_escaped = answer >= Answer::Started
                     || may_miss_submission(&self.engine, request.identity.compute_key(), &result);
@@ -86,11 +82,11 @@ impl<S: Storage> Executor<S> {
                     request.insert_lookup();
                     return self.start_next_round(now, request, out);
                 }
-                let reply = match has_succeeded && !result.has_outcome {
-                    true => Reply::Status(RequestState::Cancelled, None),
-                    false => describe_refusal(Answer::Silent, false),
+                let answer = match has_succeeded && !result.has_outcome {
+                    true => Answer::Cancelled,
+                    false => Answer::Silent,
                 };
-                return self.answer_canceller(now, *request, &reply, out);
+                return self.answer_canceller(now, request, answer, out);
             }
             (Round::Stop, Answer::Absent) if result.has_outcome && request.doubts_outcome => {
                 request.insert_lookup();
@@ -111,6 +107,39 @@ impl<S: Storage> Executor<S> {
         }
     }
 
+    /// Continues with another version's first round if `result` reports one, and else with the next round.
+    fn finish_preparation(
+        &mut self,
+        now: Time,
+        mut request: Box<CancellationRequest>,
+        result: &QueryResult,
+        out: &mut impl Outbox,
+    ) {
+        (request.progress.visited_keys).push(request.identity.compute_key());
+        let other_work = (result.other_version.as_ref())
+            .map(|(state, version)| (*state, request.identity.with_version(version)))
+            .filter(|(_, other)| !request.progress.visited_keys.contains(&other.compute_key()));
+        let is_first = request.progress.prepared_requests.is_empty();
+        if let Some((state, identity)) = other_work.clone()
+            && match result.answer {
+                Answer::Absent => is_first || state != Answer::Absent,
+                answer => is_first && answer == Answer::Silent,
+            }
+        {
+            self.send_abort(now, &request, out);
+            return self.start_next_round(now, request.create_successor(identity), out);
+        }
+        if let Err(answer) = request.plan_rounds(&self.engine, result, self.has_legacy_peer()) {
+            return self.end_cancellation(now, request, answer, out);
+        }
+        if let Some((_, identity)) = other_work.filter(|(state, _)| *state != Answer::Absent) {
+            let successor = request.create_successor(identity);
+            let prepared = std::mem::replace(&mut request, successor);
+            request.progress.prepared_requests.push(*prepared);
+        }
+        self.start_next_round(now, request, out);
+    }
+
     /// `answer` is a refusal, unless the commit has succeeded.
     fn end_cancellation(
         &mut self,
@@ -119,14 +148,10 @@ impl<S: Storage> Executor<S> {
         answer: Answer,
         out: &mut impl Outbox,
     ) {
-        let reply = match answer {
-            Answer::Cancelled => Reply::Status(RequestState::Cancelled, None),
-            _ => {
-                self.send_abort(now, &request, out);
-                describe_refusal(answer, request.cancellation.is_privileged())
-            }
-        };
-        self.answer_canceller(now, *request, &reply, out);
+        if answer != Answer::Cancelled {
+            self.send_abort(now, &request, out);
+        }
+        self.answer_canceller(now, request, answer, out);
     }
 
     /// A copy of a cancellation that arrives after its reply would end the work of a later call. So
@@ -225,15 +250,35 @@ impl<S: Storage> Executor<S> {
         self.query_replicas(now, Purpose::Notification, query, out);
     }
 
+    /// The cancellation `request` has ended with `answer`. The reply follows that of the last version.
     fn answer_canceller(
         &mut self,
         now: Time,
-        request: CancellationRequest,
-        reply: &Reply,
+        mut request: Box<CancellationRequest>,
+        answer: Answer,
         out: &mut impl Outbox,
     ) {
+        request.progress.has_cancelled_work |= answer == Answer::Cancelled;
+        request.progress.has_remaining_work |= matches!(answer, Answer::Silent | Answer::Started);
+        if let Some(next) = request.take_prepared_request() {
+            return match answer {
+                Answer::Silent if !next.progress.is_confirmed => {
+                    self.end_cancellation(now, next, answer, out)
+                }
+                _ => self.start_next_round(now, next, out),
+            };
+        }
+        let progress = &request.progress;
+        let reply = match (progress.has_cancelled_work, progress.has_remaining_work) {
+            (false, _) => describe_refusal(answer, request.cancellation.is_privileged()),
+            (true, false) => Reply::Status(RequestState::Cancelled, None),
+            (true, true) => Reply::new_failure(
+                ErrorCode::Unavailable,
+                "the request may still be pending for one of its versions; repeat the cancellation",
+            ),
+        };
         if let Some(waiter) = request.waiter {
-            self.answer_waiter(now, request.identity.as_ref(), waiter, reply, out);
+            self.answer_waiter(now, request.identity.as_ref(), waiter, &reply, out);
         }
     }
 }

@@ -181,7 +181,7 @@ impl<S: Storage> Executor<S> {
         };
         if let Some(mut query_result) = query_result {
             if query.includes_other_versions {
-                self.search_other_versions(query, &mut query_result);
+                self.search_other_versions(now, query, &mut query_result);
             }
             // A power loss would bring back a submission whose tombstone is not synced. It may be that
             // of another version, which has the same shard.
@@ -220,8 +220,17 @@ impl<S: Storage> Executor<S> {
         }
     }
 
+    fn is_requested_only_by(&self, key: Key, caller: u64) -> bool {
+        (self.jobs.find_job(key)).is_none_or(|job| job.waiters.is_requested_only_by(caller))
+            && (self.submissions.iter_by_key(key)).all(|copy| copy.is_requested_only_by(caller))
+    }
+
     /// Takes time in proportion to the number of jobs, since an index would cost every call.
-    fn search_other_versions(&self, query: &JobQuery, query_result: &mut QueryResult) {
+    fn search_other_versions(&self, now: Time, query: &JobQuery, query_result: &mut QueryResult) {
+        let (is_cancellation, cancellation) = (
+            matches!(query.kind, QueryKind::Prepare),
+            &query.cancellation,
+        );
         let jobs = self.jobs.iter_jobs().map(|(key, job)| (key, &job.identity));
         let submissions = (self.submissions.iter_submissions())
             .map(|submission| (submission.key, &submission.description.identity));
@@ -231,7 +240,12 @@ impl<S: Storage> Executor<S> {
                 && compute_directory_key(identity.as_ref()) == query.directory_key
                 && let answer = self.find_local_state(key)
                 && answer != Answer::Absent
+                && !(is_cancellation && self.cancellations.is_locked_by(now, key, cancellation.id))
             {
+                let is_foreign = is_cancellation
+                    && (cancellation.fence.caller)
+                        .is_some_and(|caller| !self.is_requested_only_by(key, caller));
+                let answer = if is_foreign { Answer::Absent } else { answer };
                 query_result.merge(QueryResult {
                     other_version: Some((answer, identity.as_ref().version.into())),
                     ..QueryResult::default()

@@ -83,7 +83,8 @@ pub(crate) struct QueryResult {
     pub has_caller: bool,
     /// Some disk has an outcome.
     pub has_outcome: bool,
-    /// The state and the version of pending work that differs only in its version.
+    /// The state and the version of pending work that differs only in its version. A cancellation
+    /// omits the work that it has locked, and gets [`Answer::Absent`] for other devices' work.
     pub other_version: Option<(Answer, Vec<u8>)>,
 }
 

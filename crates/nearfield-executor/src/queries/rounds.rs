@@ -22,6 +22,21 @@ pub(crate) enum Round {
     Commit,
 }
 
+/// A cancel without a version is one cancellation for each version that has pending work. All are
+/// prepared before the first continues, because a router confirms a cancel only once.
+#[derive(Debug, Default)]
+pub(crate) struct SharedProgress {
+    /// The identities whose first round has ended.
+    pub visited_keys: Vec<Key>,
+    /// The cancellations whose other rounds are still to come, last first.
+    pub prepared_requests: Vec<CancellationRequest>,
+    pub is_confirmed: bool,
+    /// Some cancellation has succeeded.
+    pub has_cancelled_work: bool,
+    /// Some cancellation may have left work that only the canceller has requested.
+    pub has_remaining_work: bool,
+}
+
 /// A cancellation that this node coordinates.
 #[derive(Debug)]
 pub(crate) struct CancellationRequest {
@@ -35,6 +50,8 @@ pub(crate) struct CancellationRequest {
     pub doubts_outcome: bool,
     /// The result if the last round is a lookup that finds nothing.
     pub final_answer: Answer,
+    /// Moves with `waiter` from one version's cancellation to the next.
+    pub progress: SharedProgress,
     /// The rounds that are still to come, last first.
     remaining_rounds: Vec<Round>,
 }
@@ -56,8 +73,23 @@ impl CancellationRequest {
             has_stopped_job: false,
             doubts_outcome: false,
             final_answer: Answer::Silent,
+            progress: SharedProgress::default(),
             remaining_rounds: vec![Round::Prepare],
         }
+    }
+
+    /// Returns the cancellation of `identity`, which takes over the waiter and has the same identifier.
+    pub fn create_successor(&mut self, identity: Identity) -> Box<Self> {
+        let mut successor = Self::new(self.cancellation.id, identity, self.waiter.take());
+        successor.progress = std::mem::take(&mut self.progress);
+        successor.into()
+    }
+
+    /// Returns the next prepared cancellation, which takes over the waiter.
+    pub fn take_prepared_request(&mut self) -> Option<Box<Self>> {
+        let mut next = self.progress.prepared_requests.pop()?;
+        (next.waiter, next.progress) = (self.waiter.take(), std::mem::take(&mut self.progress));
+        Some(next.into())
     }
 
     pub fn take_next_round(&mut self) -> Option<Round> {

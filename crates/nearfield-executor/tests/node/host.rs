@@ -54,6 +54,8 @@ pub struct Host {
     pub cancelled_ids: Vec<u64>,
     /// Whether a device still waits for each cancellation.
     pub confirms_cancellations: bool,
+    /// How often the node has asked for a confirmation.
+    pub check_count: usize,
     /// That of the latest status.
     pub status_version: String,
     /// The tasks that were started while `are_tasks_paused`.
@@ -135,6 +137,7 @@ impl Host {
             cancelled_ids: Vec::new(),
             confirms_cancellations: true,
             status_version: String::new(),
+            check_count: 0,
             tasks: Vec::new(),
             are_tasks_paused: false,
             are_syncs_paused: false,
@@ -298,6 +301,7 @@ impl Host {
     }
 
     fn record_link_message(&mut self, message: LinkMessage<'_>) {
+        self.check_count += usize::from(matches!(message, LinkMessage::CheckWaiter(_)));
         match message {
             LinkMessage::Announcement(announcement) => self.announcement = announcement,
             LinkMessage::CheckWaiter(token) if self.confirms_cancellations => self

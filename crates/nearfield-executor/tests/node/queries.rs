@@ -639,6 +639,80 @@ fn lookup_finds_another_versions_pending_work_and_never_its_result() {
     assert_eq!(cluster.get_reply(token), Some(NOT_FOUND));
 }
 
+/// Returns the request 9 with three bindings of a callee.
+fn list_bound_identities() -> [Identity; 3] {
+    ["1", "1,/callee@2", "1,/callee@3"]
+        .map(|version| create_plain_identity(9).with_version(version.as_bytes()))
+}
+
+fn cancel_any_version(cluster: &mut Cluster, identity: &Identity) -> Option<Reply> {
+    let call = Call {
+        method: Method::Cancel,
+        ..Call::new().with_flags(InterestFlags::ANY_VERSION)
+    };
+    let token = cluster.send_call(2, identity, call);
+    cluster.advance_time(3000);
+    cluster.get_reply(token)
+}
+
+#[test]
+fn cancel_without_a_version_ends_the_callers_work_of_every_version() {
+    let identities = list_bound_identities();
+    for identity in &identities {
+        let (mut cluster, _) = create_busy_cluster();
+        let tokens = [0, 1, 2].map(|index| cluster.send_interest(index, &identities[index]));
+        let other_identity = identity.with_version(b"1,/callee@4");
+        let call = Call {
+            caller: 2,
+            ..Call::new()
+        };
+        let other_token = cluster.send_call(0, &other_identity, call);
+
+        assert_eq!(cancel_any_version(&mut cluster, identity), Some(CANCELLED));
+        for token in tokens {
+            let expected = Some(Reply::Failure(ErrorCode::Cancelled));
+            assert_eq!(cluster.get_reply(token), expected);
+        }
+        assert_eq!(cluster.get_reply(other_token), None);
+        assert_eq!(cluster.hosts[2].check_count, 1);
+    }
+}
+
+#[test]
+fn unconfirmed_cancel_without_a_version_ends_no_work() {
+    let (mut cluster, _) = create_busy_cluster();
+    let identities = list_bound_identities();
+    let tokens = [0, 1, 2].map(|index| cluster.send_interest(index, &identities[index]));
+    cluster.hosts[2].confirms_cancellations = false;
+    let reply = cancel_any_version(&mut cluster, &identities[0]);
+    assert_eq!(reply, Some(Reply::Failure(ErrorCode::Unavailable)));
+    assert_eq!(
+        tokens.map(|token| cluster.get_reply(token)),
+        [None, None, None]
+    );
+}
+
+#[test]
+fn cancel_without_a_version_fails_while_the_callers_other_version_runs() {
+    for (caller, expected) in [(1, Reply::Failure(ErrorCode::Unavailable)), (2, CANCELLED)] {
+        let mut cluster = Cluster::with_slots(1);
+        let [running, queued, _] = list_bound_identities();
+        cluster.send_call(
+            0,
+            &running,
+            Call {
+                caller,
+                ..Call::new()
+            },
+        );
+        cluster.send_interest(1, &create_plain_identity(1));
+        cluster.send_interest(2, &create_plain_identity(2));
+        cluster.send_interest(1, &queued);
+        assert_eq!(cancel_any_version(&mut cluster, &queued), Some(expected));
+        assert_eq!(cancel_any_version(&mut cluster, &queued), Some(FORBIDDEN));
+    }
+}
+
 #[test]
 fn submitted_job_is_queued_between_its_transient_errors() {
     let mut cluster = Cluster::new();

@@ -1,0 +1,17 @@
+# A cancel without a version left another version's job
+
+**Found by** an independent tester (a model). A device repeated its `submit` after an activation and then cancelled. The reply was
+`cancelled`, and the job of the previous version ran (10 of 10).
+
+**Cause.** The coordinator turned to another version only if the active one had no work, and then to only one.
+
+**Fix.** It prepares one cancellation for each version with work that the caller may cancel, asks for one confirmation, and then runs the
+other rounds of each. A router confirms a cancel only once, so the cancellations could not simply follow each other. They share an
+identifier, and a node does not report a version that this identifier has locked, so each round reveals the next version. Other devices' work
+is left alone. If some version was cancelled and the caller's work of another may remain, the reply is `unavailable`.
+
+**Cost.** Two more rounds for each further version. No message changed. A node of 0.5.0 also reports locked versions, so during an upgrade a
+third version can be missed, and as a coordinator it still ends only one.
+
+**Tests.** `cancel_without_a_version_ends_the_callers_work_of_every_version`, `unconfirmed_cancel_without_a_version_ends_no_work` and
+`cancel_without_a_version_fails_while_the_callers_other_version_runs`.
