@@ -330,6 +330,12 @@ impl Waiters {
             (self.detached_flow, self.detached_depth) = (Some(call.get_flow()), call.depth);
             self.detached_traceparent = traceparent;
         }
+        let submitters = self.iter_calls().filter(|call| call.is_submitter());
+        if let Some(priority) = submitters.map(|call| call.priority).max()
+            && let Some(Flow { rank, .. }) = &mut self.detached_flow
+        {
+            rank.priority = rank.priority.max(priority);
+        }
         if let Some(Flow { caller, .. }) = self.detached_flow {
             let is_shared =
                 (self.iter_calls().filter(is_detached)).any(|call| !call.is_only_for(caller));

@@ -129,6 +129,7 @@ impl<S: Storage> Executor<S> {
             .find_submission(id)
             .expect("the copy exists");
         let (mut earliest_arrival, mut is_shared) = (Time::MAX, false);
+        let mut priority = submission.description.priority;
         for waiter in job
             .waiters
             .iter_calls()
@@ -136,11 +137,13 @@ impl<S: Storage> Executor<S> {
         {
             is_shared |= waiter.caller != submission.description.caller;
             earliest_arrival = earliest_arrival.min(waiter.received_at);
+            priority = priority.max(waiter.priority);
         }
         let becomes_shared = is_shared && !submission.is_shared;
         if becomes_shared {
             self.submissions.mark_shared(id);
         }
+        self.submissions.raise_priority(id, priority);
         let submission = (self.submissions.find_submission(id)).expect("the copy exists");
         // Earlier acknowledgements may predate a cancellation or an outcome that this node has missed.
         let must_announce = becomes_shared || submission.renewal_sent_at < earliest_arrival;

@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use nearfield_replication::{Engine, Storage, SyncId};
 use nearfield_wire::link::TransferMessage;
 use nearfield_wire::transfer::{FetchEvent, Fetcher, WorkSpawner, send_to, serve_range};
-use nearfield_wire::{Capabilities, FaceId, Key, Outbox, Shard, Time};
+use nearfield_wire::{Capabilities, FaceId, Key, Outbox, Priority, Shard, Time};
 
 use self::cancelled::CancelledSubmissions;
 pub use self::cancelled::MAX_RECORD_COUNT as MAX_CANCELLATION_RECORDS;
@@ -137,6 +137,16 @@ impl SubmissionTable {
         if let Some(submission) = self.submissions.get_mut(&id)
             && !std::mem::replace(&mut submission.is_shared, true)
         {
+            self.pending_writes.update_header(submission);
+        }
+    }
+
+    /// A `submit` with `priority` has joined the copy `id`.
+    pub fn raise_priority(&mut self, id: u64, priority: Priority) {
+        if let Some(submission) = self.submissions.get_mut(&id)
+            && submission.description.priority < priority
+        {
+            submission.description.priority = priority;
             self.pending_writes.update_header(submission);
         }
     }
@@ -284,7 +294,11 @@ impl SubmissionTable {
     ) {
         let is_new = !self.submissions.contains_key(&id);
         let refusal = match announcement.description.take() {
-            _ if !is_new => None,
+            Some(description) if !is_new => {
+                self.raise_priority(id, description.priority);
+                None
+            }
+            None if !is_new => None,
             None => Some(CopyState::Missing),
             Some(_) if !accepts_copies => Some(CopyState::Refused),
             Some(description) => {

@@ -1,7 +1,8 @@
 //! Lookups and cancellations, sent to a node other than the one that has the work.
 
+use nearfield_replication::MemoryStorage;
 use nearfield_wire::link::RequestState;
-use nearfield_wire::{Endpoint, ErrorCode, Identity, InterestFlags, Method};
+use nearfield_wire::{Endpoint, ErrorCode, Identity, InterestFlags, Method, Priority};
 
 use crate::cluster::*;
 
@@ -711,6 +712,67 @@ fn cancel_without_a_version_fails_while_the_callers_other_version_runs() {
         assert_eq!(cancel_any_version(&mut cluster, &queued), Some(expected));
         assert_eq!(cancel_any_version(&mut cluster, &queued), Some(FORBIDDEN));
     }
+}
+
+#[test]
+fn submitted_job_keeps_the_priority_of_a_repeated_submit() {
+    let mut cluster = Cluster::new();
+    let identity = create_plain_identity(1);
+    for (index, priority) in [
+        (0, Priority::Low),
+        (1, Priority::High),
+        (0, Priority::Normal),
+    ] {
+        let call = Call {
+            method: Method::Submit,
+            priority,
+            ..Call::new()
+        };
+        let token = cluster.send_call(index, &identity, call);
+        cluster.advance_time(50);
+        assert!(matches!(cluster.get_reply(token), Some(Reply::Status(..))));
+    }
+    cluster.hosts[1].is_paused = true;
+    cluster.delivers_executor_messages = false;
+    cluster.end_execution(0, &identity, ExecutionResult::Transient("outage".into()));
+    // Only the disks of the nodes that did not receive the highest priority keep the job.
+    for index in [2, 0, 1] {
+        let mut disk = cluster.get_disk(index).clone();
+        disk.lose_power(0);
+        let disk = if index == 1 {
+            MemoryStorage::new()
+        } else {
+            disk
+        };
+        drop(cluster.network.hold_inputs(index));
+        cluster.start_next_incarnation(index, disk);
+        cluster.advance_time(2500);
+    }
+    cluster.delivers_executor_messages = true;
+    cluster.advance_time(10_000);
+    let executions = cluster.hosts.iter().flat_map(|host| &host.executions);
+    let priorities = Vec::from_iter(executions.map(|execution| execution.lineage.priority));
+    assert_eq!(priorities, [Priority::High]);
+}
+
+#[test]
+fn repeated_submit_raises_the_priority_of_a_queued_job() {
+    let (mut cluster, _) = create_busy_cluster();
+    let identity = create_plain_identity(4);
+    for priority in [Priority::Low, Priority::High] {
+        let call = Call {
+            method: Method::Submit,
+            priority,
+            ..Call::new()
+        };
+        let token = cluster.send_call(0, &identity, call);
+        cluster.advance_time(50);
+        assert!(matches!(cluster.get_reply(token), Some(Reply::Status(..))));
+    }
+    cluster.finish_execution(0, Ok(b""));
+    let execution = &cluster.hosts[0].executions[1];
+    assert_eq!(execution.identity, identity);
+    assert_eq!(execution.lineage.priority, Priority::High);
 }
 
 #[test]
