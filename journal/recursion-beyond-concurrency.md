@@ -1,21 +1,13 @@
-# A recursive call waited until its deadline for a slot that its parents held
+# A recursive call waits until its deadline for a slot that its parents hold (open)
 
-**Found in** the list of known issues.
-
-**How it showed.** A function with `concurrency = 1` on one node called itself. The child stayed queued and reported progress, and the caller got
+**Found in** the list of known issues. A function with `concurrency = 1` on one node calls itself. The child stays queued, and the caller gets
 `deadline-exceeded` without a reason.
 
 **Cause.** Children may exceed a node's slots, but not the function's `concurrency`, which is its number of workers or a limit on a resource.
 
-**Fix.** If every run that the function may have, on every node, has waited 2 s for a call of the function, no run can end. The deepest queued child
-then gets `busy` with that reason, which its parents' unsaved failures repeat. A call's depth proves nothing, since its ancestors may be other
-functions or submitters that have ended. Nor can the gateway refuse the call, since a saved result needs no slot.
+**Tried and undone.** Once every run of the function on every node had waited 2 s for a call of that function, the deepest queued child got
+`busy`. An independent tester (a model) showed that this refused calls that would have succeeded: 21 of 24 unrelated calls beside one deadlock, a
+child whose sibling ran on a node that had left `nodes`, and one whose parent waited for the first of two calls. A pending call does not show that a
+run depends on it. That was worse than a late failure of a call that cannot succeed.
 
-**Cost.** A blocked node sends each peer four queries a second, which earlier releases ignore.
-
-**Still open.** The recursion does not finish, and a client that retries `busy` keeps its slot until its deadline. A code that is not retryable would also
-reach devices whose calls have merged with the child. Cycles through other functions are not detected, and nothing is while a node that may run the
-function is down. Expected failure: `recursion_deeper_than_concurrency_finishes`.
-
-**Tests.** `recursive_call_that_cannot_start_fails_without_saving_an_error` and `recursive_call_waits_while_another_node_has_a_run_that_can_end` in
-`crates/nearfield/tests/calls/scheduling.rs`.
+**Test.** `recursion_deeper_than_concurrency_finishes` is expected to fail.

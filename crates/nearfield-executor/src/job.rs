@@ -153,8 +153,6 @@ pub(crate) struct Running {
     pub run_id: RunId,
     /// That of the latest cancellation that this node knew when the execution started.
     pub epoch: u64,
-    /// Until when the execution counts as waiting for a call of its own function.
-    pub blocked_until: Time,
     /// Those who have asked to cancel the execution, and wait for its end.
     pub cancellers: Vec<(Requester, Cancellation)>,
 }

@@ -129,18 +129,6 @@ pub(crate) enum PeerMessage<'a> {
         key: Key,
         is_offer: bool,
     },
-    /// The sender has a queued child of a version whose runs there all wait for calls of that version.
-    /// A node of an earlier release ignores it.
-    DeadlockQuery {
-        #[serde(borrow)]
-        name: VersionName<'a>,
-    },
-    /// The sender cannot start a run either, for that reason or because the version is not installed.
-    DeadlockAnswer {
-        #[serde(borrow)]
-        name: VersionName<'a>,
-        is_installed: bool,
-    },
 }
 
 impl<'a> PeerMessage<'a> {

@@ -75,10 +75,6 @@ pub(crate) enum Refusal {
     NoSlot { retry_after: Duration },
     #[error("the request would wait too long for a worker to finish before its deadline")]
     TooLate { retry_after: Duration },
-    #[error(
-        "the recursive call cannot start: on every node, the function's `concurrency` is used up by runs that wait for their own calls of it"
-    )]
-    RecursionDeadlock,
     #[error("compute.max_pending_identities requests are pending")]
     TooManyJobs,
     #[error("too many lookups and cancellations are pending")]
@@ -112,7 +108,6 @@ impl Refusal {
                 convert_to_millis(retry_after)
             }
             Self::DiskFull | Self::ReplicaDiskFull | Self::BlobDiskFull => 5000,
-            Self::RecursionDeadlock => 1000,
             // The node is cut off rather than loaded, so the caller should try another edge router.
             Self::LeaseLow => return Failure::new(ErrorCode::Unavailable, self.to_string()),
             _ => 100,

@@ -155,10 +155,7 @@ fn create_config(
 fn handle_runner_event(reactor: &Reactor<Driver>, event: Event) {
     match event {
         Event::Progress { id, fraction } => {
-            let recursive_wait =
-                reactor.inspect(|driver| driver.gateway.measure_recursive_wait(id));
             update_executor(reactor, |executor, now, _| {
-                executor.record_recursive_wait(now, id, recursive_wait);
                 executor.handle_execution_progress(now, id, fraction)
             });
         }

@@ -251,7 +251,6 @@ impl<S: Storage> Executor<S> {
             execution_id: id,
             run_id,
             epoch: self.cancellations.get_epoch(key),
-            blocked_until: Time::ZERO,
             cancellers: Vec::new(),
         };
         self.set_phase(key, Phase::Running(Box::new(running)));

@@ -172,10 +172,6 @@ impl<S: Storage> Executor<S> {
             PeerMessage::RerunAnswer { key, is_offer } => {
                 self.handle_rerun_answer(now, face, key, is_offer, out)
             }
-            PeerMessage::DeadlockQuery { name } => self.answer_deadlock_query(now, face, name, out),
-            PeerMessage::DeadlockAnswer { name, is_installed } => {
-                self.handle_deadlock_answer(now, face, name, is_installed)
-            }
             PeerMessage::PackageQuery => self.packages.send_report(face, out),
             PeerMessage::PackageReport { digests, is_stored } => {
                 self.packages.handle_report(face, &digests, is_stored)

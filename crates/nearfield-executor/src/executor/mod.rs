@@ -20,7 +20,6 @@ mod phases;
 mod queries;
 mod query_routing;
 mod queueing;
-mod recursion;
 mod redundancy;
 mod references;
 mod reruns;
@@ -33,8 +32,8 @@ mod uploads;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use nearfield_membership::Step;
 use nearfield_membership::function::{FunctionClass, FunctionConfig};
-use nearfield_membership::{NodeId, Step};
 use nearfield_replication::{Engine, Storage, SyncId};
 use nearfield_wire::transfer::send_to;
 use nearfield_wire::{Key, Outbox, Time};
@@ -83,8 +82,6 @@ pub struct Executor<S> {
     retirement_leases: Vec<retirement::HeldLease>,
     pub(crate) load: LoadMonitor,
     rerun_gate: RerunGate,
-    /// By function index: until when each other node counts as unable to start a recursive call.
-    blocked_peers: BTreeMap<(usize, NodeId), Time>,
     claim_deadline: Time,
     last_batch_at: Time,
     lookup_batches: LookupBatches,
@@ -129,7 +126,6 @@ impl<S: Storage> Executor<S> {
             retirement_leases: Vec::new(),
             load: LoadMonitor::default(),
             rerun_gate: RerunGate::default(),
-            blocked_peers: BTreeMap::new(),
             claim_deadline: Time::ZERO,
             lookup_batches: LookupBatches::default(),
             last_batch_at: Time::ZERO,

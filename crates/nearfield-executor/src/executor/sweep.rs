@@ -47,7 +47,6 @@ impl<S: Storage> Executor<S> {
         self.process_events(now, out);
         self.start_deferred_lookups(now);
         self.review_waiting_jobs(now, out);
-        self.refuse_deadlocked_calls(now, out);
         self.repeat_inconclusive_queries(now, out);
         self.sweep_submissions(now, out);
         self.process_events(now, out);

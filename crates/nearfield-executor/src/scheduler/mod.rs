@@ -245,13 +245,6 @@ impl Scheduler {
         self.functions[&index].queue.iter_keys()
     }
 
-    /// Returns a member of each of the function's runs, if its `concurrency` allows no further one.
-    pub fn list_runs_at_limit(&self, index: usize) -> Option<impl Iterator<Item = Key>> {
-        let function = self.functions.get(&index)?;
-        (function.runs.len() >= function.max_slots.max(1))
-            .then(|| function.runs.iter().map(|run| run.first_member))
-    }
-
     /// Lists the functions that have queued jobs.
     pub fn iter_backlogs(&self) -> impl Iterator<Item = usize> {
         let functions = self.iter_functions_if_waiting();

@@ -38,7 +38,6 @@ struct OpenCall {
     callee: String,
     /// The work that the call waits for.
     child: Option<ChildRequest>,
-    started_at: Instant,
     /// `None` once the function no longer waits.
     deadline: Option<Instant>,
 }
@@ -67,7 +66,6 @@ impl CallLog {
         let call = OpenCall {
             callee: callee.into(),
             child: None,
-            started_at: Instant::now(),
             deadline: Some(deadline),
         };
         self.open_calls.borrow_mut().insert(id.clone(), call);
@@ -158,16 +156,6 @@ impl CallLog {
     pub fn has_awaited_call(&self) -> bool {
         let now = Some(Instant::now());
         (self.open_calls.borrow().values()).any(|call| call.deadline > now)
-    }
-
-    /// Returns the start of the oldest call that waits for a result of the encoded name `function`.
-    pub fn find_oldest_call(&self, function: &[u8]) -> Option<Instant> {
-        let (now, calls) = (Some(Instant::now()), self.open_calls.borrow());
-        let awaited_calls = calls.values().filter(|call| {
-            call.deadline > now
-                && (call.child.as_ref()).is_some_and(|child| child.function == function)
-        });
-        awaited_calls.map(|call| call.started_at).min()
     }
 
     pub fn list_awaited_children(&self) -> Vec<ChildRequest> {

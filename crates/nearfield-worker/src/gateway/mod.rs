@@ -94,11 +94,6 @@ impl Gateway {
         (self.runs.borrow().get(&execution_id)).is_some_and(|run| run.has_call_progress(interval))
     }
 
-    /// Returns for how long the execution has waited for a call of its own function.
-    pub fn measure_recursive_wait(&self, execution_id: u64) -> Option<Duration> {
-        (self.runs.borrow().get(&execution_id)?).measure_recursive_wait()
-    }
-
     pub(crate) fn record_liveness(&self, execution_id: u64) {
         if let Some(run) = self.runs.borrow().get(&execution_id) {
             run.record_liveness();

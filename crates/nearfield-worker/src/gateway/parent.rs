@@ -179,11 +179,6 @@ impl ParentRun {
             || (self.last_settled_at.get()).is_some_and(|time| time.elapsed() <= interval)
     }
 
-    pub(crate) fn measure_recursive_wait(&self) -> Option<Duration> {
-        let started_at = self.calls.find_oldest_call(self.function.as_bytes())?;
-        Some(started_at.elapsed())
-    }
-
     pub(crate) fn begin_call(
         self: &Rc<Self>,
         request: CallRequest,

@@ -135,13 +135,13 @@ fn job_is_cancelled_while_one_replica_is_down() {
 #[test]
 #[should_panic(expected = "the request has no result")]
 fn recursion_deeper_than_concurrency_finishes() {
-    assert_result("unavailable", |project| {
+    assert_result("deadline-exceeded", |project| {
         let script = r#"[ "$params" = {} ] || { touch $SHARED/started; call_http /recursive {}; }"#;
         let keys = format!("calls = ['/recursive']\n{SERIAL_KEYS}");
         project.deploy_program("/recursive", "1", &keys, script)?;
         project.run_command(r#"submit /recursive --params {"depth":1}"#)?;
         project.wait_for_file("started")?;
-        project.send_request("call/recursive?deadline_ms=50000", r#"{"depth":1}"#)
+        project.send_request("call/recursive?deadline_ms=2500", r#"{"depth":1}"#)
     });
 }
 

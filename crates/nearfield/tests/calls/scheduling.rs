@@ -1,11 +1,9 @@
-//! A bound parent keeps its binding when it is handed off, and is cancelled by its binding. A recursive
-//! call waits for a slot only if one can become free.
+//! A bound parent keeps its binding when it is handed off, and is cancelled by its binding.
 
-use std::time::Duration;
 use std::{fs, thread};
 
 use anyhow::Result;
-use nearfield_testkit::local::harness::{wait_for_value, wait_until};
+use nearfield_testkit::local::harness::wait_until;
 
 use crate::support::*;
 
@@ -97,50 +95,5 @@ fn a_cancel_ends_only_the_binding_that_it_names_and_saves_nothing() -> Result<()
     assert_eq!(version, OLD_BINDING);
     assert!(content.starts_with("one "), "{content}");
     assert_eq!(project.count_lines("runs"), 3);
-    Ok(())
-}
-
-/// Deploys a function that calls itself `depth` times. The last call waits for the file `released`.
-fn deploy_recursive_program(project: &Project, keys: &str) -> Result<()> {
-    let script = r#"
-        depth=$(echo "$params" | tr -dc 0-9)
-        [ $depth = 0 ] && { touch $SHARED/started; wait_for_file released; exit; }
-        call_http /recursive '{"depth":'$((depth - 1))'}' || { touch $SHARED/failed; exit 1; }
-    "#;
-    let keys = format!("calls = ['/recursive']\nconcurrency = 1\n{keys}");
-    project.deploy_program("/recursive", "1", &keys, script)
-}
-
-#[test]
-fn recursive_call_that_cannot_start_fails_without_saving_an_error() -> Result<()> {
-    for (keys, depth) in [("nodes = ['compute-0']", 1), ("", 3)] {
-        let project = Project::start(&[])?;
-        deploy_recursive_program(&project, keys)?;
-        fs::write(project.get_shared_path("released"), "")?;
-        let params = format!(r#"{{"depth":{depth}}}"#);
-        let reply = project.send_request("call/recursive?deadline_ms=50000", &params)?;
-        assert_failure(&reply, "unavailable", "the recursive call cannot start");
-
-        // A saved result needs no slot.
-        project.get_result("call/recursive", r#"{"depth":0}"#)?;
-        wait_for_value("the request has a result", TIMEOUT, || {
-            Ok(project.get_result("call/recursive", &params).ok())
-        })?;
-    }
-    Ok(())
-}
-
-#[test]
-fn recursive_call_waits_while_another_node_has_a_run_that_can_end() -> Result<()> {
-    let project = Project::start(&[])?;
-    deploy_recursive_program(&project, "nodes = ['compute-0', 'compute-1']")?;
-    // This is another identity than the child's, which therefore queues.
-    project.run_command(r#"submit /recursive --params {"other":0}"#)?;
-    project.wait_for_file("started")?;
-    project.run_command(r#"submit /recursive --params {"depth":1}"#)?;
-    thread::sleep(Duration::from_secs(5));
-    fs::write(project.get_shared_path("released"), "")?;
-    project.get_result("call/recursive", r#"{"depth":1}"#)?;
-    assert!(!project.get_shared_path("failed").exists());
     Ok(())
 }
