@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::io;
 use std::rc::Rc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use nearfield_transport::{BoxedStream, DeviceCredentials, connect_device, connect_device_http};
 use nearfield_wire::config::{Listener, NodeConfig};
@@ -14,6 +14,8 @@ use crate::gateway::websocket::open_websocket;
 
 /// The time for one edge router's TCP and TLS handshakes, before the next is tried.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+/// Exceeds the longest drain of an edge router.
+const DRAIN_AVOIDANCE_DURATION: Duration = Duration::from_secs(200);
 /// A node uses at most this many edge routers.
 pub const MAX_EDGE_COUNT: usize = 8;
 
@@ -39,6 +41,7 @@ pub(crate) struct Edge {
     pub probe_pool: Rc<HttpPool>,
     /// For how long its probe has had no reply, while it has a probe.
     pub silence: Cell<Option<Duration>>,
+    pub drain_announced_at: Cell<Option<Instant>>,
 }
 
 impl EdgeList {
@@ -65,6 +68,7 @@ impl EdgeList {
                     call_pool: Rc::default(),
                     probe_pool: Rc::default(),
                     silence: Cell::default(),
+                    drain_announced_at: Cell::default(),
                 })
             })
         });
@@ -72,15 +76,19 @@ impl EdgeList {
     }
 
     /// Opens an NDN connection to the first edge router that accepts, starting at `first_index`, with
-    /// suspected ones last.
-    pub async fn connect_ndn(&self, first_index: usize) -> Option<BoxedStream> {
+    /// suspected ones last, and before them those that may be draining, the most recent last.
+    pub async fn connect_ndn(&self, first_index: usize) -> Option<(Rc<Edge>, BoxedStream)> {
         let mut edges = self.list_edges();
         let first_index = first_index.checked_rem(edges.len())?;
         edges.rotate_left(first_index);
-        edges.sort_by_key(|edge| edge.is_suspected());
+        edges.sort_by_cached_key(|edge| {
+            let drain_announced_at = (edge.drain_announced_at.get())
+                .filter(|time| time.elapsed() < DRAIN_AVOIDANCE_DURATION);
+            (edge.is_suspected(), drain_announced_at)
+        });
         for edge in edges {
             if let Ok(Ok(stream)) = timeout(CONNECT_TIMEOUT, edge.connect_face()).await {
-                return Some(stream);
+                return Some((edge, stream));
             }
         }
         None

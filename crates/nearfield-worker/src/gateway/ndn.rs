@@ -21,7 +21,7 @@ use nearfield_wire::{
     InterestOptions, Method, Nack, Packet, Priority, Reference, Signature,
 };
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader, split};
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 
 use super::session::Session;
 use crate::gateway::error_delay::delay_error;
@@ -53,6 +53,8 @@ struct PendingCalls {
     /// Such a client matches replies by name, which has no version, and cannot abandon a call.
     has_stock_client: bool,
     last_edge_frame_at: Option<Instant>,
+    /// The edge router's latest frame has announced a drain.
+    has_drain_announcement: bool,
 }
 
 /// A native client's call whose Interest has left out an input. The client answers `missing-blob`
@@ -100,15 +102,26 @@ pub(crate) async fn relay_connection(
     };
     // The function's connection stays open meanwhile, so that its run records the calls that wait.
     let exchange_with_edge = async |edge_queue: &mut _| {
-        let stream = loop {
+        let (edge, stream) = loop {
             match session.gateway.edges.connect_ndn(edge_index).await {
-                Some(stream) => break stream,
+                Some(connection) => break connection,
                 None => tokio::time::sleep(REDIAL_INTERVAL).await,
             }
         };
         let (edge_reader, edge_writer) = split(YieldingStream::new(stream));
+        let drained = Notify::new();
         let relay_edge_frame = async |frame| {
             let output = calls.borrow_mut().handle_edge_frame(frame);
+            if std::mem::take(&mut calls.borrow_mut().has_drain_announcement) {
+                edge.drain_announced_at.set(Some(Instant::now()));
+                // Both of a process's listeners may lead to this router. Its client dials again.
+                if calls.borrow().is_empty()
+                    && to_function.capacity() == QUEUE_LENGTH
+                    && session.gateway.edges.list_edges().len() > 1
+                {
+                    drained.notify_one();
+                }
+            }
             send_frames(output).await
         };
         // A delayed Nack's call stays in `calls`, where its client or its run's end may abandon it.
@@ -132,6 +145,7 @@ pub(crate) async fn relay_connection(
             Ok(())
         };
         tokio::select! {
+            () = drained.notified() => Ok(()),
             result = read_edge => result,
             result = relay_delayed_nacks => result,
             result = write_frames(edge_writer, edge_queue) => result,
@@ -161,6 +175,10 @@ pub(crate) async fn relay_connection(
 }
 
 impl PendingCalls {
+    fn is_empty(&self) -> bool {
+        self.interests.is_empty() && self.orphans.is_empty() && self.downloads.is_empty()
+    }
+
     fn handle_function_frame(
         &mut self,
         session: &Session,
@@ -395,6 +413,9 @@ impl PendingCalls {
                     if let Some(frames) = self.serve_parent_blob(&request) =>
                 {
                     return (Destination::Edge, frames);
+                }
+                Ok(LinkMessage::Announcement(announcement)) => {
+                    self.has_drain_announcement = announcement.draining;
                 }
                 // The state of pending work is no outcome, so the call stays unsettled.
                 Ok(LinkMessage::Status(status)) => {

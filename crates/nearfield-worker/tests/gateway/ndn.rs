@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use nearfield_transport::read_frame;
-use nearfield_wire::link::{InterestUpdate, LinkMessage};
+use nearfield_wire::link::{Announcement, InterestUpdate, LinkMessage};
 use nearfield_wire::{
     Attachments, Content, Data, ErrorCode, Failure, FunctionName, IdentityRef, InterestFlags,
     InterestOptions, Nack, OutgoingInterest, Packet, Priority, Sha256Digest, Signature,
@@ -143,6 +143,51 @@ impl Relay {
             .await
             .unwrap()
     }
+}
+
+fn encode_drain_announcement() -> Vec<u8> {
+    let mut frame = Vec::new();
+    let announcement = Announcement {
+        draining: true,
+        ..Announcement::default()
+    };
+    LinkMessage::Announcement(announcement).encode(&mut frame);
+    frame
+}
+
+#[test]
+fn an_idle_connection_leaves_a_draining_edge_router() {
+    run_test(async |fixture| {
+        let mut relay = Relay::connect(fixture, 0).await;
+        relay
+            .edge
+            .write_all(&encode_drain_announcement())
+            .await
+            .unwrap();
+        while read_frame(&mut relay.function, MAX_FRAME_BYTES)
+            .await
+            .is_ok()
+        {}
+        let _function = fixture.connect_function("NEARFIELD_EDGES", 0).await;
+        tokio::select! {
+            _ = fixture.edges[0].accept() => panic!("the gateway has dialed the draining edge router"),
+            _ = fixture.edges[1].accept() => {}
+        }
+    });
+}
+
+#[test]
+fn a_pending_call_gets_its_reply_from_a_draining_edge_router() {
+    run_test(async |fixture| {
+        let mut relay = Relay::connect(fixture, 0).await;
+        let interest = relay
+            .send_to_edge(encode_interest(Some(1), LIFETIME_MS))
+            .await;
+        for frame in [encode_drain_announcement(), encode_reply(&interest, None)] {
+            assert_eq!(relay.send_to_function(frame.clone()).await, frame);
+        }
+        fixture.assert_calls_settled();
+    });
 }
 
 #[test]
