@@ -174,15 +174,13 @@ impl Verification {
     }
 }
 
-/// Returns whether both maps have published a version of the same name with different digests.
+/// Returns whether `map` has published a version to which `fork` gives another digest. A version that
+/// `fork` has as staged counts, since its node accepts outcomes from executors with a newer map.
 pub(super) fn has_conflicting_digest(map: &ClusterMap, fork: &ClusterMap) -> bool {
     fork.get_functions().iter().any(|(name, function)| {
         function.versions.iter().any(|forked| {
-            map.find_version(name, &forked.version).is_some_and(|own| {
-                own.digest != forked.digest
-                    && own.state != VersionState::Staged
-                    && forked.state != VersionState::Staged
-            })
+            map.find_version(name, &forked.version)
+                .is_some_and(|own| own.digest != forked.digest && own.state != VersionState::Staged)
         })
     })
 }

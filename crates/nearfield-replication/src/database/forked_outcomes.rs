@@ -19,14 +19,18 @@ struct ForkedVersions(BTreeSet<(FunctionName, String)>);
 
 impl ForkedVersions {
     fn new(stored_map: &ClusterMap, map: &ClusterMap) -> Self {
+        let is_fork = !map.has_ancestor(stored_map.get_position());
+        // A recovery can lose the publication of a version that the stored map has as staged.
+        let precedes_recovery = map.find_position(stored_map.get_version()).is_none();
         let mut versions = BTreeSet::new();
         for (name, function) in stored_map.get_functions() {
             for stored in &function.versions {
                 let is_kept = map.find_version(name, &stored.version).is_some_and(|new| {
                     new.digest == stored.digest && new.state != VersionState::Staged
                 });
+                // A replica accepts outcomes from executors with a newer map, so a staged version may have some.
                 if !is_kept
-                    && stored.state != VersionState::Staged
+                    && (is_fork || precedes_recovery && stored.state == VersionState::Staged)
                     && let Ok(name) = name.parse()
                 {
                     versions.insert((name, stored.version.clone()));
@@ -52,7 +56,6 @@ impl<S: Storage> Database<S> {
     /// Must be called before `map` replaces the stored map, so that a crash repeats it.
     pub(super) fn delete_forked_outcomes(&mut self, map: &ClusterMap) -> Result<(), OpenError> {
         let Some(versions) = read_stored_map(&self.storage)?
-            .filter(|stored_map| !map.has_ancestor(stored_map.get_position()))
             .map(|stored_map| ForkedVersions::new(&stored_map, map))
             .filter(|versions| !versions.0.is_empty())
         else {
@@ -164,5 +167,68 @@ mod tests {
         let records = database.read_outcomes(get_first_key(0), 1, usize::MAX);
         let keys = Vec::from_iter(records.unwrap().into_iter().map(|(key, _)| key));
         assert!(keys == expected_keys, "{} outcomes remain", keys.len());
+    }
+
+    /// Stores an outcome of version 2 of `/f` under `stored_map`, and returns whether `map` keeps it.
+    fn keeps_outcome(stored_map: &ClusterMap, map: &ClusterMap) -> bool {
+        let open = |storage, map, generation| {
+            Database::open(storage, map, Incarnation::new(NodeId(0), generation)).unwrap()
+        };
+        let mut database = open(MemoryStorage::new(), stored_map, 1);
+        let function: FunctionName = "/f".parse().unwrap();
+        let identity = IdentityRef {
+            function: function.as_bytes(),
+            version: b"2",
+            params: b"",
+        };
+        let header = OutcomeHeader::new(Ballot::ZERO, OutcomeKind::Result, 1, Stamp::default());
+        let record = OutcomeRecord::new(header, identity.to_identity(), &Bytes::new());
+        (database.write_outcome(get_first_key(0), &record, None)).unwrap();
+        let database = open(database.storage, map, 2);
+        let records = database.read_outcomes(get_first_key(0), 1, usize::MAX);
+        !records.unwrap().is_empty()
+    }
+
+    /// Returns the successor of `map` in which version 2 of `/f` has `state`.
+    fn change_state(map: &ClusterMap, state: VersionState) -> ClusterMap {
+        let mut function = Function::clone(&map.get_functions()["/f"]);
+        function.versions[1].state = state;
+        let delta = MapDelta {
+            version: map.get_version() + 1,
+            parent_branch: map.get_position().branch,
+            branch: map.get_position().branch,
+            functions: [("/f".into(), Arc::new(function))].into(),
+            ..MapDelta::default()
+        };
+        let mut successor = map.clone();
+        successor.apply_delta(&delta).unwrap();
+        successor
+    }
+
+    #[test]
+    fn a_version_that_a_fork_has_as_staged_keeps_only_the_outcomes_of_the_same_code() {
+        let fork = change_state(&create_map(1, &[("2", 2)]), VersionState::Staged);
+        assert!(!keeps_outcome(&fork, &create_map(2, &[("2", 4)])));
+        assert!(!keeps_outcome(&fork, &create_map(2, &[])));
+        assert!(keeps_outcome(&fork, &create_map(2, &[("2", 2)])));
+    }
+
+    #[test]
+    fn a_staged_version_loses_its_outcomes_if_a_recovery_has_lost_its_publication() {
+        let base = change_state(&create_map(1, &[("2", 2)]), VersionState::Staged);
+        let mut fields = serde_json::to_value(&base).unwrap();
+        let version = base.get_version() + 1_000_000;
+        fields["recovery_bases"] = serde_json::json!([[base.get_version(), fields["lineage"]]]);
+        fields["lineage"] = serde_json::json!([[version, 2]]);
+        fields["version"] = version.into();
+        let recovered: ClusterMap = serde_json::from_value(fields).unwrap();
+        assert!(recovered.has_ancestor(base.get_position()));
+        assert!(!keeps_outcome(&base, &recovered));
+
+        assert!(keeps_outcome(&base, &base));
+        for map in [&base, &recovered] {
+            let published = change_state(map, VersionState::Published);
+            assert!(keeps_outcome(&base, &published));
+        }
     }
 }
