@@ -151,7 +151,10 @@ impl Controller {
                 leader.handle_commit(now, delta, previous_map, map, &mut self.actions);
             }
             (Command::Recover { map, .. }, ..) => {
-                self.verification.forget_offline_forks(map);
+                // The merge of a trivial fork continues the lineage, and names no node as offline.
+                if map.find_position(map.get_version() - 1).is_none() {
+                    self.verification.forget_offline_forks(map);
+                }
                 self.handle_leadership(now, self.is_leader());
             }
             _ => self.announce_leadership(),

@@ -133,6 +133,9 @@ pub struct ClusterMap {
     /// By function and version: the declaration that an unconfirmed one has replaced.
     #[serde(default, with = "trailer::self_describing_only")]
     confirmed_declarations: BTreeMap<String, BTreeMap<String, String>>,
+    /// The versions of those `recovery_bases` in which no copyset had a pending reconfiguration.
+    #[serde(default, with = "trailer::self_describing_only")]
+    stable_base_versions: Vec<u64>,
 }
 
 impl ClusterMap {
@@ -169,6 +172,7 @@ impl ClusterMap {
             recovery_bases: Vec::new(),
             merged_forks: Vec::new(),
             confirmed_declarations: BTreeMap::new(),
+            stable_base_versions: Vec::new(),
         };
         map.rebuild_shard_index();
         Ok(map)

@@ -67,6 +67,9 @@ pub(crate) fn rebuild_map(
         .fold(base.version, u64::max)
         + VERSION_GAP;
     (map.recovery_bases).push((base.version, base.lineage.clone()));
+    if base.copysets.iter().all(|copyset| copyset.next.is_none()) {
+        map.stable_base_versions.push(base.version);
+    }
     for fork in &forks {
         let entry = (fork.version, fork.lineage.clone());
         if !map.merged_forks.contains(&entry) {
@@ -135,15 +138,17 @@ pub(crate) fn merge_trivial_fork(
         .chain(fork.deletions.iter().map(|deletion| deletion.number))
         .chain(fork.former_retentions.iter().map(|former| former.number));
     let has_versions = |(name, function): (&String, &Arc<Function>)| {
-        (function.versions.iter())
-            .filter(|forked| forked.state != VersionState::Staged)
-            .all(|forked| {
-                map.find_version(name, &forked.version).is_some_and(|own| {
-                    own.digest == forked.digest && own.state != VersionState::Staged
-                })
+        function.versions.iter().all(|forked| {
+            map.find_version(name, &forked.version).is_some_and(|own| {
+                own.digest == forked.digest
+                    && own.state != VersionState::Staged
+                    && own.get_retentions() == forked.get_retentions()
             })
+        })
     };
-    let is_trivial = change_numbers.all(|number| number <= *base_version)
+    // A configuration has the number of its proposal, so one that was pending in the base may have opened since.
+    let is_trivial = map.stable_base_versions.contains(base_version)
+        && change_numbers.all(|number| number <= *base_version)
         && !fork.copysets.iter().any(|copyset| copyset.is_sealed())
         && fork.functions.iter().all(has_versions);
     is_trivial.then(|| {

@@ -44,18 +44,24 @@ struct WithTrailers<T> {
     value: T,
     #[serde(deserialize_with = "deserialize_appended_field")]
     trailers: Vec<Trailer>,
+    /// That field of each map. A new field of [`Trailer`] would shift those of the next map.
+    #[serde(deserialize_with = "deserialize_appended_field")]
+    stable_base_versions: Vec<Vec<u64>>,
 }
 
 pub fn serialize<T: MapContainer + Serialize, S: Serializer>(
     value: &T,
     serializer: S,
 ) -> Result<S::Ok, S::Error> {
-    let trailers = Vec::from_iter(value.clone().list_maps().iter().map(|map| Trailer {
+    let mut copy = value.clone();
+    let maps = copy.list_maps();
+    let trailers = Vec::from_iter(maps.iter().map(|map| Trailer {
         recovery_bases: map.recovery_bases.clone(),
         confirmed_declarations: map.confirmed_declarations.clone(),
         merged_forks: map.merged_forks.clone(),
     }));
-    (value, trailers).serialize(serializer)
+    let stable_base_versions = Vec::from_iter(maps.iter().map(|map| &map.stable_base_versions));
+    (value, trailers, stable_base_versions).serialize(serializer)
 }
 
 pub fn deserialize<'de, T: MapContainer + Deserialize<'de>, D: Deserializer<'de>>(
@@ -67,6 +73,10 @@ pub fn deserialize<'de, T: MapContainer + Deserialize<'de>, D: Deserializer<'de>
         map.recovery_bases = trailer.recovery_bases;
         map.confirmed_declarations = trailer.confirmed_declarations;
         map.merged_forks = trailer.merged_forks;
+    }
+    let maps = decoded.value.list_maps();
+    for (map, versions) in maps.into_iter().zip(decoded.stable_base_versions) {
+        Arc::make_mut(map).stable_base_versions = versions;
     }
     Ok(decoded.value)
 }

@@ -140,6 +140,21 @@ fn set_retention(cluster: &mut Cluster, function: &str, retention_seconds: u64) 
 }
 
 fn deploy_version(cluster: &mut Cluster, function: &str, digest: [u8; 32], retention_seconds: u64) {
+    let state = VersionState::Published;
+    submit_version(cluster, function, digest, retention_seconds, state);
+}
+
+fn stage_version(cluster: &mut Cluster, function: &str, digest: [u8; 32]) {
+    submit_version(cluster, function, digest, 90, VersionState::Staged);
+}
+
+fn submit_version(
+    cluster: &mut Cluster,
+    function: &str,
+    digest: [u8; 32],
+    retention_seconds: u64,
+    state: VersionState,
+) {
     let version = FunctionVersion {
         version: "1".into(),
         digest,
@@ -148,7 +163,7 @@ fn deploy_version(cluster: &mut Cluster, function: &str, digest: [u8; 32], reten
         retention: Some(seconds(retention_seconds)),
         error_retention: Some(seconds(1)),
         source: CodeSource::Package,
-        state: VersionState::Published,
+        state,
     };
     let operation = Operation::ChangeFunction {
         function: function.into(),
@@ -331,7 +346,7 @@ fn return_with_newer_map(edit: impl FnOnce(&mut Cluster)) -> Cluster {
 
 #[test]
 fn a_newer_map_that_has_affected_no_outcome_needs_no_second_recovery() {
-    let mut cluster = return_with_newer_map(|cluster| set_retention(cluster, "/g", 20));
+    let mut cluster = return_with_newer_map(|cluster| activate_version(cluster, "lost"));
     assert_eq!(cluster.controller.find_map_problem(), None);
     cluster.run_until_healthy(seconds(10));
     assert_eq!(cluster.count_claiming_hosts(), 6);
@@ -356,6 +371,73 @@ fn a_newer_map_that_has_affected_outcomes_needs_a_second_recovery() {
         assert!(has_stale_map(&cluster), "edit {index}");
         assert_eq!(cluster.hosts[0].agent.get_incarnation(), None);
     }
+}
+
+#[test]
+fn a_newer_map_with_a_shorter_retention_needs_a_second_recovery() {
+    let cluster = return_with_newer_map(|cluster| set_retention(cluster, "/g", 20));
+    assert!(has_stale_map(&cluster));
+}
+
+#[test]
+fn a_newer_map_with_a_staged_version_needs_a_second_recovery() {
+    let cluster = return_with_newer_map(|cluster| stage_version(cluster, "/new", [1; 32]));
+    assert!(has_stale_map(&cluster));
+}
+
+#[test]
+fn a_newer_map_that_has_opened_a_pending_configuration_needs_a_second_recovery() {
+    let mut cluster = Cluster::start(6, 3);
+    cluster.is_copying_stalled = true;
+    cluster.restart_host(0);
+    cluster.run_for(seconds(5));
+    let (base_version, disks) = (cluster.get_map().get_version(), copy_disks(&cluster));
+    assert!((cluster.get_map().get_copysets().iter()).any(|copyset| copyset.next.is_some()));
+    cluster.resume_copying();
+    cluster.run_for(seconds(5));
+    let fork = cluster.hosts[0].config.stored_map.as_ref().unwrap();
+    for copyset in fork.get_copysets() {
+        assert!(copyset.next.is_none() && copyset.current.number <= base_version);
+    }
+    restore_disks(&mut cluster, None, &disks);
+    recover_map(&mut cluster, &["0".into()]).unwrap();
+    reconnect_host(&mut cluster, 0);
+    assert!(has_stale_map(&cluster));
+
+    recover_map(&mut cluster, &[]).unwrap();
+    restart_exited_hosts(&mut cluster);
+    cluster.run_until_healthy(seconds(10));
+}
+
+#[test]
+fn the_merge_of_a_newer_map_forgets_no_other_fork() {
+    let mut cluster = Cluster::start(6, 3);
+    let mut disks = copy_disks(&cluster);
+    activate_version(&mut cluster, "lost");
+    disks[1] = cluster.hosts[1].config.clone();
+    set_retention(&mut cluster, "/new", 90);
+    restore_disks(&mut cluster, None, &disks);
+    cluster.stop_hosts(&[1]);
+    cluster.restart_controller(None);
+    recover_map(&mut cluster, &["0".into(), "1".into()]).unwrap();
+    reconnect_host(&mut cluster, 0);
+    cluster.stop_hosts(&[0]);
+
+    let version = cluster.get_map().get_version();
+    reconnect_host(&mut cluster, 1);
+    assert!(has_stale_map(&cluster));
+    assert_eq!(cluster.get_map().get_version(), version + 1);
+}
+
+#[test]
+fn a_running_fork_restarts_if_it_has_staged_other_code() {
+    let mut cluster = Cluster::start(6, 3);
+    let (map, disks) = (copy_map(&cluster), copy_disks(&cluster));
+    stage_version(&mut cluster, "/f", [1; 32]);
+    restore_disks(&mut cluster, map, &disks);
+    deploy_version(&mut cluster, "/f", [2; 32], 90);
+    resume_fork(&mut cluster);
+    assert_eq!(list_exited_hosts(&cluster), [0]);
 }
 
 #[test]

@@ -96,6 +96,7 @@ mod tests {
                 fields["recovery_bases"] = json!([[map_count, fields["lineage"]]]);
                 fields["merged_forks"] = json!([[map_count + 1, fields["lineage"]]]);
                 fields["confirmed_declarations"] = json!({"/a": {"1": map_count.to_string()}});
+                fields["stable_base_versions"] = json!([map_count]);
                 let extended = serde_json::from_value(fields).unwrap();
                 assert_ne!(*map, extended);
                 *map = extended;
