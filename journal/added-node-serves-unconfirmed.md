@@ -11,8 +11,9 @@ failures would stay saved although the deployment was never confirmed.
 confirmed placement is active in the map, it serves as before, with the longer `max_runtime`. A move away from a lost node thus
 does not depend on the command's completion.
 
-**Cost.** No format changes. If the confirmed nodes are active but cannot run the version, or run release 0.5.0 or earlier, nothing
-serves it until the confirmation. After an interruption, that lasts until the next deployment.
+**Cost.** No format changes. If the confirmed nodes are active but cannot run the version, nothing serves it until the
+confirmation. After an interruption, that lasts until the next deployment. Nodes of release 0.5.0 or earlier had the same effect
+until [a later fix](move-from-earlier-release.md).
 
 **Tests.** `added_node_serves_only_once_its_placement_is_confirmed` and
 `added_node_serves_unconfirmed_settings_if_no_confirmed_node_runs`.

@@ -1,12 +1,12 @@
 //! Compares a node's own declarations with the versions in the cluster map.
 
 use std::cell::LazyCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use nearfield_membership::function::FunctionConfig;
 use nearfield_membership::{
-    ClusterMap, CodeSource, FunctionVersion, Node, VersionProposal, VersionState,
+    ClusterMap, CodeSource, FunctionVersion, VersionProposal, VersionState,
 };
 use nearfield_wire::Sha256Digest;
 use nearfield_wire::config::NodeConfig;
@@ -430,12 +430,14 @@ pub fn plan_functions(
 }
 
 impl FunctionPlan {
-    /// Fills `unconfirmed_placements`. If no active one of `cluster_nodes` has a version's confirmed placement,
-    /// this node serves it instead, with the longer `max_runtime`.
+    /// Fills `unconfirmed_placements`. If no active node has a version's confirmed placement, this node
+    /// serves it instead, with the longer `max_runtime`. `legacy_nodes` do not count, since they drop a version
+    /// before the confirmation. `cluster_nodes` supplies labels and GPUs, and may lack nodes that joined later.
     pub fn restrict_unconfirmed_placements(
         &mut self,
         map: &ClusterMap,
         cluster_nodes: &[NodeConfig],
+        legacy_nodes: &BTreeSet<String>,
     ) {
         for assignment in &mut self.assignments {
             let name = assignment.config.name.to_string();
@@ -451,9 +453,17 @@ impl FunctionPlan {
             else {
                 continue;
             };
-            if cluster_nodes.iter().any(|node| {
-                confirmed.is_placed_on(node)
-                    && map.find_node(&node.name).is_some_and(Node::is_active)
+            let is_placed_on =
+                |name: &str| match cluster_nodes.iter().find(|node| node.name == name) {
+                    Some(node) => confirmed.is_placed_on(node),
+                    None => {
+                        confirmed.runs_on_node(name)
+                            && confirmed.labels.is_empty()
+                            && confirmed.gpus == 0
+                    }
+                };
+            if map.get_nodes().iter().any(|node| {
+                node.is_active() && !legacy_nodes.contains(&node.name) && is_placed_on(&node.name)
             }) {
                 self.unconfirmed_placements.push(assignment.clone());
             } else {

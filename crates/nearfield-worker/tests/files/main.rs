@@ -1,5 +1,6 @@
 //! Scanning a declaration's files, and storing them as a package.
 
+mod placement;
 mod privacy;
 mod relocation;
 mod requirements;
