@@ -465,7 +465,7 @@ impl BlobRelay {
         inputs.is_measured |= relay.is_sample;
         (inputs.sampler)
             .get_or_insert_with(|| SourceSampler::new(now, relay.source).into())
-            .record_source(now, relay.source);
+            .record_relay(now, relay.source, relay.is_sample);
         self.relays.insert(relay_id, relay);
         self.by_upstream.insert(relay.upstream, relay_id);
         self.by_source.insert((relay.source.0, relay_id));

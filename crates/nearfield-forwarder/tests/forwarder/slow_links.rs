@@ -229,6 +229,30 @@ fn upload_moves_to_a_fast_device_that_joins_after_its_edge_router_was_sampled() 
 }
 
 #[test]
+fn upload_continues_from_the_faster_sampled_device_after_its_source_disconnects() {
+    let blob = create_content(9_000_000);
+    for (second_ms, fourth_ms) in [(60, 600), (600, 60)] {
+        let (mut network, devices, job, mut download) = start_upload(4, &blob);
+        network.disconnect_node(devices[2]);
+        let mut uplinks = Vec::from(
+            [(1, second_ms), (3, fourth_ms), (0, 60)]
+                .map(|(index, segment_ms)| Uplink::new(devices[index], segment_ms)),
+        );
+        let start = network.now;
+        let result = download.wait_for_result(&mut network, |network| {
+            if (network.now - start).as_millis() == 5000 {
+                network.disconnect_node(uplinks.pop().unwrap().device);
+            }
+            network.send_progress(&job, 0);
+            (uplinks.iter_mut()).for_each(|uplink| uplink.send_segments(network, &blob));
+        });
+        assert!(result.as_ref() == Ok(&blob));
+        let duration_ms = (network.now - start).as_millis();
+        assert!(duration_ms < 10_000, "{second_ms} ms: {duration_ms} ms");
+    }
+}
+
+#[test]
 fn slow_devices_behind_another_edge_router_upload_one_segment_each() {
     let blob = create_content(3_000_000);
     let (_, byte_counts) = run_upload(&blob, &[200; 8]);

@@ -45,6 +45,8 @@ pub struct SourceSampler<L> {
     renewed_sources: VecDeque<(L, u64)>,
     sample: Option<Sample<L>>,
     fastest_source: Option<(L, u64)>,
+    /// The latest relay was a sample for the next hop.
+    has_relayed_sample: bool,
 }
 
 impl<L: Copy + Ord> SourceSampler<L> {
@@ -59,6 +61,7 @@ impl<L: Copy + Ord> SourceSampler<L> {
             renewed_sources: VecDeque::new(),
             sample: None,
             fastest_source: None,
+            has_relayed_sample: false,
         }
     }
 
@@ -70,6 +73,19 @@ impl<L: Copy + Ord> SourceSampler<L> {
             self.fastest_source.take_if(|fastest| *fastest != source);
             (self.measurement_start, self.received_bytes) = (now, 0);
             self.next_sample_time = now + STALL_TIMEOUT;
+        }
+    }
+
+    /// Like [`Self::record_source`], for a router. The next hop has compared its samples with another
+    /// upload, so a transfer that follows them starts a new measurement of every source.
+    pub fn record_relay(&mut self, now: Time, source: (L, u64), is_sample: bool) {
+        self.record_source(now, source);
+        if std::mem::replace(&mut self.has_relayed_sample, is_sample) && !is_sample {
+            *self = Self {
+                sample: self.sample,
+                fastest_source: self.fastest_source,
+                ..Self::new(now, source)
+            };
         }
     }
 
