@@ -207,6 +207,28 @@ fn a_disk_from_before_a_recovery_does_not_replace_the_recovered_map() -> Result<
     check_map_continues(&cluster, &expected)
 }
 
+#[test]
+fn a_controller_rejoins_with_a_higher_vote_for_the_current_leader() -> Result<()> {
+    let cluster = start_cluster(&["--compute-nodes", "3"])?;
+    cluster.apply_fault(Kill, CONTROLLERS[0])?;
+    change_map(&cluster)?;
+    let content = fs::read(get_state_path(&cluster, CONTROLLERS[1])?)?;
+    let peer_state: serde_json::Value = serde_json::from_slice(&content[33..])?;
+    let leader = peer_state["vote"]["leader_id"]["node_id"].as_str().unwrap();
+    // The catch-up keeps such a vote from a disk that precedes a recovery.
+    edit_state_file(&get_state_path(&cluster, CONTROLLERS[0])?, |json| {
+        let log_start = json.find(r#""snapshot":"#).unwrap();
+        let vote = serde_json::json!({
+            "leader_id": {"term": 1000, "node_id": leader},
+            "committed": false,
+        });
+        format!(r#"{{"vote":{vote},{}"#, &json[log_start..])
+    })?;
+    cluster.apply_fault(Restart, CONTROLLERS[0])?;
+    cluster.wait_until_ready(CONTROLLERS[0])?;
+    check_map_continues(&cluster, &change_map(&cluster)?)
+}
+
 /// Replaces the JSON of the `raft-state` file at `path`, and updates the checksum.
 fn edit_state_file(path: &Path, edit: impl FnOnce(&str) -> String) -> Result<()> {
     let content = fs::read(path)?;

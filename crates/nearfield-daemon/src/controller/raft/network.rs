@@ -69,12 +69,31 @@ impl PeerClient {
         )))
     }
 
+    /// Returns the vote to report for the peer's `vote`, in a response to a request from `own_vote`.
+    ///
+    /// A disk from before a recovery can hold a vote for this controller in a term that it has never
+    /// reached. openraft would adopt that vote without ending its leadership or campaign of the earlier
+    /// term. A vote for the peer ends them, and grants nothing that the peer could count.
+    fn convert_vote(&self, own_vote: &Vote, vote: Vote) -> Vote {
+        let (own_id, id) = (&own_vote.leader_id, &vote.leader_id);
+        match id.node_id == own_id.node_id && id.term > own_id.term {
+            true => Vote::new(id.term, self.peer.clone()),
+            false => vote,
+        }
+    }
+
     async fn request_vote(
         &self,
+        own_vote: Vote,
         request: RpcRequest,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         match self.network.call_peer(&self.peer, request).await {
-            Some(RpcResponse::Vote(response)) => Ok(response),
+            Some(RpcResponse::Vote(mut response)) => {
+                if !response.vote_granted {
+                    response.vote = self.convert_vote(&own_vote, response.vote);
+                }
+                Ok(response)
+            }
             _ => Err(self.create_error().into()),
         }
     }
@@ -88,6 +107,7 @@ impl RaftNetworkV2<Types> for PeerClient {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        let own_vote = request.vote.clone();
         match self
             .network
             .call_peer(&self.peer, RpcRequest::Append(request))
@@ -97,7 +117,9 @@ impl RaftNetworkV2<Types> for PeerClient {
             Some(RpcResponse::AppendConflict(log_id)) => {
                 Ok(Err(AppendError::Conflict { log_id, hint: None }))
             }
-            Some(RpcResponse::HigherVote(vote)) => Ok(Err(AppendError::HigherVote(vote))),
+            Some(RpcResponse::HigherVote(vote)) => Ok(Err(AppendError::HigherVote(
+                self.convert_vote(&own_vote, vote),
+            ))),
             _ => Err(self.create_error().into()),
         }
     }
@@ -107,7 +129,8 @@ impl RaftNetworkV2<Types> for PeerClient {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        self.request_vote(RpcRequest::Vote(request)).await
+        self.request_vote(request.vote.clone(), RpcRequest::Vote(request))
+            .await
     }
 
     async fn pre_vote(
@@ -115,7 +138,11 @@ impl RaftNetworkV2<Types> for PeerClient {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        self.request_vote(RpcRequest::PreVote(request)).await
+        // The request names the term after this controller's.
+        let mut own_vote = request.vote.clone();
+        own_vote.leader_id.term -= 1;
+        self.request_vote(own_vote, RpcRequest::PreVote(request))
+            .await
     }
 
     async fn full_snapshot(
@@ -129,11 +156,14 @@ impl RaftNetworkV2<Types> for PeerClient {
             .network
             .call_peer(
                 &self.peer,
-                RpcRequest::InstallSnapshot(vote, snapshot.meta, snapshot.snapshot),
+                RpcRequest::InstallSnapshot(vote.clone(), snapshot.meta, snapshot.snapshot),
             )
             .await
         {
-            Some(RpcResponse::InstallSnapshot(response)) => Ok(response),
+            Some(RpcResponse::InstallSnapshot(mut response)) => {
+                response.vote = self.convert_vote(&vote, response.vote);
+                Ok(response)
+            }
             _ => Err(self.create_error().into()),
         }
     }
