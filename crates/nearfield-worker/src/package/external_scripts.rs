@@ -70,20 +70,20 @@ const OWN_PATH_EXPRESSIONS: [&str; 13] = [
     "FindBin",
     "require_relative",
 ];
-/// A usage message has these too, so they count only with one of `PATH_OPERATIONS`.
-const PROGRAM_NAME_EXPRESSIONS: [&str; 5] = ["$0", "${0}", "argv[0]", "arg[0]", "$PROGRAM_NAME"];
-const PATH_OPERATIONS: [&str; 9] = [
-    "dirname",
-    "readlink",
-    "realpath",
-    "abspath",
-    "expand_path",
-    "parent",
-    "parents",
-    "with_name",
-    "with_suffix",
+const FRAME_PATH_EXPRESSION: &str = "f_code.co_filename";
+/// A usage or log message has these too, so they count only with a path operation.
+const PROGRAM_NAME_EXPRESSIONS: [&str; 6] = [
+    "$0",
+    "${0}",
+    "argv[0]",
+    "arg[0]",
+    "$PROGRAM_NAME",
+    FRAME_PATH_EXPRESSION,
 ];
-const OWN_PATH_ASSIGNMENTS: [&str; 5] = ["=$0", "=${0}", "=\"$0", "=\"${0}", " = sys.argv[0]"];
+const PATH_FUNCTIONS: [&str; 5] = ["dirname", "readlink", "realpath", "abspath", "expand_path"];
+/// These are path operations only after a dot.
+const PATH_ATTRIBUTES: [&str; 4] = ["parent", "parents", "with_name", "with_suffix"];
+const OWN_PATH_ASSIGNMENTS: [&str; 4] = ["=$0", "=${0}", "=\"$0", "=\"${0}"];
 /// Each of these takes a Python path up by one directory.
 const PARENT_DIRECTORY_WORDS: [&str; 3] = ["parent", "dirname", "with_name"];
 /// These can take a Python path up by any number of directories.
@@ -123,6 +123,13 @@ const IMPORT_FUNCTIONS: [&str; 5] = [
     "find_spec",
     "resolve_name",
     "run_module",
+];
+/// Without one of these, the result of `find_spec` only shows whether a module exists.
+const SPEC_LOADING_WORDS: [&str; 4] = [
+    "module_from_spec",
+    "loader",
+    "origin",
+    "submodule_search_locations",
 ];
 /// These import the modules that a pickle names.
 const UNPICKLING_EXPRESSIONS: [&str; 14] = [
@@ -481,7 +488,14 @@ fn list_import_targets(code: &str, is_in_package: bool) -> BTreeSet<ImportTarget
     {
         targets.insert(ImportTarget::Computed);
     }
-    for (start, name) in (IMPORT_FUNCTIONS.iter()).flat_map(|name| code.match_indices(name)) {
+    let has_word = |word: &str| split_identifiers(code).any(|other| other == word);
+    // A script's own functions have these names too.
+    let functions = IMPORT_FUNCTIONS.into_iter().filter(|name| match *name {
+        "resolve_name" => has_word("pkgutil"),
+        "run_module" => has_word("runpy"),
+        _ => true,
+    });
+    for (start, name) in functions.flat_map(|name| code.match_indices(name)) {
         let (before, after) = (&code[..start], &code[start + name.len()..]);
         if before.ends_with("def ") || after.starts_with(is_identifier_character) {
             continue;
@@ -489,6 +503,24 @@ fn list_import_targets(code: &str, is_in_package: bool) -> BTreeSet<ImportTarget
         let line_prefix = before.rsplit('\n').next().unwrap_or_default().trim();
         let is_value = line_prefix.ends_with(['.', '(', '=']) && !line_prefix.starts_with("from ");
         match after.trim_start_matches(' ').strip_prefix('(') {
+            // A check for optional libraries takes their names from literals elsewhere in `code`.
+            Some(arguments)
+                if name == "find_spec"
+                    && arguments
+                        .split_once(')')
+                        .is_some_and(|(argument, _)| is_identifier(argument))
+                    && !SPEC_LOADING_WORDS.into_iter().any(has_word) =>
+            {
+                let literals = code
+                    .split(['"', '\''])
+                    .filter_map(|text| text.split('.').next());
+                targets.extend(
+                    literals
+                        .filter(|text| is_identifier(text))
+                        .map(ImportTarget::Module),
+                );
+                continue;
+            }
             Some(arguments) => targets.insert(parse_import_target(arguments, is_in_package)),
             // The function may be called under another name.
             None if is_value || after.starts_with(" as ") => targets.insert(ImportTarget::Computed),
@@ -520,7 +552,7 @@ fn parse_import_target(arguments: &str, is_in_package: bool) -> ImportTarget<'_>
         // Whatever is appended or substituted after a dot leaves `name` as it is.
         let is_fixed =
             rest.starts_with([',', ')']) || (has_suffix && rest.starts_with(['+', '%', '.']));
-        (is_fixed && !name.is_empty() && name.chars().all(is_identifier_character)).then_some(name)
+        (is_fixed && is_identifier(name)).then_some(name)
     });
     top_level_name.map_or(ImportTarget::Computed, ImportTarget::Module)
 }
@@ -557,6 +589,10 @@ fn split_identifiers(text: &str) -> impl Iterator<Item = &str> + Clone {
         .filter(|word| !word.is_empty())
 }
 
+fn is_identifier(text: &str) -> bool {
+    !text.is_empty() && text.chars().all(is_identifier_character)
+}
+
 fn is_identifier_character(character: char) -> bool {
     character.is_alphanumeric() || character == '_'
 }
@@ -586,6 +622,34 @@ fn list_imported_modules(text: &str) -> Vec<&str> {
     modules
 }
 
+/// Returns the Python variables that `text` sets to its own path, or to a `Path` of such a variable.
+fn list_own_path_variables(text: &str) -> BTreeSet<&str> {
+    let mut variables = BTreeSet::new();
+    for (target, value) in (text.lines()).filter_map(|line| strip_comment(line).split_once(" = ")) {
+        if value.starts_with("sys.argv[0]")
+            || value.contains(FRAME_PATH_EXPRESSION)
+            || (variables.iter())
+                .any(|name| value == *name || value.contains(&format!("Path({name})")))
+        {
+            let name = target.split(':').next().unwrap_or_default();
+            variables.extend(split_identifiers(name).last());
+        }
+    }
+    variables
+}
+
+fn find_path_operation(line: &str) -> Option<&'static str> {
+    let attributes = (line.split('.').skip(1)).filter_map(|rest| {
+        rest.split(|character| !is_identifier_character(character))
+            .next()
+    });
+    (PATH_FUNCTIONS.into_iter())
+        .find(|name| split_identifiers(line).any(|word| word == *name))
+        .or_else(|| {
+            (PATH_ATTRIBUTES.into_iter()).find(|name| attributes.clone().any(|word| word == *name))
+        })
+}
+
 /// Fails if the script `text` looks for files from its own `path`. Its copy would lack them.
 fn check_path_independence(
     path: &Path,
@@ -599,6 +663,7 @@ fn check_path_independence(
         .any(|word| PATH_RESOLVING_RUNTIMES.contains(&word));
     let assigns_own_path =
         (OWN_PATH_ASSIGNMENTS.iter()).any(|assignment| text.contains(assignment));
+    let own_path_variables = list_own_path_variables(text);
     let is_comment = |line: &str| line.trim_start().starts_with('#');
     let find_expression = |line: &str| {
         let find_word = |words: &[&'static str]| {
@@ -608,12 +673,16 @@ fn check_path_independence(
             .into_iter()
             .find(|expression| line.contains(expression)))
         // A package is copied with its data. `check_package_paths` covers the paths of its modules.
-        .or_else(|| find_module_path(line).filter(|_| !is_in_package))
+        .or_else(|| {
+            find_module_path(&line.replace(FRAME_PATH_EXPRESSION, "")).filter(|_| !is_in_package)
+        })
         .or_else(|| {
             let has_program_name =
                 (PROGRAM_NAME_EXPRESSIONS.iter()).any(|name| line.contains(name));
-            find_word(&PATH_OPERATIONS)
-                .filter(|_| has_program_name || (assigns_own_path && !is_comment(line)))
+            let may_use_variable = assigns_own_path
+                || split_identifiers(line).any(|word| own_path_variables.contains(word));
+            find_path_operation(line)
+                .filter(|_| has_program_name || (may_use_variable && !is_comment(line)))
         })
         .or_else(|| Some("%/").filter(|suffix| assigns_own_path && line.contains(suffix)))
         .or_else(|| find_word(&MODULE_KEYWORDS).filter(|_| resolves_modules))

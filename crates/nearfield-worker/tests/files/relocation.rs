@@ -506,6 +506,77 @@ fn an_external_script_is_refused_only_if_its_modules_can_reach_a_file_that_is_no
             "File.expand_path('x', $PROGRAM_NAME)",
             Some("expand_path"),
         ),
+        (
+            "main.py",
+            "ArgumentParser(prog=sys.argv[0], parents=[common])",
+            None,
+        ),
+        ("main.py", "program = sys.argv[0]\nparent = {}", None),
+        (
+            "main.py",
+            "program = sys.argv[0]\n'''Returns the parent node.'''",
+            None,
+        ),
+        (
+            "main.py",
+            "program = sys.argv[0]\nnode.parent\nabspath(output)",
+            None,
+        ),
+        (
+            "main.py",
+            "a = sys.argv[0]\nb = Path(a)\nb.parents[1]",
+            Some("parents"),
+        ),
+        (
+            "main.py",
+            "self.script = sys.argv[0]\ndirname(self.script)",
+            Some("dirname"),
+        ),
+        (
+            "main.py",
+            "print(frame.f_code.co_filename)\nnode.parent",
+            None,
+        ),
+        (
+            "main.py",
+            "dirname(frame.f_code.co_filename)",
+            Some("dirname"),
+        ),
+        (
+            "main.py",
+            "path = frame.f_code.co_filename\nPath(path).parent",
+            Some("parent"),
+        ),
+        (
+            "main.py",
+            "database.resolve_name(name)\nself.run_module(name)",
+            None,
+        ),
+        (
+            "main.py",
+            "pkgutil.resolve_name(name)",
+            Some("computed name"),
+        ),
+        (
+            "main.py",
+            "[find_spec(name) for name in ('numpy', 'torch')]",
+            None,
+        ),
+        (
+            "main.py",
+            "[find_spec(name) for name in ('numpy', 'other')]",
+            Some("other.py"),
+        ),
+        (
+            "main.py",
+            "find_spec('plugin_' + name)",
+            Some("computed name"),
+        ),
+        (
+            "main.py",
+            "module_from_spec(find_spec(name))",
+            Some("computed name"),
+        ),
         ("main.py", "self=$0\necho \"$self\"", None),
         ("main.py", "self=$0\ndirname \"$self\"", Some("dirname")),
         ("main.py", "self=\"$0\"\ncd \"${self%/*}\"", Some("%/")),
