@@ -47,6 +47,8 @@ pub(super) struct Connection {
     pub has_not_ready_notice: bool,
     /// A probe has been sent since the last reply.
     pub is_probed: bool,
+    /// When the first probe since the last probe reply was sent.
+    first_probe_time: Option<Time>,
     /// The unacknowledged bytes that the last probe followed.
     backlog_bytes: usize,
     /// The time and the round trip of the last probe reply.
@@ -71,6 +73,7 @@ impl Connection {
             is_ready: true,
             has_not_ready_notice: false,
             is_probed: false,
+            first_probe_time: None,
             backlog_bytes: 0,
             last_sample: None,
             slowness: 0,
@@ -126,9 +129,10 @@ impl Connection {
         (self.last_sample).is_none_or(|(_, round_trip)| round_trip < self.probe_timeout)
     }
 
-    /// The last sample may be outdated while a probe is unanswered.
-    pub fn may_have_long_round_trip(&self) -> bool {
-        self.is_probed
+    /// The last sample may be outdated once a probe has been unanswered for `LONG_ROUND_TRIP`.
+    pub fn may_have_long_round_trip(&self, now: Time) -> bool {
+        (self.is_probed
+            && (self.first_probe_time).is_some_and(|time| now - time >= LONG_ROUND_TRIP))
             || (self.last_sample).is_none_or(|(_, round_trip)| round_trip >= LONG_ROUND_TRIP)
     }
 
@@ -156,6 +160,7 @@ impl Connection {
     pub fn send_probe(&mut self, now: Time, out: &mut impl Outbox) {
         self.backlog_bytes = out.get_unacknowledged_bytes(self.face);
         self.is_probed = true;
+        self.first_probe_time.get_or_insert(now);
         LinkMessage::Probe(now.as_nanos()).send(self.face, out);
     }
 
@@ -178,7 +183,7 @@ impl Connection {
         self.record_reply(now, sent_at);
         self.silence.record_probe_reply(now, sent_at);
         self.is_ready = !std::mem::take(&mut self.has_not_ready_notice);
-        self.last_sample = Some((now, round_trip));
+        (self.last_sample, self.first_probe_time) = (Some((now, round_trip)), None);
         // A probe behind an upload measures the device's own uplink.
         let is_slow =
             self.backlog_bytes <= MAX_URGENT_BYTES && is_slower(round_trip, other_round_trip);

@@ -256,7 +256,7 @@ impl Device {
                     // The reply takes a second round trip. On a faster link both fit the timeout.
                     if call.request.method == Method::Cancel
                         && now - call.started_at >= LATE_CONFIRMATION_DELAY
-                        && open.may_have_long_round_trip()
+                        && open.may_have_long_round_trip(now)
                     {
                         call.last_progress = now;
                     }

@@ -189,6 +189,23 @@ fn confirmation_on_a_fast_link_does_not_delay_the_failure_of_a_cancellation() {
 }
 
 #[test]
+fn probe_in_flight_on_a_fast_link_does_not_delay_the_failure_of_a_cancellation() {
+    let (mut harness, face) = Harness::start();
+    harness.submit(
+        1,
+        build_request().with_method(nearfield_wire::Method::Cancel),
+    );
+    harness.advance_with_delays(&[(face, 10)], 1_100);
+    while harness.probe_replies.is_empty() {
+        harness.advance_with_delays(&[(face, 10)], harness.now.as_millis() + 1);
+    }
+    assert!(harness.now.as_millis() < 2_900);
+    harness.send_message(face, LinkMessage::CheckWaiter(1));
+    harness.advance_with_delays(&[(face, 10)], 3_200);
+    assert!(harness.take_reply().is_some());
+}
+
+#[test]
 fn keeps_its_only_connection_if_every_probe_takes_over_a_second() {
     let (mut harness, face) = Harness::start_with_edges(&["a"]);
     harness.close_face(face);
@@ -197,4 +214,29 @@ fn keeps_its_only_connection_if_every_probe_takes_over_a_second() {
     harness.submit(1, build_request());
     harness.advance_with_delays(&[(face, 1_500)], 22_500);
     assert_eq!(harness.out.closed, []);
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the failure notice is late")]
+    fn outage_of_a_fast_link_does_not_delay_the_failure_of_a_cancellation() {
+        let (mut harness, face) = Harness::start_with_edges(&["a"]);
+        harness.submit(
+            1,
+            build_request().with_method(nearfield_wire::Method::Cancel),
+        );
+        harness.advance_to(100);
+        harness.advance_to(2_000);
+        // The link delivers its backlog at once, and is fast again.
+        let probes = harness.take_probes(face);
+        harness.send_message(face, LinkMessage::ProbeReply(probes[0]));
+        harness.send_message(face, LinkMessage::CheckWaiter(1));
+        for &value in &probes[1..] {
+            harness.send_message(face, LinkMessage::ProbeReply(value));
+        }
+        harness.advance_with_delays(&[(face, 0)], 3_200);
+        assert!(harness.take_reply().is_some(), "the failure notice is late");
+    }
 }
