@@ -16,6 +16,7 @@ restarts a running fork that has staged other code, and does not merge a fork wi
 **Limit.** An outcome still names no digest. From reading, a node keeps the outcomes of a version that its stored map lacks entirely,
 although a deployment waits until every running node has the staged version. It also keeps them if it runs on through a recovery that
 starts from its own map. Either matters only if every map with the publication is lost, and the version's name is then given other code.
+`known_issues` in `forked_outcomes.rs` shows the first.
 
 **Tests.** `a_version_that_a_fork_has_as_staged_keeps_only_the_outcomes_of_the_same_code`,
 `a_staged_version_loses_its_outcomes_if_a_recovery_has_lost_its_publication`, `a_running_fork_restarts_if_it_has_staged_other_code` and

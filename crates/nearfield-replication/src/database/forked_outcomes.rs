@@ -231,4 +231,15 @@ mod tests {
             assert!(keeps_outcome(&base, &published));
         }
     }
+
+    mod known_issues {
+        use super::*;
+
+        #[test]
+        #[should_panic(expected = "the outcome of the fork's code remains")]
+        fn a_version_that_the_stored_fork_lacks_loses_its_outcomes() {
+            let is_kept = keeps_outcome(&create_map(1, &[]), &create_map(2, &[("2", 4)]));
+            assert!(!is_kept, "the outcome of the fork's code remains");
+        }
+    }
 }
