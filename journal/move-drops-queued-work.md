@@ -12,3 +12,7 @@ command can start. Submitted jobs still move, since their holders find another n
 **Cost.** Those requests run with the previous settings, also after `deploy` has returned. No format changes.
 
 **Test.** `node_that_a_version_has_left_finishes_its_queued_requests`.
+
+**A gap,** found by another independent tester (a model): a `retire` after the move dropped 4 to 6 of 18 such requests. A retired version
+now counts too, so a queue also finishes after the 120 s for which a retired version takes requests that name it.
+`admitted_request_runs_after_its_version_has_left_the_node_and_is_retired` shows it.

@@ -109,8 +109,8 @@ impl Catalog {
         self.served.contains(&index) && self.get_start_error(index).is_none()
     }
 
-    /// Returns whether the map publishes the code of entry `index` and its command can start, offered or not.
-    pub fn can_run_published_version(&self, index: usize) -> bool {
+    /// Returns whether the map publishes or has retired the code of entry `index` and its command can start, offered or not.
+    pub fn can_run_admitted_work(&self, index: usize) -> bool {
         let Installed {
             config,
             digest,
@@ -119,8 +119,10 @@ impl Catalog {
         } = &self.installed[index];
         start_error.is_none()
             && (self.functions.get(&config.name.to_string()))
-                .and_then(|function| function.find_published(&config.version))
-                .is_some_and(|pinned| pinned.digest == *digest)
+                .and_then(|function| function.find_version(&config.version))
+                .is_some_and(|pinned| {
+                    pinned.digest == *digest && pinned.state != VersionState::Staged
+                })
     }
 
     pub fn get_start_error(&self, index: usize) -> Option<&str> {

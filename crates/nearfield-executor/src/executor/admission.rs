@@ -336,7 +336,7 @@ impl<S: Storage> Executor<S> {
             (Err(AdmissionError::NotInstalled), Some(work))
                 if work.ticket.is_some()
                     && self.submissions.find_complete(key).is_none()
-                    && self.catalog.can_run_published_version(work.function_index) =>
+                    && self.catalog.can_run_admitted_work(work.function_index) =>
             {
                 let error = self.find_refusal(now).map(AdmissionError::Refusal);
                 error.map_or(Ok(work.function_index), Err)

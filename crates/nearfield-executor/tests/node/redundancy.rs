@@ -450,6 +450,27 @@ fn no_job_is_accepted_with_a_callee_that_the_map_does_not_publish() {
     assert!(matches!(submit_job(1), Reply::Status(..)));
 }
 
+#[test]
+fn admitted_request_runs_after_its_version_has_left_the_node_and_is_retired() {
+    let mut cluster = Cluster::without_handoffs();
+    let tokens = [0, 1].map(|number| cluster.send_interest(0, &create_plain_identity(number)));
+    cluster.advance_time(100);
+    let host = &mut cluster.hosts[0];
+    host.node.set_offered(0, false, &mut host.out);
+    cluster.edit_map(|map, delta| {
+        let mut function = map.get_functions()[PLAIN].clone();
+        Arc::make_mut(&mut function).versions[0].state = VersionState::Retired;
+        delta.functions.insert(PLAIN.into(), function);
+    });
+    for execution_count in 1..=2 {
+        cluster.advance_time(500);
+        assert_eq!(cluster.count_executions(), execution_count);
+        cluster.finish_execution(0, Ok(b"result"));
+    }
+    cluster.advance_time(100);
+    assert_eq!(cluster.get_reply(tokens[1]), cluster.get_reply(tokens[0]));
+}
+
 /// The delays cover the time between the replicas' answers and the copy's next announcement.
 #[test]
 fn cancellation_ends_a_loaded_copy_that_has_not_spread() {

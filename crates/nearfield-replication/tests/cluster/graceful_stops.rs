@@ -118,7 +118,7 @@ fn replica_of_a_shard_that_keeps_its_quorum_stops_during_an_execution() {
 }
 
 #[test]
-fn replica_with_a_full_disk_does_not_wait_for_a_holder() {
+fn replica_with_a_full_disk_leaves_once_it_has_refused_an_outcome() {
     let mut cluster = Cluster::start(2);
     cluster.function.result_bytes = Some(200_000);
     cluster.start_execution(0, 1, 20);
