@@ -134,6 +134,9 @@ pub enum TimeReport {
         /// How far this incarnation's time was behind while no second clock confirmed it.
         lag_seconds: u64,
         provisional_outcomes: Option<ProvisionalOutcomes>,
+        /// The map version at which this incarnation began to measure `lag_seconds`, or 0.
+        #[serde(deserialize_with = "deserialize_appended_field")]
+        lag_start_version: u64,
     },
 }
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use nearfield_membership::{Deletion, Incarnation, TimeMark};
+use nearfield_membership::{ClockLag, Deletion, Incarnation, TimeMark};
 use nearfield_wire::{Identity, OutcomeClass};
 use serde::{Deserialize, Serialize};
 
@@ -113,14 +113,25 @@ impl Stamp {
         let Some(ProvisionalDate::Unconfirmed(executor)) = self.provisional_date else {
             return corrected;
         };
-        let lag =
-            TimeMark::find(deletions, self.map_version).and_then(|mark| mark.find_lag(executor));
+        let lag = TimeMark::find(deletions, self.map_version).and_then(|mark| {
+            mark.find_lag(executor)
+                .filter(|lag| !self.predates_lag(*lag, mark))
+        });
         let lag_seconds = match lag {
             Some(lag) if lag.is_measured => return corrected,
             Some(lag) if lag.seconds > EXPIRY_MARGIN.as_secs() => lag.seconds,
             _ => 0,
         };
         corrected.min(self.saved_at.map(|date| date.saturating_add(lag_seconds)))
+    }
+
+    /// Returns whether the clock acquired the estimated `lag` only after the save: the processes that
+    /// measured it started later, and it would move the date past `mark`.
+    fn predates_lag(self, lag: ClockLag, mark: TimeMark) -> bool {
+        let max_date = mark.unix_seconds.saturating_add(EXPIRY_MARGIN.as_secs());
+        !lag.is_measured
+            && self.map_version < lag.start_version
+            && (self.saved_at).is_some_and(|date| date.saturating_add(lag.seconds) > max_date)
     }
 
     /// Returns the stamp that retentions apply to, given the time marks in `deletions`.

@@ -57,9 +57,15 @@ impl Expiries {
                     unix_seconds,
                     lag_seconds,
                     provisional_outcomes,
+                    lag_start_version,
                 }) => {
                     mark_seconds = mark_seconds.max(*unix_seconds);
-                    measured_lags.insert(record.incarnation, *lag_seconds);
+                    let lag = ClockLag {
+                        seconds: *lag_seconds,
+                        is_measured: true,
+                        start_version: *lag_start_version,
+                    };
+                    measured_lags.insert(record.incarnation, lag);
                     // The nodes that store its outcomes may be down.
                     if *lag_seconds > MAX_UNLISTED_LAG_SECONDS {
                         executors.insert(record.incarnation);
@@ -80,7 +86,11 @@ impl Expiries {
                 (executors.into_iter())
                     .map(|executor| (executor, compute_lag(draft, executor, &measured_lags))),
             );
-            let max_lag_seconds = measured_lags.into_values().max().unwrap_or(0);
+            let max_lag_seconds = measured_lags
+                .values()
+                .map(|lag| lag.seconds)
+                .max()
+                .unwrap_or(0);
             draft.add_deletion(TimeMark::create_selector(
                 mark_seconds,
                 max_lag_seconds,
@@ -165,13 +175,10 @@ impl Expiries {
 fn compute_lag(
     map: &ClusterMap,
     executor: Incarnation,
-    measured_lags: &BTreeMap<Incarnation, u64>,
+    measured_lags: &BTreeMap<Incarnation, ClockLag>,
 ) -> ClockLag {
-    if let Some(&seconds) = measured_lags.get(&executor) {
-        return ClockLag {
-            seconds,
-            is_measured: true,
-        };
+    if let Some(&lag) = measured_lags.get(&executor) {
+        return lag;
     }
     let get_host = |incarnation: Incarnation| {
         let address = map.get_node(incarnation.node)?.address.as_str();
@@ -179,10 +186,14 @@ fn compute_lag(
     };
     let host_lags = (measured_lags.iter())
         .filter(|(incarnation, _)| get_host(**incarnation) == get_host(executor))
-        .map(|(_, seconds)| *seconds);
+        .map(|(_, lag)| lag);
     ClockLag {
-        seconds: host_lags.max().unwrap_or(0),
+        seconds: host_lags.clone().map(|lag| lag.seconds).max().unwrap_or(0),
         is_measured: false,
+        start_version: (host_lags.filter(|lag| lag.seconds > MAX_UNLISTED_LAG_SECONDS))
+            .map(|lag| lag.start_version)
+            .min()
+            .unwrap_or(0),
     }
 }
 

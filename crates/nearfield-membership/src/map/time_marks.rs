@@ -29,6 +29,8 @@ pub struct ClockLag {
     pub seconds: u64,
     /// False if the executor was dead, so that `seconds` is what its host's other processes measured.
     pub is_measured: bool,
+    /// Outcomes with a lower map version were saved before the measurement began.
+    pub start_version: u64,
 }
 
 impl<'a> TimeMark<'a> {
@@ -55,6 +57,7 @@ impl<'a> TimeMark<'a> {
             return (self.max_lag_seconds < u64::MAX).then_some(ClockLag {
                 seconds: self.max_lag_seconds,
                 is_measured: true,
+                start_version: 0,
             });
         };
         encoded_lags.split(';').find_map(|entry| {
@@ -66,6 +69,8 @@ impl<'a> TimeMark<'a> {
             Some(ClockLag {
                 seconds: fields.next()?.parse().ok()?,
                 is_measured: fields.next()?.parse().ok()?,
+                // The second format has none.
+                start_version: fields.next().unwrap_or("0").parse().ok()?,
             })
         })
     }
@@ -79,8 +84,8 @@ impl<'a> TimeMark<'a> {
         let entries = Vec::from_iter(lags.iter().map(|(executor, lag)| {
             let Incarnation { node, generation } = executor;
             format!(
-                "{}:{generation}:{}:{}",
-                node.0, lag.seconds, lag.is_measured
+                "{}:{generation}:{}:{}:{}",
+                node.0, lag.seconds, lag.is_measured, lag.start_version
             )
         }));
         let version = format!("{VERSION_PREFIX}{max_lag_seconds};{}", entries.join(";"));
@@ -94,6 +99,24 @@ impl<'a> TimeMark<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn lag_of_the_second_format_applies_to_every_map_version() {
+        let mark = TimeMark {
+            unix_seconds: 100,
+            max_lag_seconds: 20,
+            encoded_lags: Some("7:1:20:false"),
+        };
+        let expected = ClockLag {
+            seconds: 20,
+            is_measured: false,
+            start_version: 0,
+        };
+        assert_eq!(
+            mark.find_lag(Incarnation::new(NodeId(7), 1)),
+            Some(expected)
+        );
+    }
 
     #[test]
     fn lag_of_the_first_format_applies_to_every_executor() {

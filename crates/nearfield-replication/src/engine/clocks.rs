@@ -27,6 +27,8 @@ pub(super) struct Clocks {
     stored_time: Option<(Time, Duration)>,
     /// While the time was open, this host's date that was furthest behind the monotonic clock, with its instant.
     slowest_date: Option<(Time, Duration)>,
+    /// The map version at which `slowest_date` was first set.
+    lag_start_version: Option<u64>,
     /// The controllers' addresses in the cluster file, by name.
     configured_controllers: BTreeMap<String, String>,
     last_queried: Option<NodeId>,
@@ -111,6 +113,7 @@ impl<S: Storage> Engine<S> {
                 unix_seconds: bounds.latest.as_secs(),
                 lag_seconds: self.clocks.compute_lag_seconds(now, bounds),
                 provisional_outcomes: self.acceptor.replica.get_provisional_outcomes().cloned(),
+                lag_start_version: self.clocks.lag_start_version.unwrap_or(0),
             },
             None if self.clocks.expires_by_local_clock => TimeReport::LocalClock,
             None => TimeReport::Unknown,
@@ -231,6 +234,7 @@ impl<S: Storage> Engine<S> {
         if let Some(date) = own_date {
             let slowest_date = self.clocks.read_slowest_date(now).unwrap_or(Duration::MAX);
             self.clocks.slowest_date = Some((now, slowest_date.min(date)));
+            (self.clocks.lag_start_version).get_or_insert(topology.map.get_version());
         }
         (self.acceptor.replica.lifetimes).set_cluster_time(now, bounds, provisional_date);
 

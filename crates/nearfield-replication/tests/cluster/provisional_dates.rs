@@ -358,8 +358,66 @@ fn two_wrong_clocks_end_no_result_early_while_a_node_keeps_running() {
     }
 }
 
+/// Stops the only host for 30 s, and starts it with a clock that is corrected 8 s later.
+fn reboot_with_wrong_clock(cluster: &mut Cluster, offset_seconds: i64) {
+    cluster.set_retention(Some(Duration::from_secs(3600)));
+    (0..2).for_each(|node| cluster.kill_node(node));
+    run_for_seconds(cluster, 30);
+    set_clock_offsets(cluster, offset_seconds);
+    (0..2).for_each(|node| cluster.start_node(node));
+    run_for_seconds(cluster, 8);
+    set_clock_offsets(cluster, 0);
+    cluster.start_node(2);
+    run_for_seconds(cluster, 10);
+}
+
+#[test]
+fn clock_that_is_slow_only_after_a_reboot_hides_no_earlier_result_from_a_deletion_by_age() {
+    for offset_seconds in [-DAY_SECONDS, -90] {
+        let mut cluster = save_on_only_host(0);
+        let saved_at = get_unix_seconds(&cluster);
+        reboot_with_wrong_clock(&mut cluster, offset_seconds);
+        assert!(survives_deletion(&mut cluster, saved_at - 1));
+        assert!(!survives_deletion(&mut cluster, saved_at + 3));
+    }
+}
+
+#[test]
+fn deletion_by_age_keeps_the_newer_result_of_a_clock_that_is_still_slow_after_a_reboot() {
+    let mut cluster = save_on_only_host(-DAY_SECONDS);
+    let saved_at = get_unix_seconds(&cluster);
+    reboot_with_wrong_clock(&mut cluster, -DAY_SECONDS);
+    assert!(survives_deletion(&mut cluster, saved_at - 1));
+    assert!(!survives_deletion(&mut cluster, saved_at + 3));
+}
+
+/// Node 1 was running at the save, so its lag applies although it exceeds that of the date.
+#[test]
+fn deletion_by_age_keeps_the_newer_result_of_a_slow_clock_that_steps_further_back() {
+    let mut cluster = save_on_only_host(-DAY_SECONDS);
+    let saved_at = get_unix_seconds(&cluster);
+    set_clock_offsets(&mut cluster, -2 * DAY_SECONDS);
+    cluster.restart_node(0);
+    run_for_seconds(&mut cluster, 15);
+    set_clock_offsets(&mut cluster, 0);
+    cluster.start_node(2);
+    run_for_seconds(&mut cluster, 10);
+    assert!(survives_deletion(&mut cluster, saved_at - 1));
+}
+
 mod known_issues {
     use super::*;
+
+    /// The disks are the same as if the clock had always been slow, and the result saved 25 s later.
+    #[test]
+    #[should_panic(expected = "the deletion has missed an older result")]
+    fn clock_that_is_slow_by_less_than_the_age_of_a_result_after_a_reboot_does_not_hide_it() {
+        let mut cluster = save_on_only_host(0);
+        let saved_at = get_unix_seconds(&cluster);
+        reboot_with_wrong_clock(&mut cluster, -25);
+        let is_kept = survives_deletion(&mut cluster, saved_at + 3);
+        assert!(!is_kept, "the deletion has missed an older result");
+    }
 
     /// The disks are the same as if only the fast clock had been wrong, and the hosts down for a day.
     #[test]
