@@ -19,6 +19,8 @@ clock before the nodes do, so its deletion could precede the mark. An outcome ke
 node knows the time. An outcome also records the earlier of two clocks. If its date is after the mark, the later clock was wrong, so the earlier
 one dates it, plus any lag that a running node has measured on its own clock.
 
+**Later.** `later-slow-clock.md` and `delete-count-before-time-mark.md` describe two regressions.
+
 **Still open.** In the first two, two histories leave the same disks and need opposite answers.
 
 - All nodes of a lone host restart, and its clock is then right. Either it was slow, or the host was down for that long. Retention assumes the

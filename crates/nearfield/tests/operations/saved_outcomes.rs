@@ -263,6 +263,52 @@ fn fast_clock_of_one_of_two_compute_hosts_hides_no_result_from_a_deletion() -> R
     result
 }
 
+#[test]
+fn deletion_by_age_directly_after_the_correction_of_a_clock_reports_what_it_deletes() -> Result<()>
+{
+    let listener = TcpListener::bind("127.0.0.1:0")?;
+    let port = listener.local_addr()?.port();
+    let address = format!("--set=node.compute-0.ndn_address='127.0.0.2:{port}'");
+    let (_file, cluster) = start_cluster_with_arguments(&["--compute-nodes=3", &address])?;
+    for name in ["compute-0", "compute-1", "compute-2"] {
+        cluster.apply_fault(Kill, name)?;
+    }
+    let library = build_clock_library(86_400)?;
+    let correction_path = cluster.get_directory().join("clock-correction");
+    let mut node = Command::new(BINARY)
+        .args(["compute", "--node=compute-0", "--config"])
+        .arg(cluster.get_directory().join("cluster.toml"))
+        .env("LD_PRELOAD", &library)
+        .env("CLOCK_CORRECTION_PATH", &correction_path)
+        .stderr(Stdio::null())
+        .spawn()?;
+    let check_count = || {
+        for name in ["compute-1", "compute-2"] {
+            cluster.apply_fault(Restart, name)?;
+        }
+        cluster.wait_until_ready("compute-0")?;
+        cluster.run_command(&["status", "--wait=1m"])?;
+        let result_ids = read_execution_ids(&cluster)?;
+        std::thread::sleep(Duration::from_secs(5));
+        std::fs::write(&correction_path, "")?;
+        let output = cluster.run_command(&["delete", FUNCTION, "--older-than=1s", "--yes"])?;
+        let changes = list_changes(&result_ids, &read_execution_ids(&cluster)?);
+        let deleted_count = changes.iter().filter(|is_changed| **is_changed).count();
+        // On a loaded machine the count can be partial, or the mark late. The command must then say so.
+        ensure!(
+            output.starts_with(&format!("deleted {deleted_count} "))
+                || output.starts_with("deleted at least ")
+                || output.contains("the count may be wrong"),
+            "{deleted_count} results were deleted, but the command printed {output:?}"
+        );
+        Ok(())
+    };
+    let result = check_count();
+    node.kill()?;
+    node.wait()?;
+    result
+}
+
 /// Starts a cluster on two hosts, with an error and with a deletion that the restore log lacks. Runs
 /// `check` after compute-0, which is alone on its host, has restarted with a clock that is an hour
 /// behind. `other_nodes` restart with it.
