@@ -129,7 +129,11 @@ impl<S: Storage> Executor<S> {
             self.send_abort(now, &request, out);
             return self.start_next_round(now, request.create_successor(identity), out);
         }
-        if let Err(answer) = request.plan_rounds(&self.engine, result, self.has_legacy_peer()) {
+        let plan = request.plan_rounds(&self.engine, result, self.has_legacy_peer());
+        // A refusal ends the search. A result names only one version, so a visited one may hide another.
+        request.progress.has_remaining_work |= (plan.is_err() || other_work.is_none())
+            && (result.other_version.as_ref()).is_some_and(|(state, _)| *state != Answer::Absent);
+        if let Err(answer) = plan {
             return self.end_cancellation(now, request, answer, out);
         }
         if let Some((_, identity)) = other_work.filter(|(state, _)| *state != Answer::Absent) {

@@ -714,6 +714,35 @@ fn cancel_without_a_version_fails_while_the_callers_other_version_runs() {
     }
 }
 
+/// Queues caller 1's call of each version on node 0, and caller 2's call of the version at
+/// `shared_index` on node 1. Returns the token of caller 2.
+fn queue_versions_with_shared_call(cluster: &mut Cluster, shared_index: usize) -> u64 {
+    let identities = list_bound_identities();
+    for identity in &identities {
+        cluster.send_call(0, identity, Call::new());
+    }
+    let call = Call {
+        caller: 2,
+        ..Call::new()
+    };
+    cluster.send_call(1, &identities[shared_index], call)
+}
+
+#[test]
+fn cancel_without_a_version_fails_if_it_stops_at_a_shared_version() {
+    let (mut cluster, _) = create_busy_cluster();
+    let other_token = queue_versions_with_shared_call(&mut cluster, 1);
+    let identities = list_bound_identities();
+    let reply = cancel_any_version(&mut cluster, &identities[2]);
+    assert_eq!(reply, Some(Reply::Failure(ErrorCode::Unavailable)));
+    let queued = Reply::Status(RequestState::Queued, None);
+    assert_eq!(
+        identities.map(|identity| look_up(&mut cluster, &identity)),
+        [queued.clone(), queued, NOT_FOUND].map(Some)
+    );
+    assert_eq!(cluster.get_reply(other_token), None);
+}
+
 #[test]
 fn submitted_job_keeps_the_priority_of_a_repeated_submit() {
     let mut cluster = Cluster::new();
@@ -828,4 +857,23 @@ fn detached_call_that_is_cancelled_during_a_reset_never_runs() {
     cluster.advance_time(5000);
     assert_eq!(cluster.count_executions(), 3);
     cluster.assert_idle();
+}
+
+mod known_issues {
+    use super::*;
+
+    /// An open bug: see `journal/cancel-ended-one-version.md`.
+    #[test]
+    #[should_panic(expected = "the caller's job of another version is still queued")]
+    fn cancel_without_a_version_continues_after_a_shared_version() {
+        let (mut cluster, _) = create_busy_cluster();
+        queue_versions_with_shared_call(&mut cluster, 2);
+        let identities = list_bound_identities();
+        cancel_any_version(&mut cluster, &identities[2]);
+        assert_eq!(
+            look_up(&mut cluster, &identities[0]),
+            Some(NOT_FOUND),
+            "the caller's job of another version is still queued"
+        );
+    }
 }
