@@ -13,4 +13,5 @@ later fence removes the copy. The rule had also covered copies that no peer had 
 that node returns. The cancel cannot name the submission, and nothing durable orders the two. Running the job is the lesser fault.
 
 **Tests.** `earlier_cancellation_does_not_end_the_last_copy_of_a_later_job` and `cancellation_after_the_answers_ends_a_copy_that_has_not_spread`.
-`cancellation_ends_a_job_that_only_an_unreachable_disk_has` is expected to fail.
+`cancellation_ends_a_job_that_only_an_unreachable_disk_has` is expected to fail. It stands for every cancel that precedes the returning
+node's review of the answers, which the second test therefore omits.

@@ -17,6 +17,20 @@ inputs without a header. The node acknowledges nothing as synced before that, so
 
 **Cost.** A first `submit` waits for two syncs in sequence instead of two at once. No format changed.
 
-**Limit.** If the creator and the one peer that had synced its copy are both away until the job has ended, it still runs when they return.
-
 **Test.** `copy_that_no_peer_has_synced_does_not_outlast_its_process`.
+
+## Still open
+
+An independent tester (a model) found two ways in which a cancelled job still runs. In both, a returning disk has a submission whose
+identifier no other node knows, and `review_loaded_copies` counts the cancel's fence as earlier than that submission.
+
+| Case | Trigger | Measured |
+|---|---|---|
+| Host outage | The creator and the one peer that has synced its copy are both away until the job has ended. One fault suffices if they share a host or zone and the creator is no replica, as with a function that has `nodes`. | 6 of 6 such jobs ran. Release 0.5.0 has the bug too. |
+| Upgrade | A node of 0.5.0, which writes the header at once, is cut off, receives the `submit` and crashes. It returns with this release. | 7 of 8 jobs ran, and 0 of 4 if it returned with 0.5.0. The fix above caused this. |
+
+No fix was attempted. The former rule, that any higher fence removes a loaded copy that no peer has,
+[lost accepted jobs](old-cancel-dropped-later-job.md). It would lose them for headers of 0.5.0 too, so it does not come back.
+
+`cancellation_ends_a_submission_that_only_a_failed_host_has` is expected to fail. The upgrade has no test of its own: it reaches the same
+state, a loaded header that no peer knows.

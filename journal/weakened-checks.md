@@ -26,7 +26,7 @@ Seeds 15,045, 84,975 and 2,249 all passed with their fixes removed, so they test
 | Test | With its fix removed |
 |---|---|
 | `job_that_returns_from_a_handoff_during_its_lookup_reports_progress` | The queued call fails. |
-| `cancellation_ends_a_loaded_copy_that_has_not_spread` | The cancelled job spreads to three nodes. |
+| `cancellation_after_the_answers_ends_a_copy_that_has_not_spread` (replaces the original test) | The cancelled job spreads to three nodes. |
 | `detached_call_that_is_cancelled_during_a_reset_never_runs` | The cancelled call runs. |
 
 ### Overload and load

@@ -471,9 +471,9 @@ fn admitted_request_runs_after_its_version_has_left_the_node_and_is_retired() {
     assert_eq!(cluster.get_reply(tokens[1]), cluster.get_reply(tokens[0]));
 }
 
-/// The delays cover the time between the replicas' answers and the copy's next announcement.
+/// The copy has no header on the disk, so the restart drops it, and the cancellation ends only the call.
 #[test]
-fn cancellation_ends_a_loaded_copy_that_has_not_spread() {
+fn submission_without_a_header_does_not_run_after_a_restart_and_a_cancellation() {
     for delay_ms in (0..3000).step_by(100) {
         let mut cluster = Cluster::with_settings(create_settings());
         cluster.move_shards([1, 2]);
@@ -489,6 +489,7 @@ fn cancellation_ends_a_loaded_copy_that_has_not_spread() {
         assert_eq!(cluster.count_job_copies(), [1, 0, 0]);
         let disk = cluster.get_disk(0).clone();
         cluster.restart_node(0, disk);
+        assert_eq!(cluster.count_job_copies(), [0; 3]);
         for index in 0..NODE_COUNT {
             cluster.send_interest(index, &create_plain_identity(200 + index as u32));
         }

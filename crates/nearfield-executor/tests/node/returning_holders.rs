@@ -109,14 +109,19 @@ fn cancel_and_count_runs(cluster: &mut Cluster) -> usize {
     count_runs(cluster)
 }
 
-/// The delays cover the time between the replicas' answers and the copy's next announcement.
+/// Node 0 reviews the replicas' answers after 740 ms, and its announcement after 990 ms spreads the copy.
+/// An earlier cancellation is an open bug: see `cancellation_ends_a_job_that_only_an_unreachable_disk_has`.
 #[test]
 fn cancellation_after_the_answers_ends_a_copy_that_has_not_spread() {
-    for delay_ms in (1300..3000).step_by(100) {
+    for delay_ms in (740..1000).step_by(10).chain((1000..3000).step_by(100)) {
         let mut cluster = Cluster::new();
         load_last_copy(&mut cluster);
         cluster.advance_time(delay_ms);
+        let expected = if delay_ms < 990 { [1, 0, 0] } else { [1; 3] };
+        assert_eq!(cluster.count_job_copies(), expected, "{delay_ms} ms");
         assert_eq!(cancel_and_count_runs(&mut cluster), 0, "{delay_ms} ms");
+        assert_eq!(cluster.count_job_copies(), [0; 3], "{delay_ms} ms");
+        assert_eq!(cluster.count_executions(), 3, "{delay_ms} ms");
     }
 }
 
@@ -220,5 +225,43 @@ mod known_issues {
         load_last_copy(&mut cluster);
         let run_count = cancel_and_count_runs(&mut cluster);
         assert_eq!(run_count, 0, "the cancelled job has run");
+    }
+
+    /// An open bug: see `journal/unaccepted-copy-ran.md`. Nodes 0 and 1 share a host. Node 1 with an
+    /// empty disk stands for the replica that replaces it during the outage.
+    #[test]
+    #[should_panic(expected = "the cancelled job has run")]
+    fn cancellation_ends_a_submission_that_only_a_failed_host_has() {
+        let mut cluster = Cluster::new();
+        cluster.move_shards([1, 2]);
+        occupy_slots(&mut cluster, 100);
+        cluster.delivers_executor_messages = false;
+        send_request(&mut cluster, 0, Method::Submit, 0);
+        cluster.advance_time(50);
+        cluster.hosts[2].is_paused = true;
+        cluster.delivers_executor_messages = true;
+        cluster.advance_time(1500);
+        assert_eq!(cluster.count_job_copies(), [1, 1, 0]);
+        drop(cluster.network.hold_inputs(2));
+        cluster.hosts[2].is_paused = false;
+        cluster.delivers_executor_messages = false;
+        stop_node(&mut cluster, 1);
+        start_node(&mut cluster, 1, MemoryStorage::new());
+        let disk = stop_node(&mut cluster, 0);
+        assert_eq!(cluster.count_job_copies(), [1, 0, 0]);
+        cluster.delivers_executor_messages = true;
+
+        cluster.send_interest(1, &create_plain_identity(200));
+        submit_job(&mut cluster, 2);
+        let token = send_request(&mut cluster, 2, Method::Cancel, 0);
+        cluster.advance_time(1000);
+        assert_eq!(cluster.get_reply(token), CANCELLED);
+        assert_eq!(cluster.count_job_copies()[1..], [0, 0]);
+        (1..NODE_COUNT).for_each(|index| cluster.finish_execution(index, Ok(b"")));
+        assert_eq!(count_runs(&cluster), 0);
+
+        start_node(&mut cluster, 0, disk);
+        cluster.advance_time(8000);
+        assert_eq!(count_runs(&cluster), 0, "the cancelled job has run");
     }
 }
