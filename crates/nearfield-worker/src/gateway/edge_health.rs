@@ -1,4 +1,4 @@
-//! Probes the edge routers at which HTTP calls wait, since a healthy call is silent too.
+//! Probes the edge routers at which HTTP calls wait, since a healthy call is silent too, and those that drain.
 //!
 //! All calls of the node share one probe for each edge router.
 
@@ -18,8 +18,28 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 /// Calls prefer other edge routers to one that has not answered a probe for this long.
 const SUSPICION_TIMEOUT: Duration = Duration::from_millis(200);
 const REDIAL_INTERVAL: Duration = Duration::from_millis(100);
+const READINESS_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Edge {
+    /// Marks the edge router as draining until it is ready again, or has left the list.
+    pub fn record_drain(self: &Rc<Self>) {
+        if self.is_draining.replace(true) {
+            return;
+        }
+        let weak_edge = Rc::downgrade(self);
+        spawn_task(async move {
+            loop {
+                sleep(READINESS_INTERVAL).await;
+                let Some(edge) = weak_edge.upgrade() else {
+                    return;
+                };
+                if let Ok(Ok(true)) = timeout(PROGRESS_TIMEOUT, edge.send_probe("/readyz")).await {
+                    return edge.is_draining.set(false);
+                }
+            }
+        });
+    }
+
     pub fn is_suspected(&self) -> bool {
         self.silence.get() >= Some(SUSPICION_TIMEOUT)
     }
@@ -65,8 +85,8 @@ impl Edge {
             // The last reference is this task's once the edge router has left the list.
             while Rc::strong_count(&self) > 1
                 && !matches!(
-                    timeout(PROGRESS_TIMEOUT, self.send_probe()).await,
-                    Ok(Ok(()))
+                    timeout(PROGRESS_TIMEOUT, self.send_probe("/healthz")).await,
+                    Ok(Ok(_))
                 )
             {
                 sleep(REDIAL_INTERVAL).await;
@@ -82,11 +102,12 @@ impl Edge {
         self.silence.set(None);
     }
 
-    async fn send_probe(self: &Rc<Self>) -> Result<(), Failure> {
-        let request = hyper::Request::get("/healthz").body(Vec::new());
+    /// Returns whether the reply has a success status.
+    async fn send_probe(self: &Rc<Self>, path: &str) -> Result<bool, Failure> {
+        let request = hyper::Request::get(path).body(Vec::new());
         let response = (self.probe_pool).send_request(self, request.expect("the request is valid"));
-        let mut body = response.await?.into_body();
+        let (parts, mut body) = response.await?.into_parts();
         while body.read_chunk().await?.is_some() {}
-        Ok(())
+        Ok(parts.status.is_success())
     }
 }

@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::io;
 use std::rc::Rc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use nearfield_transport::{BoxedStream, DeviceCredentials, connect_device, connect_device_http};
 use nearfield_wire::config::{Listener, NodeConfig};
@@ -14,8 +14,6 @@ use crate::gateway::websocket::open_websocket;
 
 /// The time for one edge router's TCP and TLS handshakes, before the next is tried.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
-/// Exceeds the longest drain of an edge router.
-const DRAIN_AVOIDANCE_DURATION: Duration = Duration::from_secs(200);
 /// A node uses at most this many edge routers.
 pub const MAX_EDGE_COUNT: usize = 8;
 
@@ -41,7 +39,8 @@ pub(crate) struct Edge {
     pub probe_pool: Rc<HttpPool>,
     /// For how long its probe has had no reply, while it has a probe.
     pub silence: Cell<Option<Duration>>,
-    pub drain_announced_at: Cell<Option<Instant>>,
+    /// It has announced a drain, and has not been ready since.
+    pub is_draining: Cell<bool>,
 }
 
 impl EdgeList {
@@ -68,7 +67,7 @@ impl EdgeList {
                     call_pool: Rc::default(),
                     probe_pool: Rc::default(),
                     silence: Cell::default(),
-                    drain_announced_at: Cell::default(),
+                    is_draining: Cell::default(),
                 })
             })
         });
@@ -76,16 +75,12 @@ impl EdgeList {
     }
 
     /// Opens an NDN connection to the first edge router that accepts, starting at `first_index`, with
-    /// suspected ones last, and before them those that may be draining, the most recent last.
+    /// suspected ones last, and before them draining ones.
     pub async fn connect_ndn(&self, first_index: usize) -> Option<(Rc<Edge>, BoxedStream)> {
         let mut edges = self.list_edges();
         let first_index = first_index.checked_rem(edges.len())?;
         edges.rotate_left(first_index);
-        edges.sort_by_cached_key(|edge| {
-            let drain_announced_at = (edge.drain_announced_at.get())
-                .filter(|time| time.elapsed() < DRAIN_AVOIDANCE_DURATION);
-            (edge.is_suspected(), drain_announced_at)
-        });
+        edges.sort_by_key(|edge| (edge.is_suspected(), edge.is_draining.get()));
         for edge in edges {
             if let Ok(Ok(stream)) = timeout(CONNECT_TIMEOUT, edge.connect_face()).await {
                 return Some((edge, stream));

@@ -113,7 +113,7 @@ pub(crate) async fn relay_connection(
         let relay_edge_frame = async |frame| {
             let output = calls.borrow_mut().handle_edge_frame(frame);
             if std::mem::take(&mut calls.borrow_mut().has_drain_announcement) {
-                edge.drain_announced_at.set(Some(Instant::now()));
+                edge.record_drain();
                 // Both of a process's listeners may lead to this router. Its client dials again.
                 if calls.borrow().is_empty()
                     && to_function.capacity() == QUEUE_LENGTH

@@ -10,7 +10,7 @@ use nearfield_wire::{
     InterestOptions, Nack, OutgoingInterest, Packet, Priority, Sha256Digest, Signature,
     compute_parameters_digest, compute_sha256,
 };
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::sleep;
 
@@ -156,7 +156,7 @@ fn encode_drain_announcement() -> Vec<u8> {
 }
 
 #[test]
-fn an_idle_connection_leaves_a_draining_edge_router() {
+fn an_idle_connection_leaves_a_draining_edge_router_until_it_is_ready() {
     run_test(async |fixture| {
         let mut relay = Relay::connect(fixture, 0).await;
         relay
@@ -168,10 +168,32 @@ fn an_idle_connection_leaves_a_draining_edge_router() {
             .await
             .is_ok()
         {}
-        let _function = fixture.connect_function("NEARFIELD_EDGES", 0).await;
-        tokio::select! {
-            _ = fixture.edges[0].accept() => panic!("the gateway has dialed the draining edge router"),
-            _ = fixture.edges[1].accept() => {}
+        let mut function = fixture.connect_function("NEARFIELD_EDGES", 0).await;
+        let (mut edge, _) = fixture.edges[1].accept().await.unwrap();
+        function
+            .write_all(&encode_interest(Some(1), LIFETIME_MS))
+            .await
+            .unwrap();
+        read_frame(&mut edge, MAX_FRAME_BYTES).await.unwrap();
+
+        // The router is used again once it is ready.
+        for status in [503, 200] {
+            let (mut probe, _) = fixture.edges[0].accept().await.unwrap();
+            let mut request = Vec::new();
+            while !request.ends_with(b"\r\n\r\n") {
+                request.push(probe.read_u8().await.unwrap());
+            }
+            assert!(request.starts_with(b"GET /readyz "));
+            let reply =
+                format!("HTTP/1.1 {status} -\r\nContent-Length: 0\r\nConnection: close\r\n\r\n");
+            probe.write_all(reply.as_bytes()).await.unwrap();
+        }
+        loop {
+            let _function = fixture.connect_function("NEARFIELD_EDGES", 0).await;
+            tokio::select! {
+                _ = fixture.edges[0].accept() => break,
+                _ = fixture.edges[1].accept() => sleep(Duration::from_millis(50)).await,
+            }
         }
     });
 }
