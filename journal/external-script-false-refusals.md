@@ -5,10 +5,14 @@ Six scripts that had deployed before were refused, such as one with `ArgumentPar
 
 **Cause.** The new checks matched bare words, anywhere in the file.
 
-**Fix.** `parent` and the like count only as attributes. A path operation counts only on a line with `argv[0]`, `f_code.co_filename`
-or a variable that holds one. `resolve_name` and `run_module` count only in a file that names their module. `find_spec(variable)`
+**Fix.** `parent` and the like count only as attributes.
+`resolve_name` and `run_module` count only in a file that names their module. `find_spec(variable)`
 stands for the file's string literals, unless the file loads a spec.
 
 **Test.** More cases in `an_external_script_is_refused_only_if_its_modules_can_reach_a_file_that_is_not_copied`.
 
-**Cost.** The check misses a path from `argv[0]` that passes through a function's parameter, and a name that `find_spec` gets from data.
+**Partly undone.** At first, a path operation also counted only on a line with a variable that held the script's path. Another independent tester
+(a model) deployed seven scripts that passed the path on in other ways, and all answered wrongly. It counts on any line again, so a script that
+assigns `argv[0]` and has an unrelated `.parent` is refused. Two cases of the test now expect that.
+
+**Cost.** The check misses a name that `find_spec` gets from data.

@@ -83,7 +83,15 @@ const PROGRAM_NAME_EXPRESSIONS: [&str; 6] = [
 const PATH_FUNCTIONS: [&str; 5] = ["dirname", "readlink", "realpath", "abspath", "expand_path"];
 /// These are path operations only after a dot.
 const PATH_ATTRIBUTES: [&str; 4] = ["parent", "parents", "with_name", "with_suffix"];
-const OWN_PATH_ASSIGNMENTS: [&str; 4] = ["=$0", "=${0}", "=\"$0", "=\"${0}"];
+/// After one of these, a path operation on any line may apply to the script's own path.
+const OWN_PATH_ASSIGNMENTS: [&str; 6] = [
+    "=$0",
+    "=${0}",
+    "=\"$0",
+    "=\"${0}",
+    " = sys.argv[0]",
+    FRAME_PATH_EXPRESSION,
+];
 /// Each of these takes a Python path up by one directory.
 const PARENT_DIRECTORY_WORDS: [&str; 3] = ["parent", "dirname", "with_name"];
 /// These can take a Python path up by any number of directories.
@@ -622,22 +630,6 @@ fn list_imported_modules(text: &str) -> Vec<&str> {
     modules
 }
 
-/// Returns the Python variables that `text` sets to its own path, or to a `Path` of such a variable.
-fn list_own_path_variables(text: &str) -> BTreeSet<&str> {
-    let mut variables = BTreeSet::new();
-    for (target, value) in (text.lines()).filter_map(|line| strip_comment(line).split_once(" = ")) {
-        if value.starts_with("sys.argv[0]")
-            || value.contains(FRAME_PATH_EXPRESSION)
-            || (variables.iter())
-                .any(|name| value == *name || value.contains(&format!("Path({name})")))
-        {
-            let name = target.split(':').next().unwrap_or_default();
-            variables.extend(split_identifiers(name).last());
-        }
-    }
-    variables
-}
-
 fn find_path_operation(line: &str) -> Option<&'static str> {
     let attributes = (line.split('.').skip(1)).filter_map(|rest| {
         rest.split(|character| !is_identifier_character(character))
@@ -648,6 +640,7 @@ fn find_path_operation(line: &str) -> Option<&'static str> {
         .or_else(|| {
             (PATH_ATTRIBUTES.into_iter()).find(|name| attributes.clone().any(|word| word == *name))
         })
+        .or_else(|| Some("path.split").filter(|_| line.contains("path.split(")))
 }
 
 /// Fails if the script `text` looks for files from its own `path`. Its copy would lack them.
@@ -663,7 +656,6 @@ fn check_path_independence(
         .any(|word| PATH_RESOLVING_RUNTIMES.contains(&word));
     let assigns_own_path =
         (OWN_PATH_ASSIGNMENTS.iter()).any(|assignment| text.contains(assignment));
-    let own_path_variables = list_own_path_variables(text);
     let is_comment = |line: &str| line.trim_start().starts_with('#');
     let find_expression = |line: &str| {
         let find_word = |words: &[&'static str]| {
@@ -679,10 +671,8 @@ fn check_path_independence(
         .or_else(|| {
             let has_program_name =
                 (PROGRAM_NAME_EXPRESSIONS.iter()).any(|name| line.contains(name));
-            let may_use_variable = assigns_own_path
-                || split_identifiers(line).any(|word| own_path_variables.contains(word));
             find_path_operation(line)
-                .filter(|_| has_program_name || (may_use_variable && !is_comment(line)))
+                .filter(|_| has_program_name || (assigns_own_path && !is_comment(line)))
         })
         .or_else(|| Some("%/").filter(|suffix| assigns_own_path && line.contains(suffix)))
         .or_else(|| find_word(&MODULE_KEYWORDS).filter(|_| resolves_modules))

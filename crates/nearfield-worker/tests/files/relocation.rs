@@ -520,7 +520,7 @@ fn an_external_script_is_refused_only_if_its_modules_can_reach_a_file_that_is_no
         (
             "main.py",
             "program = sys.argv[0]\nnode.parent\nabspath(output)",
-            None,
+            Some("parent"),
         ),
         (
             "main.py",
@@ -535,7 +535,27 @@ fn an_external_script_is_refused_only_if_its_modules_can_reach_a_file_that_is_no
         (
             "main.py",
             "print(frame.f_code.co_filename)\nnode.parent",
+            Some("parent"),
+        ),
+        (
+            "main.py",
+            "print(frame.f_code.co_filename)\nparent = {}",
             None,
+        ),
+        (
+            "main.py",
+            "def get_directory(path):\n  return dirname(path)\nscript = sys.argv[0]\nget_directory(script)",
+            Some("dirname"),
+        ),
+        (
+            "main.py",
+            "script, rest = sys.argv[0], sys.argv[1:]\ndirname(script)",
+            Some("dirname"),
+        ),
+        (
+            "main.py",
+            "os.path.split(frame.f_code.co_filename)[0]",
+            Some("path.split"),
         ),
         (
             "main.py",
