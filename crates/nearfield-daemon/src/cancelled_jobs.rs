@@ -13,9 +13,7 @@ use anyhow::Context;
 use futures_util::{StreamExt, stream};
 use nearfield_executor::{CancellationRecord, MAX_CANCELLATION_RECORDS};
 use nearfield_membership::ClusterMap;
-use nearfield_transport::AdminError;
 use nearfield_transport::security::write_private_file;
-use nearfield_wire::ErrorCode;
 use nearfield_wire::config::NodeConfig;
 use serde::{Deserialize, Serialize};
 
@@ -94,7 +92,7 @@ impl CancelledJobs {
             match response {
                 Ok(response) => jobs.merge_records(&response.0),
                 Err(error) => {
-                    eprintln!("cannot list the cancelled jobs: {}", describe_error(error))
+                    eprintln!("cannot list the cancelled jobs: {error}")
                 }
             }
         }
@@ -113,7 +111,8 @@ impl CancelledJobs {
         let responses = stream::iter(nodes)
             .map(|node| client.post_json::<()>(node, CANCELLED_JOBS_PATH, self))
             .buffered(MAX_CONCURRENT_REQUESTS);
-        let errors = responses.filter_map(async |response| response.err().map(describe_error));
+        let errors =
+            responses.filter_map(async |response| response.err().map(|error| error.to_string()));
         Ok(errors.collect().await)
     }
 }
@@ -124,15 +123,6 @@ fn iter_live_nodes<'a>(
 ) -> impl Iterator<Item = &'a NodeConfig> {
     let nodes = (map.get_nodes().iter()).filter(|node| node.get_live_incarnation().is_some());
     nodes.filter_map(|node| config.find_node(&node.name))
-}
-
-fn describe_error(error: AdminError) -> String {
-    match error {
-        AdminError::Refused { node, failure, .. } if failure.code == ErrorCode::UnknownFunction => {
-            format!("{node} runs a release before 0.6.0")
-        }
-        error => error.to_string(),
-    }
 }
 
 #[test]

@@ -10,8 +10,7 @@ use nearfield_replication::{
     read_stored_map,
 };
 use nearfield_wire::{
-    Capabilities, Channel, Endpoint, FaceId, Outbox, Packet, Peer, Role, Sha256Digest, Time,
-    decode_message,
+    Channel, Endpoint, FaceId, Outbox, Packet, Peer, Role, Sha256Digest, Time, decode_message,
 };
 
 use crate::catalog::{Catalog, propose_versions};
@@ -339,7 +338,7 @@ impl<S: Storage> ComputeNode<S> {
 }
 
 fn query_controller_clock(now: Time, face: FaceId, peer: &Peer, out: &mut impl Outbox) {
-    if peer.role == Role::Controller && peer.capabilities.contains(Capabilities::CLUSTER_TIME) {
+    if peer.role == Role::Controller {
         let query = ControlMessage::ClockQuery {
             sent_at_nanos: now.as_nanos(),
         };

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use nearfield_membership::{ClusterMap, VersionState};
-use nearfield_wire::{Capabilities, FaceId, Outbox, Peer, Sha256Digest};
+use nearfield_wire::{FaceId, Outbox, Sha256Digest};
 
 use crate::peer_message::PeerMessage;
 
@@ -27,18 +27,16 @@ pub fn iter_published_packages(
 #[derive(Default)]
 pub(crate) struct PackageDirectory {
     local_packages: BTreeSet<Sha256Digest>,
-    /// Has each open face to a compute node that reports its packages.
+    /// Has each open face to a compute node.
     peer_packages: BTreeMap<FaceId, BTreeSet<Sha256Digest>>,
 }
 
 impl PackageDirectory {
-    pub fn add_peer(&mut self, face: FaceId, peer: &Peer, out: &mut impl Outbox) {
-        if peer.capabilities.contains(Capabilities::PACKAGE_REPORTS) {
-            self.peer_packages.insert(face, BTreeSet::new());
-            // The peer may have reported before this node had an executor.
-            PeerMessage::PackageQuery.send(face, out);
-            self.send_report(face, out);
-        }
+    pub fn add_peer(&mut self, face: FaceId, out: &mut impl Outbox) {
+        self.peer_packages.insert(face, BTreeSet::new());
+        // The peer may have reported before this node had an executor.
+        PeerMessage::PackageQuery.send(face, out);
+        self.send_report(face, out);
     }
 
     pub fn remove_peer(&mut self, face: FaceId) {

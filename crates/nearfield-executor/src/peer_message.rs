@@ -7,11 +7,11 @@ use std::time::Duration;
 use nearfield_membership::ConfigurationNumber;
 use nearfield_membership::function::FunctionConfig;
 use nearfield_wire::binding::strip_binding;
-use nearfield_wire::{Channel, FaceId, IdentityRef, Key, Outbox, Sha256Digest, decode_message};
+use nearfield_wire::{Channel, FaceId, IdentityRef, Key, Outbox, Sha256Digest};
 use serde::{Deserialize, Serialize};
 
 use crate::cancellations::Fence;
-use crate::queries::{Answer, JobQuery, QueryKind, QueryResult};
+use crate::queries::{JobQuery, QueryResult};
 use crate::submission_message::SubmissionMessage;
 
 /// A function's version. Its index differs between nodes.
@@ -53,27 +53,19 @@ pub(crate) enum PeerMessage<'a> {
         name: VersionName<'a>,
         has_jobs: bool,
     },
-    /// The sender agrees to run up to `job_count` jobs. Its overhead follows the message.
+    /// The sender agrees to run up to `job_count` jobs.
     Offer {
         #[serde(borrow)]
         name: VersionName<'a>,
         job_count: u32,
+        /// What a claim and a store take on the sender.
+        overhead: Duration,
     },
     /// The sender's first measurement of a slow function.
     Runtime {
         #[serde(borrow)]
         name: VersionName<'a>,
         runtime: Duration,
-    },
-    /// This and the next stand in for the two after them, on a link without `REPLICA_QUERIES`.
-    Query {
-        id: u64,
-        key: Key,
-        kind: QueryKind,
-    },
-    Answer {
-        id: u64,
-        answer: Answer,
     },
     JobQuery {
         id: u64,
@@ -92,15 +84,14 @@ pub(crate) enum PeerMessage<'a> {
     Fence(Key, Fence),
     /// Concerns the submission with this identifier.
     Submission(u64, SubmissionMessage),
-    /// Asks for a report of all packages. It and the next require `PACKAGE_REPORTS`.
+    /// Asks for a report of all packages.
     PackageQuery,
     /// The sender has synced these packages, or no longer keeps them.
     PackageReport {
         digests: Vec<Sha256Digest>,
         is_stored: bool,
     },
-    /// Asks a replica which keys it has no record of, each in the given configuration. It and the
-    /// next require `BATCHED_LOOKUPS`.
+    /// Asks a replica which keys it has no record of, each in the given configuration.
     BatchedLookup {
         id: u64,
         keys: Vec<(Key, ConfigurationNumber)>,
@@ -110,15 +101,14 @@ pub(crate) enum PeerMessage<'a> {
         are_absent: Vec<bool>,
     },
     /// The sender holds a submitted job that it cannot run. A node that can run it answers at once
-    /// with an [`Self::Offer`] of no jobs, and then gets a copy. It requires `READMISSION`.
+    /// with an [`Self::Offer`] of no jobs, and then gets a copy.
     HolderQuery {
         #[serde(borrow)]
         name: VersionName<'a>,
     },
-    /// A call has restarted the work, and may precede the fence's cutoff by this much. It requires
-    /// `CALL_CUTOFFS`.
+    /// A call has restarted the work, and may precede the fence's cutoff by this much.
     CutoffMargin(Key, Fence, Duration),
-    /// The sender has the last attempt of a long job beside another. A node of an earlier release ignores it.
+    /// The sender has the last attempt of a long job beside another.
     RerunQuery {
         #[serde(borrow)]
         name: VersionName<'a>,
@@ -131,20 +121,7 @@ pub(crate) enum PeerMessage<'a> {
     },
 }
 
-impl<'a> PeerMessage<'a> {
-    /// Returns the message and the overhead that follows it, which is zero if there is none.
-    pub fn decode(payload: &'a [u8]) -> Option<(Self, Duration)> {
-        let message = decode_message(payload);
-        let message =
-            message.or_else(|_| decode_message(payload).map(|message| (message, Duration::ZERO)));
-        message.ok()
-    }
-
-    /// Appends what a claim and a store take on this node.
-    pub fn send_with_overhead(&self, face: FaceId, overhead: Duration, out: &mut impl Outbox) {
-        out.send_message(face, Channel::Executor, &(self, overhead));
-    }
-
+impl PeerMessage<'_> {
     pub fn send(&self, face: FaceId, out: &mut impl Outbox) {
         out.send_message(face, Channel::Executor, self);
     }

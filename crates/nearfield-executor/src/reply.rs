@@ -63,7 +63,6 @@ impl From<Notice> for Reply {
                 retry_after_ms: Some(convert_to_millis(retry_after)),
                 ..Failure::new(ErrorCode::Unavailable, message)
             }),
-            Notice::Cancelled => Self::new_cancelled(None, None),
         }
     }
 }
@@ -132,8 +131,6 @@ fn convert_to_millis(duration: Duration) -> u32 {
 pub(crate) struct ReplyHeader<'a> {
     /// The function's expected delay on this node, in milliseconds.
     pub load: Option<u32>,
-    /// Whether the router behind a face would take that for a number of free slots.
-    pub is_legacy_face: Option<&'a dyn Fn(FaceId) -> bool>,
     pub source: Source,
     /// The node that ran the function, if that is another.
     pub executor: Option<&'a str>,
@@ -193,8 +190,7 @@ impl Replier {
         let mut source = header.source;
         for waiter in waiters {
             let Waiter { face, token, .. } = waiter;
-            let is_legacy = header.is_legacy_face.is_some_and(|check| check(face));
-            let load = header.load.filter(|_| !is_legacy);
+            let load = header.load;
             let content = match reply {
                 Reply::Result(bytes) if waiter.omits_content() => {
                     Ok(Content::Reference(BlobReference::from_content(bytes)))

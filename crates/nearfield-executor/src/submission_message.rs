@@ -33,7 +33,6 @@ pub(crate) enum CopyState {
     Complete,
 }
 
-/// Requires [`Capabilities::SUBMISSIONS`](nearfield_wire::Capabilities::SUBMISSIONS).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum SubmissionMessage {
     /// The sender has a complete copy.
@@ -44,17 +43,15 @@ pub(crate) enum SubmissionMessage {
         state: CopyState,
         is_stored: bool,
     },
-    /// The request was cancelled or can never run. It also stands in for [`Self::Finished`].
+    /// The request was cancelled or can never run.
     End,
-    /// The announcement of a job that may have been accepted, to which no caller's share applies. It
-    /// and the next two require [`SUBMISSION_REPAIR`](nearfield_wire::Capabilities::SUBMISSION_REPAIR).
+    /// The announcement of a job that may have been accepted, to which no caller's share applies.
     Repair(Announcement),
     /// Records of one shard. The message's identifier is a sequence number of the sender.
     Cancellations(Vec<CancellationRecord>),
     /// Acknowledges the [`Self::Cancellations`] with the same identifier.
     CancellationsSynced(Shard),
-    /// The announcement of a copy that a further `submit` has joined. It and the next require
-    /// [`SUBMISSION_RENEWALS`](nearfield_wire::Capabilities::SUBMISSION_RENEWALS).
+    /// The announcement of a copy that a further `submit` has joined.
     Renewed {
         announcement: Announcement,
         is_repair: bool,

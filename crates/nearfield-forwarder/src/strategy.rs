@@ -58,11 +58,7 @@ pub fn select_next_hop(
             true => may_use_nodes,
             false => entry.scope != Scope::Crossed,
         };
-        if !is_in_scope
-            || !is_eligible(hop)
-            || entry.has_used_face(hop.face)
-            || !entry.is_supported_by(hop)
-        {
+        if !is_in_scope || !is_eligible(hop) || entry.has_used_face(hop.face) {
             return None;
         }
         let share = match entry.may_start_work() {

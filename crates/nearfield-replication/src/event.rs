@@ -79,7 +79,7 @@ pub enum ReadError {
     NotFound,
     #[error("the saved result has another SHA-256 or length than the reference states")]
     Mismatch,
-    #[error("fewer than two of its replicas are reachable and run release 0.5.0 or later")]
+    #[error("fewer than two of its replicas are reachable")]
     Unavailable,
 }
 
@@ -91,7 +91,6 @@ pub enum Notice {
         message: String,
         retry_after: Duration,
     },
-    Cancelled,
 }
 
 /// What the other nodes in an upload election have done.

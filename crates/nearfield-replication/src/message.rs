@@ -38,17 +38,16 @@ pub(crate) enum Message {
     Upload(Key, UploadMessage),
     /// From a holder to its followers and replicas, and from those in place of a vote.
     Notice(Key, Notice),
-    /// The read of a referenced result. Requires `Capabilities::REFERENCES`.
+    /// The read of a referenced result.
     Read(Key, ReadMessage),
-    /// Requires `Capabilities::CLUSTER_TIME`.
     Clock(ClockMessage),
-    /// Precedes a draining node's reply to `QueryHolder`. Requires `Capabilities::CLAIM_NOTICES`.
+    /// Precedes a draining node's reply to `QueryHolder`.
     Draining,
     /// The sender has reset the identity, which the receiver may have in its index of failures without
-    /// being a replica. Requires `Capabilities::CLAIM_NOTICES`.
+    /// being a replica.
     Reset(Key),
     /// Precedes the reply to `QueryHolder` if the execution may call a function that its node does not
-    /// run. Requires `Capabilities::CLAIM_NOTICES`.
+    /// run.
     RemoteCallee(Key, Ballot),
 }
 
@@ -87,9 +86,7 @@ pub(crate) enum UploadMessage {
     /// The sender's pull advanced `age` ago.
     Progress {
         age: Duration,
-        /// The sender has the inputs, and waits for a slot with this priority. Releases up to 0.5.0
-        /// omit this.
-        #[serde(deserialize_with = "nearfield_membership::deserialize_appended_field")]
+        /// The sender has the inputs, and waits for a slot with this priority.
         queued_priority: Option<Priority>,
     },
     /// The sender is not in the election. With `has_claim`, it runs the function.
@@ -346,28 +343,6 @@ impl Message {
         )
     }
 
-    /// Removes from the message's outcomes what requires `Capabilities::CLUSTER_TIME`.
-    pub fn strip_outcome_extensions(&mut self) {
-        let strip_record = |record: &mut OutcomeRecord| {
-            record.header = record.header.strip_extensions();
-        };
-        match self {
-            Self::Claim(
-                _,
-                ClaimMessage::Request(Request::Store { record, .. })
-                | ClaimMessage::ThirdCopy(Request::Store { record, .. })
-                | ClaimMessage::Reply(Reply {
-                    vote: Vote::Outcome { record, .. } | Vote::Committed(record),
-                    ..
-                }),
-            ) => strip_record(Arc::make_mut(record)),
-            Self::CatchUp(_, CatchUpMessage::Outcomes(records)) => {
-                records.iter_mut().flatten().for_each(strip_record)
-            }
-            _ => {}
-        }
-    }
-
     /// Returns whether nothing waits for the message, so that it may share a later write.
     pub fn is_lazy(&self) -> bool {
         matches!(
@@ -448,18 +423,7 @@ mod tests {
     }
 
     #[test]
-    fn upload_progress_of_an_earlier_release_has_no_priority() {
-        let progress = UploadMessage::Progress {
-            age: Duration::from_millis(5),
-            queued_priority: None,
-        };
-        let message = Message::Upload(Key([0; 32]), progress);
-        let bytes = postcard::to_stdvec(&message).unwrap();
-        assert_eq!(postcard::from_bytes(&bytes[..bytes.len() - 1]), Ok(message));
-    }
-
-    #[test]
-    fn outcome_extensions_are_encoded_unless_they_are_stripped() {
+    fn outcome_extensions_are_encoded() {
         let header = OutcomeHeader {
             is_committed: true,
             ..OutcomeHeader::new(Ballot::ZERO, OutcomeKind::Result, 1, Stamp::default())
@@ -471,14 +435,12 @@ mod tests {
         let mut provisional_header = extended_header;
         provisional_header.stamp.provisional_date =
             Some(ProvisionalDate::Unconfirmed(Incarnation::default()));
-        for (mut message, expected) in [extended_header, provisional_header]
+        for message in [extended_header, provisional_header]
             .into_iter()
-            .flat_map(|extended| std::iter::zip(create_messages(extended), create_messages(header)))
+            .flat_map(create_messages)
         {
             let bytes = postcard::to_stdvec(&message).unwrap();
-            assert_eq!(postcard::from_bytes(&bytes), Ok(message.clone()));
-            message.strip_outcome_extensions();
-            assert_eq!(message, expected);
+            assert_eq!(postcard::from_bytes(&bytes), Ok(message));
         }
     }
 }

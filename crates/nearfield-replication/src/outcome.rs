@@ -167,7 +167,7 @@ enum StoredFields {
     Tombstone(u8, Option<u64>),
     Stamped(OutcomeKind, u8, Stamp),
     CommittedResult(u8, Stamp),
-    /// With `is_committed` and `tombstone_ballot`. Requires `Capabilities::CLUSTER_TIME`.
+    /// With `is_committed` and `tombstone_ballot`.
     ResultAfterFailure(u8, Stamp, bool, Ballot),
     /// Likewise, for any outcome with a provisional date.
     Provisional(
@@ -262,12 +262,6 @@ impl OutcomeHeader {
             is_committed: false,
             tombstone_ballot: None,
         }
-    }
-
-    /// Returns the header without the fields that require `Capabilities::CLUSTER_TIME`.
-    pub fn strip_extensions(mut self) -> Self {
-        (self.tombstone_ballot, self.stamp.provisional_date) = (None, None);
-        self
     }
 
     /// Returns the `tombstone_ballot` of a result that replaces this outcome.

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use nearfield_client::Device;
 use nearfield_forwarder::Forwarder;
 use nearfield_membership::HostLockId;
-use nearfield_wire::{Capabilities, Peer, Role, Time};
+use nearfield_wire::{Peer, Role, Time};
 
 use crate::clock::Clock;
 use crate::compute::ComputeProcess;
@@ -100,9 +100,8 @@ pub fn list_peers(topology: &Topology) -> Vec<Peer> {
     ]
     .into_iter()
     .flat_map(|(role, count)| (0..count).map(move |index| (role, index)))
-    .map(|(role, index)| Peer {
-        capabilities: Capabilities::SUPPORTED,
-        ..Peer::new_node(
+    .map(|(role, index)| {
+        Peer::new_node(
             format!("{role}-{index}"),
             role,
             format!("zone-{}", index % topology.zone_count),

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::limits::PROTOCOL_VERSION;
 use crate::{Channel, ChunkedData, FunctionName, Time, encode_message};
 
 slotmap::new_key_type! {
@@ -159,8 +160,8 @@ pub struct Peer {
     pub is_worker: bool,
     /// The device has connected over WebSocket.
     pub is_websocket: bool,
-    /// What both ends of a link between nodes support.
-    pub capabilities: Capabilities,
+    /// A node's [`PROTOCOL_VERSION`], which may differ from this node's.
+    pub protocol_version: u32,
 }
 
 impl Peer {
@@ -174,7 +175,7 @@ impl Peer {
             may_cancel_running: false,
             is_worker: false,
             is_websocket: false,
-            capabilities: Capabilities::default(),
+            protocol_version: PROTOCOL_VERSION,
         }
     }
 

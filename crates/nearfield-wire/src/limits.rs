@@ -2,9 +2,14 @@
 
 use std::time::Duration;
 
-/// The wire format version between nodes. A later addition is a [capability](crate::Capabilities)
-/// instead of a new version, so that a cluster upgrades one node at a time.
-pub const WIRE_VERSION: u32 = 2;
+/// The release of this build.
+pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
+/// Nodes whose wire versions differ refuse each other, so raising it takes a restart of the whole
+/// cluster. Raise [`PROTOCOL_VERSION`] instead.
+pub const WIRE_VERSION: u32 = 3;
+/// The newest formats between nodes that this release understands. Nodes of different protocol
+/// versions connect, and use the version in the cluster map, which rises once every node supports it.
+pub const PROTOCOL_VERSION: u32 = 1;
 /// The wire format version between a device and an edge router. It gains only optional parts.
 pub const DEVICE_WIRE_VERSION: u32 = 1;
 /// The number of shards that identities hash to.

@@ -53,7 +53,7 @@ pub struct VersionStatus {
     pub is_stopped: bool,
     /// It has the version's last confirmed settings, which a deployment is replacing.
     pub is_fallback: bool,
-    /// The node gives it new requests, as it may while it drains. Releases up to 0.5.0 omit this.
+    /// The node gives it new requests, as it may while it drains.
     pub is_offered: bool,
     /// Workers whose last start failed.
     pub dead_workers: u32,

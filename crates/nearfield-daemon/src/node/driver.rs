@@ -131,7 +131,7 @@ pub(crate) fn exit_process(reason: &ExitReason, node_directory: &Path) -> ! {
 impl Endpoint for Driver {
     fn handle_open(&mut self, now: Time, face: FaceId, peer: &Peer, out: &mut impl Outbox) {
         self.packages.handle_open(face, peer);
-        self.functions.observe_peer(peer);
+
         self.node.handle_open(now, face, peer, out);
     }
 

@@ -10,7 +10,7 @@ use nearfield_membership::ClusterMap;
 use nearfield_membership::function::{FunctionConfig, FunctionKind};
 use nearfield_replication::MAX_ATTEMPTS;
 use nearfield_store::DiskStorage;
-use nearfield_wire::{Capabilities, ErrorCode, Identity, Peer, Role, Sha256Digest, Time};
+use nearfield_wire::{ErrorCode, Identity, Sha256Digest, Time};
 use nearfield_worker::package::{Assignment, Package};
 use nearfield_worker::{ExecutionResult, Runner};
 use tokio::sync::Notify;
@@ -44,13 +44,11 @@ pub(super) struct Entry {
 
 #[derive(Default)]
 pub(crate) struct FunctionTable {
-    /// Signals a new map, a version that has become offered, or a change of `legacy_nodes`.
+    /// Signals a new map, or a version that has become offered.
     pub(super) changed: Rc<Notify>,
     pub(super) entries: BTreeMap<u64, Entry>,
     pub(super) stored_packages: BTreeSet<Sha256Digest>,
     pub(super) warm_versions: WarmVersions,
-    /// The compute nodes whose latest connection came from release 0.5.0 or earlier.
-    pub(super) legacy_nodes: BTreeSet<String>,
     next_id: u64,
     seen_map_version: u64,
     /// The version of the map from which `entries` and `differences` follow, or 0 before the first.
@@ -67,20 +65,6 @@ impl FunctionTable {
     pub fn observe_map(&mut self, map: &ClusterMap) {
         if std::mem::replace(&mut self.seen_map_version, map.get_version()) != map.get_version() {
             self.warm_versions.observe_map(map);
-            self.changed.notify_one();
-        }
-    }
-
-    pub fn observe_peer(&mut self, peer: &Peer) {
-        if peer.role != Role::Compute {
-            return;
-        }
-        // This capability is from the first release that keeps serving confirmed settings.
-        let has_changed = match peer.capabilities.contains(Capabilities::CLAIM_NOTICES) {
-            true => self.legacy_nodes.remove(&peer.name),
-            false => self.legacy_nodes.insert(peer.name.clone()),
-        };
-        if has_changed {
             self.changed.notify_one();
         }
     }

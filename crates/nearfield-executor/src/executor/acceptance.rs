@@ -111,7 +111,7 @@ impl<S: Storage> Executor<S> {
         let job = self.jobs.get_job(key);
         let id = self
             .submissions
-            .find_renewable(key)
+            .find_complete(key)
             .map(|submission| submission.id);
         let is_renewal = id.is_some();
         let id = match (id, job.phase.get_work()) {
@@ -172,20 +172,19 @@ impl<S: Storage> Executor<S> {
 
         if !has_quorum {
             return availability;
-        } else if submission.check_renewal(now) {
-            let reply = match job.phase {
-                Phase::Running(_) | Phase::Attached(_) => {
-                    Reply::Status(RequestState::Running, job.fraction)
-                }
-                _ => Reply::Status(RequestState::Queued, None),
-            };
-            submission.is_unaccepted = false;
-            let accepted_until = job.unsaved_at.min(Some(renewal_sent_at));
-            self.answer_submitters_until(now, key, accepted_until, &reply, out);
-        } else if submission.is_renewable() {
-            return Ok(());
         }
-        // The remaining submitters need another renewal, or another submission.
+
+        let reply = match job.phase {
+            Phase::Running(_) | Phase::Attached(_) => {
+                Reply::Status(RequestState::Running, job.fraction)
+            }
+            _ => Reply::Status(RequestState::Queued, None),
+        };
+        submission.is_unaccepted = false;
+        let accepted_until = job.unsaved_at.min(Some(renewal_sent_at));
+        self.answer_submitters_until(now, key, accepted_until, &reply, out);
+
+        // The remaining submitters need another renewal.
         match self.jobs.get_job(key).waiters.has_submitter() {
             true => self.advance_acceptance(now, key, out),
             false => Ok(()),

@@ -3,8 +3,8 @@
 use nearfield_replication::Storage;
 use nearfield_wire::limits::MAX_REATTACHED_BYTES;
 use nearfield_wire::{
-    Attachments, Capabilities, ErrorCode, FaceId, IdentityRef, Interest, InterestFlags, Key,
-    Method, Outbox, Time, format_name,
+    Attachments, ErrorCode, FaceId, IdentityRef, Interest, InterestFlags, Key, Method, Outbox,
+    Time, format_name,
 };
 
 use super::Executor;
@@ -242,10 +242,8 @@ impl<S: Storage> Executor<S> {
         let config = self.catalog.get_installed(index);
         // Workers of other nodes that serve this queue lengthen it like this node's own. A job that
         // this node or a draining one has already accepted needs no space.
-        let was_moved = (self.jobs.get_job(key).waiters.iter_calls()).any(|waiter| {
-            waiter.flags.contains(InterestFlags::ADMITTED)
-                && !(self.engine).lacks_capability(waiter.face, Capabilities::READMISSION)
-        });
+        let was_moved = (self.jobs.get_job(key).waiters.iter_calls())
+            .any(|waiter| waiter.flags.contains(InterestFlags::ADMITTED));
         let remote_count = match was_admitted || was_moved || preparation.has_fetched_inputs() {
             true => usize::MAX,
             false => self.work_stealer.get_donor(index).handoff_count,

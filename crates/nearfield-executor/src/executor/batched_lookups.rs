@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use nearfield_membership::{ConfigurationNumber, QUORUM};
 use nearfield_replication::{Event, Storage};
-use nearfield_wire::{Capabilities, FaceId, Key, Outbox, Time};
+use nearfield_wire::{FaceId, Key, Outbox, Time};
 use smallvec::SmallVec;
 
 use super::Executor;
@@ -57,7 +57,6 @@ impl<S: Storage> Executor<S> {
     pub(super) fn join_lookup_batch(&mut self, key: Key) -> bool {
         let faces: SmallVec<_> = (self.engine.iter_other_replicas(key))
             .filter_map(|node| self.engine.find_face(node))
-            .filter(|face| !(self.engine).lacks_capability(*face, Capabilities::BATCHED_LOOKUPS))
             .collect();
         let configuration = self.engine.confirm_absence(key);
         let Some(configuration) = configuration.filter(|_| !faces.is_empty()) else {

@@ -3,7 +3,7 @@
 //! *Prepare* locks the identity, so that no run starts, and names its jobs and submissions. *Stop*
 //! kills the run, if there is one. *Commit* ends what was named, and records the fence.
 
-use nearfield_replication::{MAX_ATTEMPTS, Notice, Storage};
+use nearfield_replication::{MAX_ATTEMPTS, Storage};
 use nearfield_wire::{Key, Outbox, Source, Time};
 
 use super::Executor;
@@ -161,11 +161,7 @@ impl<S: Storage> Executor<S> {
         cancellers: &[(Requester, Cancellation)],
         out: &mut impl Outbox,
     ) {
-        // A node of release 0.4.0 that follows the run gets no commit.
-        match self.has_legacy_peer() {
-            true => self.engine.release_claim(now, key, Notice::Cancelled),
-            false => self.engine.cancel_operation(now, key),
-        }
+        self.engine.cancel_operation(now, key);
         let job = self.jobs.get_job_mut(key);
         (job.source, job.fraction) = (Source::Stored, None);
         self.set_phase(key, Phase::Suspended(Some(work)));
@@ -184,34 +180,6 @@ impl<S: Storage> Executor<S> {
     ) {
         self.cancellations.release_lock(key, cancellation.id);
         self.update_suspension(now, key, out);
-    }
-
-    /// A coordinator of release 0.4.0 names no jobs, so each node stops or commits by itself.
-    pub(super) fn cancel_local_work(
-        &mut self,
-        now: Time,
-        key: Key,
-        mut cancellation: Cancellation,
-        requester: Requester,
-        out: &mut impl Outbox,
-    ) -> Option<QueryResult> {
-        let result = self.inspect_work(now, key, cancellation.fence.caller);
-        result.complete_cancellation(&mut cancellation);
-        match result.answer {
-            Answer::Started => self.stop_run(key, &cancellation, requester),
-            // That coordinator gets only `answer`, in which this outranks another node's `Cancelled`.
-            _ if result.has_outcome => Some(Answer::Finished.into()),
-            Answer::Queued => {
-                // Only the executor can confirm that a run has stopped.
-                let answer = match self.jobs.find_job(key).map(|job| &job.phase) {
-                    Some(Phase::Attached(_)) => Answer::Silent,
-                    _ => Answer::Cancelled,
-                };
-                self.commit_cancellation(now, key, &cancellation, out);
-                Some(answer.into())
-            }
-            answer => Some(answer.into()),
-        }
     }
 }
 

@@ -9,8 +9,7 @@ use nearfield_wire::{ErrorCode, Identity, InterestFlags, Key, Outbox, Time};
 use super::Executor;
 use crate::job::Phase;
 use crate::queries::{
-    Answer, CancellationRequest, Purpose, QueryKind, QueryResult, Round, is_legacy_face,
-    may_miss_submission,
+    Answer, CancellationRequest, Purpose, QueryKind, QueryResult, Round, may_miss_submission,
 };
 use crate::reply::Reply;
 use crate::waiters::Waiter;
@@ -129,7 +128,7 @@ impl<S: Storage> Executor<S> {
             self.send_abort(now, &request, out);
             return self.start_next_round(now, request.create_successor(identity), out);
         }
-        let plan = request.plan_rounds(&self.engine, result, self.has_legacy_peer());
+        let plan = request.plan_rounds(&self.engine, result);
         // A refusal ends the search. A result names only one version, so a visited one may hide another.
         request.progress.has_remaining_work |= (plan.is_err() || other_work.is_none())
             && (result.other_version.as_ref()).is_some_and(|(state, _)| *state != Answer::Absent);
@@ -170,10 +169,7 @@ impl<S: Storage> Executor<S> {
         let (face, token) = (waiter.face, waiter.token);
         let purpose = Purpose::Cancellation(request, Round::Confirmation);
         self.queries.start_single_query(now, purpose, Some(face));
-        match is_legacy_face(&self.engine, face) {
-            true => self.queries.record_confirmation(face, token),
-            false => LinkMessage::CheckWaiter(token).send(face, out),
-        }
+        LinkMessage::CheckWaiter(token).send(face, out);
     }
 
     /// Starts the settlement or the lookup `round`. Its operation belongs to this node's job, like

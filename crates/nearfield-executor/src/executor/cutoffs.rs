@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use nearfield_replication::Storage;
 use nearfield_wire::link::{CallCutoff, PendingCall, convert_cutoff};
-use nearfield_wire::{Capabilities, FaceId, Key, Outbox, Time};
+use nearfield_wire::{FaceId, Key, Outbox, Time};
 
 use super::Executor;
 use crate::cancellations::{Cancellation, Cutoff, Fence};
@@ -40,9 +40,7 @@ impl<S: Storage> Executor<S> {
         let identity = self.jobs.get_job(key).identity.clone();
         for waiter in self.jobs.remove_waiters(key, is_cancelled) {
             // The donor then ends its hand-off, and checks each of its own calls.
-            if waiter.is_handoff
-                && !(self.engine).lacks_capability(waiter.face, Capabilities::CALL_CUTOFFS)
-            {
+            if waiter.is_handoff {
                 PeerMessage::Fence(key, fence).send(waiter.face, out);
             }
             let call_cutoff = CallCutoff::from_interest_age(waiter.received_at, lock_time);
@@ -128,9 +126,7 @@ impl<S: Storage> Executor<S> {
         }
         self.cancellations.record_cutoff_margin(key, fence, margin);
         for face in self.work_stealer.iter_peers() {
-            if !(self.engine).lacks_capability(face, Capabilities::CALL_CUTOFFS) {
-                PeerMessage::CutoffMargin(key, fence, margin).send(face, out);
-            }
+            PeerMessage::CutoffMargin(key, fence, margin).send(face, out);
         }
     }
 

@@ -75,7 +75,7 @@ impl<S: Storage> Executor<S> {
             } else {
                 Answer::Finished
             };
-            (self.queries).send_answer(&self.engine, *canceller, answer.into(), out);
+            (self.queries).send_answer(*canceller, answer.into(), out);
         }
         match result {
             _ if is_cancelled => self.end_stopped_run(now, key, work, &cancellers, out),

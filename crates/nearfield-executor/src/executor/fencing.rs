@@ -15,7 +15,6 @@ use super::admission::Preparation;
 use crate::cancellations::{Cutoff, Fence};
 use crate::job::{Phase, Work};
 use crate::peer_message::PeerMessage;
-use crate::queries::is_legacy_face;
 use crate::reply::Reply;
 
 /// A call of cancelled work fails if its device has not confirmed it within this time.
@@ -23,9 +22,7 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl<S: Storage> Executor<S> {
     pub(super) fn send_fence(&self, key: Key, face: FaceId, out: &mut impl Outbox) {
-        if let Some(fence) = self.cancellations.find_fence(key)
-            && !is_legacy_face(&self.engine, face)
-        {
+        if let Some(fence) = self.cancellations.find_fence(key) {
             PeerMessage::Fence(key, fence).send(face, out);
         }
     }
@@ -103,9 +100,7 @@ impl<S: Storage> Executor<S> {
         let was_confirmed = job.has_confirmed_caller;
         let mut checks = Vec::new();
         for waiter in job.waiters.iter_mut().filter(|waiter| waiter.is_call()) {
-            if is_legacy_face(&self.engine, waiter.face) {
-                job.has_confirmed_caller = true;
-            } else if !was_confirmed || waiter.checked_at.is_none() && !waiter.is_handoff {
+            if !was_confirmed || waiter.checked_at.is_none() && !waiter.is_handoff {
                 waiter.checked_at.get_or_insert(now);
                 checks.push((waiter.face, waiter.token, waiter.is_handoff));
             }

@@ -13,13 +13,12 @@ use nearfield_wire::link::{
 use nearfield_wire::transfer::{send_to, serve_range};
 use nearfield_wire::{
     Attachments, Channel, Content, Data, ErrorCode, FaceId, InterestFlags, InterestOptions, Key,
-    Nack, Outbox, OutgoingInterest, Packet, Stage, Time, compute_parameters_digest,
+    Nack, Outbox, OutgoingInterest, Packet, Stage, Time, compute_parameters_digest, decode_message,
 };
 
 use super::Executor;
 use crate::job::Phase;
 use crate::peer_message::{PeerMessage, VersionName};
-use crate::queries::{JobQuery, QueryResult};
 use crate::reply::Reply;
 use crate::submissions::FIRST_COPY_TRANSFER_ID;
 use crate::waiters::Waiters;
@@ -45,8 +44,8 @@ impl<S: Storage> Executor<S> {
             Packet::Data(data) => self.handle_handoff_result(now, face, data, out),
             Packet::Nack(nack) => self.handle_handoff_failure(now, face, nack, out),
             Packet::Message(Channel::Executor, payload) => {
-                if let Some((message, overhead)) = PeerMessage::decode(payload) {
-                    self.handle_peer_message(now, face, message, overhead, out);
+                if let Ok(message) = decode_message(payload) {
+                    self.handle_peer_message(now, face, message, out);
                 }
             }
             Packet::Message(Channel::Link, payload) => match LinkMessage::decode(payload) {
@@ -95,7 +94,6 @@ impl<S: Storage> Executor<S> {
         now: Time,
         face: FaceId,
         message: PeerMessage<'_>,
-        overhead: Duration,
         out: &mut impl Outbox,
     ) {
         match message {
@@ -109,10 +107,19 @@ impl<S: Storage> Executor<S> {
                 if self.find_runnable_function(now, name.to_identity()).is_ok()
                     && self.load.reaches_replicas
                 {
-                    PeerMessage::Offer { name, job_count: 0 }.send(face, out);
+                    PeerMessage::Offer {
+                        name,
+                        job_count: 0,
+                        overhead: Duration::ZERO,
+                    }
+                    .send(face, out);
                 }
             }
-            PeerMessage::Offer { name, job_count } => {
+            PeerMessage::Offer {
+                name,
+                job_count,
+                overhead,
+            } => {
                 let (engine, cancellations) = (&self.engine, &self.cancellations);
                 (self.submissions).add_offering_holder(now, face, name, engine, cancellations, out);
                 if let Some(index) = self.register_version(name) {
@@ -129,23 +136,7 @@ impl<S: Storage> Executor<S> {
                     self.scheduler.suggest_runtime(index, runtime);
                 }
             }
-            PeerMessage::Query { id, key, kind } => {
-                let query = JobQuery {
-                    key,
-                    kind,
-                    directory_key: key,
-                    includes_other_versions: false,
-                    cancellation: Default::default(),
-                    includes_directory: false,
-                };
-                self.relay_query(now, face, id, query, out);
-            }
             PeerMessage::JobQuery { id, query } => self.relay_query(now, face, id, query, out),
-            PeerMessage::Answer { id, answer } => {
-                let mut query_result = QueryResult::from(answer);
-                (query_result.answered_nodes).extend(self.engine.find_incarnation(face));
-                self.queries.record_answer(id, Some(face), query_result)
-            }
             PeerMessage::JobAnswer { id, query_result } => {
                 self.queries.record_answer(id, Some(face), query_result)
             }

@@ -18,7 +18,7 @@ impl<S: Storage> Executor<S> {
     }
 
     fn start_orphan_cancellation(&mut self, now: Time, identity: Identity, out: &mut impl Outbox) {
-        if !self.queries.is_full() && !self.has_legacy_peer() {
+        if !self.queries.is_full() {
             self.start_cancellation(now, identity, None, out);
         }
     }

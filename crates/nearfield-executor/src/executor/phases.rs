@@ -5,7 +5,7 @@ use nearfield_replication::Storage;
 use nearfield_wire::limits::PROGRESS_TIMEOUT;
 use nearfield_wire::link::MAX_INLINE_RESULT_BYTES;
 use nearfield_wire::transfer::send_to;
-use nearfield_wire::{Capabilities, ErrorCode, IdentityRef, Key, Outbox, Time};
+use nearfield_wire::{ErrorCode, IdentityRef, Key, Outbox, Time};
 
 use super::Executor;
 use crate::job::{Phase, Work};
@@ -145,9 +145,6 @@ impl<S: Storage> Executor<S> {
         let index = self.catalog.find_installed(identity);
         let header = ReplyHeader {
             load: index.map(|index| self.compute_delay_ms(now, index)),
-            is_legacy_face: Some(&|face| {
-                (self.engine).lacks_capability(face, Capabilities::LOAD_REPORTS)
-            }),
             source: job.source,
             executor: job.remote_executor.as_deref(),
             stage_times: job.stage_times,

@@ -118,9 +118,7 @@ impl<S: Storage> Executor<S> {
     pub(super) fn finish_query(&mut self, now: Time, query: Query, out: &mut impl Outbox) {
         let result = query.query_result;
         match query.purpose {
-            Purpose::Relay(requester) => {
-                (self.queries).send_answer(&self.engine, requester, result, out)
-            }
+            Purpose::Relay(requester) => (self.queries).send_answer(requester, result, out),
             Purpose::Notification => {}
             Purpose::Cutoff(key, fence) => self.finish_cutoff_query(now, key, fence, &result, out),
             Purpose::Lookup(identity, waiter) => {

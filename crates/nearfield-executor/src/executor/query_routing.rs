@@ -8,9 +8,7 @@ use crate::cancellations::Cancellation;
 use crate::job::Phase;
 use crate::job_directory::{REGISTRATION_INTERVAL, compute_directory_key};
 use crate::peer_message::PeerMessage;
-use crate::queries::{
-    Answer, JobQuery, Purpose, QueryKind, QueryResult, Requester, is_legacy_face,
-};
+use crate::queries::{Answer, JobQuery, Purpose, QueryKind, QueryResult, Requester};
 
 impl<S: Storage> Executor<S> {
     /// Tells the replicas of a job on this node, unless this node is one of them. The message
@@ -25,11 +23,9 @@ impl<S: Storage> Executor<S> {
         let message = PeerMessage::Registration { key, directory_key };
         let replicas = self.engine.iter_other_replicas(key);
         for face in replicas.filter_map(|node| self.engine.find_face(node)) {
-            if !is_legacy_face(&self.engine, face) {
-                out.send_lazy(face, |buffer| {
-                    encode_message(buffer, Channel::Executor, &message)
-                });
-            }
+            out.send_lazy(face, |buffer| {
+                encode_message(buffer, Channel::Executor, &message)
+            });
         }
     }
 
@@ -61,11 +57,6 @@ impl<S: Storage> Executor<S> {
         }
     }
 
-    /// Returns whether a compute node of release 0.4.0 is connected.
-    pub(super) fn has_legacy_peer(&self) -> bool {
-        (self.work_stealer.iter_peers()).any(|face| is_legacy_face(&self.engine, face))
-    }
-
     pub(super) fn create_query(
         &self,
         identity: &Identity,
@@ -78,11 +69,11 @@ impl<S: Storage> Executor<S> {
             kind,
             includes_other_versions: false,
             cancellation,
-            includes_directory: !self.has_legacy_peer(),
+            includes_directory: true,
         }
     }
 
-    /// Asks this node and the identity's replicas. While some node keeps no directory, it asks all.
+    /// Asks this node and the identity's replicas.
     pub(super) fn query_replicas(
         &mut self,
         now: Time,
@@ -91,10 +82,7 @@ impl<S: Storage> Executor<S> {
         out: &mut impl Outbox,
     ) {
         let replicas = self.engine.iter_other_replicas(query.key);
-        let mut faces = Vec::from_iter(replicas.map(|node| self.engine.find_face(node)));
-        if !query.includes_directory {
-            faces.extend(self.work_stealer.iter_peers().map(Some));
-        }
+        let faces = Vec::from_iter(replicas.map(|node| self.engine.find_face(node)));
         self.spread_query(now, purpose, query, &faces, out);
     }
 
@@ -152,14 +140,6 @@ impl<S: Storage> Executor<S> {
                 ),
                 ..self.find_local_state(key).into()
             }),
-            QueryKind::MayCancel { caller } => Some(self.inspect_work(now, key, Some(caller))),
-            QueryKind::Cancel {
-                caller,
-                is_privileged,
-            } => {
-                let cancellation = Cancellation::new(0, caller, is_privileged);
-                self.cancel_local_work(now, key, cancellation, requester, out)
-            }
             QueryKind::Prepare => Some(self.prepare_cancellation(now, query, out)),
             QueryKind::Stop => self.stop_run(key, cancellation, requester),
             QueryKind::Commit => {
@@ -186,16 +166,13 @@ impl<S: Storage> Executor<S> {
             // A power loss would bring back a submission whose tombstone is not synced. It may be that
             // of another version, which has the same shard.
             let denies_work = query_result.answer == Answer::Absent
-                && matches!(
-                    query.kind,
-                    QueryKind::Lookup | QueryKind::MayCancel { .. } | QueryKind::Prepare
-                );
+                && matches!(query.kind, QueryKind::Lookup | QueryKind::Prepare);
             match self.submissions.unsynced_tombstones.get(&key.get_shard()) {
                 Some(sync) if denies_work && !query_result.has_outcome => {
                     let local = self.engine.get_incarnation();
                     (self.queries).defer_denial(requester.query_id, (*sync, local), query_result)
                 }
-                _ => (self.queries).send_answer(&self.engine, requester, query_result, out),
+                _ => self.queries.send_answer(requester, query_result, out),
             }
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use nearfield_membership::{Liveness, Node, NodeState, QUORUM};
 use nearfield_replication::Storage;
-use nearfield_wire::{Capabilities, FaceId, Key, Outbox, Sha256Digest, Time};
+use nearfield_wire::{FaceId, Key, Outbox, Sha256Digest, Time};
 
 use super::Executor;
 use crate::iter_published_packages;
@@ -62,16 +62,11 @@ impl<S: Storage> Executor<S> {
                     || self.has_under_replicated_package())
     }
 
-    /// A node of an earlier release reports no package, and counts as having each. `node remove`
-    /// asks it over HTTP.
     fn has_under_replicated_package(&self) -> bool {
         let required_count = self.iter_active_nodes().count().clamp(1, QUORUM);
         iter_published_packages(self.engine.get_map()).any(|(.., digest)| {
             let faces = self.iter_active_nodes().filter_map(|(_, face)| face);
-            let holders = faces.filter(|face| {
-                self.packages.has_package(*face, &digest)
-                    || (self.engine).lacks_capability(*face, Capabilities::PACKAGE_REPORTS)
-            });
+            let holders = faces.filter(|face| self.packages.has_package(*face, &digest));
             holders.take(required_count).count() < required_count
         })
     }

@@ -6,9 +6,7 @@ use nearfield_membership::{ClusterMap, Incarnation};
 use nearfield_replication::Storage;
 use nearfield_wire::link::{FunctionRoute, LinkMessage, TransferMessage};
 use nearfield_wire::transfer::send_to;
-use nearfield_wire::{
-    Capabilities, Channel, FaceId, FunctionName, Outbox, Packet, Peer, Role, Time,
-};
+use nearfield_wire::{Channel, FaceId, FunctionName, Outbox, Packet, Peer, Role, Time};
 
 use super::Executor;
 use crate::job::Phase;
@@ -102,15 +100,13 @@ impl<S: Storage> Executor<S> {
         match peer.role {
             Role::ZoneRouter | Role::Edge => {
                 self.announcer.add_router(face, out);
-                if peer.role == Role::ZoneRouter
-                    && peer.capabilities.contains(Capabilities::LOAD_REPORTS)
-                {
+                if peer.role == Role::ZoneRouter {
                     self.load.add_subscriber(face, &self.catalog, out);
                 }
             }
             Role::Compute => {
                 self.work_stealer.add_peer(face, peer);
-                self.packages.add_peer(face, peer, out);
+                self.packages.add_peer(face, out);
             }
             _ => {}
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nearfield_replication::Storage;
-use nearfield_wire::{Capabilities, FaceId, Key, Outbox, Time};
+use nearfield_wire::{FaceId, Key, Outbox, Time};
 use smallvec::SmallVec;
 
 use super::Executor;
@@ -82,15 +82,7 @@ impl<S: Storage> Executor<S> {
             }
             let max_overhead = self.load.get_overhead(now).saturating_add(wait);
             let work = self.jobs.get_job(key).phase.get_work();
-            let is_private = work.is_some_and(|work| work.inputs.is_private);
-            // A node of release 0.4.0 would cache private inputs.
-            let is_usable = |offer: &Offer| {
-                offer.overhead <= max_overhead
-                    && (!is_private
-                        || !self
-                            .engine
-                            .lacks_capability(offer.face, Capabilities::REFERENCES))
-            };
+            let is_usable = |offer: &Offer| offer.overhead <= max_overhead;
             let Some(face) = (self.work_stealer.get_donor(index)).take_offer(now, is_usable) else {
                 break true;
             };

@@ -2,7 +2,7 @@
 
 use nearfield_membership::Recovery;
 use nearfield_replication::{Storage, SyncId};
-use nearfield_wire::{Capabilities, ErrorCode, FaceId, Key, Outbox, Time};
+use nearfield_wire::{ErrorCode, FaceId, Key, Outbox, Time};
 
 use super::Executor;
 use super::admission::Preparation;
@@ -11,8 +11,8 @@ use crate::peer_message::{PeerMessage, VersionName};
 use crate::reply::Reply;
 use crate::submission_message::{Announcement, CancellationRecord, SubmissionMessage};
 use crate::submissions::{
-    ANNOUNCEMENT_INTERVAL, Renewals, Tombstone, can_hold_copies, connect_to_live_nodes,
-    connect_to_recipients, find_handover, send_tombstone,
+    ANNOUNCEMENT_INTERVAL, Renewals, Tombstone, connect_to_live_nodes, connect_to_recipients,
+    find_handover, send_tombstone,
 };
 
 impl<S: Storage> Executor<S> {
@@ -146,7 +146,7 @@ impl<S: Storage> Executor<S> {
         if self.submissions.find_submission(id).is_none()
             && let Some(tombstone) = self.submissions.find_tombstone(key, id, &renewals)
         {
-            return send_tombstone(id, tombstone, face, &self.engine, out);
+            return send_tombstone(id, tombstone, face, out);
         }
         let storage = self.engine.get_storage();
         // A drain waits for the handovers to this node, and those wait for its copies.
@@ -271,10 +271,13 @@ impl<S: Storage> Executor<S> {
             let epoch = self.cancellations.get_epoch(key);
             if let Some(submission) = self.submissions.find_submission(id) {
                 if submission.may_have_ended {
-                    faces.extend(live_faces.iter().flatten().copied().filter(|face| {
-                        !submission.answered_faces.contains(face)
-                            && can_hold_copies(&self.engine, *face)
-                    }));
+                    faces.extend(
+                        live_faces
+                            .iter()
+                            .flatten()
+                            .copied()
+                            .filter(|face| !submission.answered_faces.contains(face)),
+                    );
                 }
                 submission.send_announcements(now, &faces, (has_job, epoch), &self.engine, out);
             }
@@ -310,17 +313,14 @@ impl<S: Storage> Executor<S> {
             return self.end_submission(now, id, out);
         } else if !is_runnable {
             let name = VersionName::from_identity(identity);
-            let peers = self.work_stealer.iter_peers();
-            for face in peers.filter(|face| can_hold_copies(&self.engine, *face)) {
+            for face in self.work_stealer.iter_peers() {
                 // A node that cannot run the function yet answers this one later.
                 PeerMessage::Backlog {
                     name,
                     has_jobs: true,
                 }
                 .send(face, out);
-                if !(self.engine).lacks_capability(face, Capabilities::READMISSION) {
-                    PeerMessage::HolderQuery { name }.send(face, out);
-                }
+                PeerMessage::HolderQuery { name }.send(face, out);
             }
         }
         let work = self.restore_work(key);

@@ -1,8 +1,8 @@
 //! The queries and answers that compute nodes exchange.
 
 use nearfield_membership::Incarnation;
+use nearfield_wire::Key;
 use nearfield_wire::link::RequestState;
-use nearfield_wire::{Capabilities, Key};
 use serde::{Deserialize, Serialize};
 
 use crate::cancellations::{Cancellation, LockedJob};
@@ -10,21 +10,12 @@ use crate::cancellations::{Cancellation, LockedJob};
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum QueryKind {
     Lookup,
-    /// This and the next are the two rounds of a cancellation in release 0.4.0. The others require
-    /// `REPLICA_QUERIES`.
-    MayCancel {
-        caller: u64,
-    },
-    Cancel {
-        caller: u64,
-        is_privileged: bool,
-    },
     Prepare,
     Stop,
     Commit,
     /// Releases the locks of a cancellation that does not commit.
     Abort,
-    /// Asks for the cutoff of a fence, on a clock that shows `sent_at_ns`. Requires `CALL_CUTOFFS`.
+    /// Asks for the cutoff of a fence, on a clock that shows `sent_at_ns`.
     Cutoff {
         sent_at_ns: u64,
     },
@@ -135,30 +126,4 @@ pub(crate) struct JobQuery {
     pub cancellation: Cancellation,
     /// The receiver also asks the nodes that have registered a job with it.
     pub includes_directory: bool,
-}
-
-impl JobQuery {
-    /// A node that lacks this capability is not asked.
-    pub fn get_required_capability(&self) -> Option<Capabilities> {
-        match self.kind {
-            QueryKind::Commit | QueryKind::Abort => Some(Capabilities::REPLICA_QUERIES),
-            QueryKind::Cutoff { .. } => Some(Capabilities::CALL_CUTOFFS),
-            _ => None,
-        }
-    }
-
-    /// Returns what a node of release 0.4.0 is asked instead, if anything.
-    pub fn to_legacy_kind(&self) -> Option<QueryKind> {
-        let caller = self.cancellation.fence.caller.unwrap_or_default();
-        let is_privileged = self.cancellation.is_privileged();
-        match self.kind {
-            QueryKind::Prepare => Some(QueryKind::MayCancel { caller }),
-            QueryKind::Stop => Some(QueryKind::Cancel {
-                caller,
-                is_privileged,
-            }),
-            QueryKind::Commit | QueryKind::Abort | QueryKind::Cutoff { .. } => None,
-            kind => Some(kind),
-        }
-    }
 }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use nearfield_membership::Incarnation;
 use nearfield_replication::{Engine, Storage, SyncId};
 use nearfield_wire::link::{LinkMessage, ProgressReport};
-use nearfield_wire::{Capabilities, FaceId, Identity, InterestFlags, Key, Outbox, Time};
+use nearfield_wire::{FaceId, Identity, InterestFlags, Key, Outbox, Time};
 
 pub(crate) use self::message::{Answer, JobQuery, QueryKind, QueryResult};
 pub(crate) use self::rounds::{
@@ -117,36 +117,19 @@ impl Queries {
         faces.extend(replica_faces);
         faces.sort_unstable();
         faces.dedup();
-        let legacy_kind = query.to_legacy_kind();
-        let (omitted_faces, queried_faces): (Vec<FaceId>, Vec<FaceId>) = (faces.iter().flatten())
-            .partition(|face| {
-                query
-                    .get_required_capability()
-                    .is_some_and(|required| engine.lacks_capability(**face, required))
-            });
-        let id = self.start_query(now, purpose, query, queried_faces.iter().copied());
-        for face in queried_faces {
-            let includes_directory =
-                query.includes_directory && replica_faces.contains(&Some(face));
-            let message = match legacy_kind.filter(|_| is_legacy_face(engine, face)) {
-                Some(kind) => PeerMessage::Query { id, key, kind },
-                None => PeerMessage::JobQuery {
-                    id,
-                    query: JobQuery {
-                        includes_directory,
-                        ..query.clone()
-                    },
-                },
+        let id = self.start_query(now, purpose, query, faces.iter().flatten().copied());
+        for &face in faces.iter().flatten() {
+            let query = JobQuery {
+                includes_directory: query.includes_directory && replica_faces.contains(&Some(face)),
+                ..query.clone()
             };
-            message.send(face, out);
+            PeerMessage::JobQuery { id, query }.send(face, out);
         }
         let mut implied_result = match faces.contains(&None) {
             true => QueryResult::from(Answer::Silent),
             false => QueryResult::default(),
         };
-        let omitted_nodes =
-            (omitted_faces.iter()).filter_map(|face| engine.find_incarnation(*face));
-        implied_result.answered_nodes = omitted_nodes.chain([local]).collect();
+        implied_result.answered_nodes = vec![local];
         self.record_implied_answer(id, implied_result);
         Requester {
             face: None,
@@ -177,22 +160,18 @@ impl Queries {
         }
         let synced = (self.unsynced_answers).extract_if(.., |(sync, ..)| engine.is_synced(*sync));
         for (_, requester, query_result) in Vec::from_iter(synced) {
-            self.send_answer(engine, requester, query_result, out);
+            self.send_answer(requester, query_result, out);
         }
     }
 
     pub fn send_answer(
         &mut self,
-        engine: &Engine<impl Storage>,
         requester: Requester,
         query_result: QueryResult,
         out: &mut impl Outbox,
     ) {
-        let (id, answer) = (requester.query_id, query_result.answer);
+        let id = requester.query_id;
         match requester.face {
-            Some(face) if is_legacy_face(engine, face) => {
-                PeerMessage::Answer { id, answer }.send(face, out)
-            }
             Some(face) => PeerMessage::JobAnswer { id, query_result }.send(face, out),
             None => self.record_answer(id, None, query_result),
         }
@@ -207,7 +186,7 @@ impl Queries {
         faces: impl Iterator<Item = FaceId>,
     ) -> u64 {
         let timeout = match query.kind {
-            QueryKind::Cancel { .. } | QueryKind::Stop => STOP_TIMEOUT,
+            QueryKind::Stop => STOP_TIMEOUT,
             _ => QUERY_TIMEOUT,
         };
         let relay_count = match purpose {
@@ -343,9 +322,4 @@ impl Queries {
     pub fn poll_finished_query(&mut self) -> Option<Query> {
         self.finished.pop()
     }
-}
-
-/// Returns whether the node behind `face` is of release 0.4.0.
-pub(crate) fn is_legacy_face(engine: &Engine<impl Storage>, face: FaceId) -> bool {
-    engine.lacks_capability(face, Capabilities::REPLICA_QUERIES)
 }

@@ -16,8 +16,8 @@ pub(crate) enum Round {
     Stop,
     /// Settles the grants of dead holders, whose disks may return with an outcome.
     Settlement,
-    /// Reads the replicas. In other rounds, one of release 0.4.0 does not report its outcome, and one
-    /// that has missed a reset reports an outcome that is not saved.
+    /// Reads the replicas. In other rounds, one that has missed a reset reports an outcome that is
+    /// not saved.
     Lookup,
     Commit,
 }
@@ -106,7 +106,6 @@ impl CancellationRequest {
         &mut self,
         engine: &Engine<impl Storage>,
         result: &QueryResult,
-        has_legacy_peer: bool,
     ) -> Result<(), Answer> {
         self.doubts_outcome = result.has_outcome
             && !result.has_caller
@@ -114,7 +113,7 @@ impl CancellationRequest {
                 result.answer,
                 Answer::Queued | Answer::Shared | Answer::Started
             );
-        let plan = self.plan_without_doubt(engine, result, has_legacy_peer);
+        let plan = self.plan_without_doubt(engine, result);
         // The stop round finds out whether a run has finished.
         if !self.doubts_outcome || result.answer == Answer::Started {
             return plan;
@@ -129,7 +128,6 @@ impl CancellationRequest {
         &mut self,
         engine: &Engine<impl Storage>,
         result: &QueryResult,
-        has_legacy_peer: bool,
     ) -> Result<(), Answer> {
         let cancellation = &self.cancellation;
         let needs_stop = match result.answer {
@@ -142,8 +140,7 @@ impl CancellationRequest {
             _ if result.has_outcome && !self.doubts_outcome => {
                 return Err(Answer::Finished);
             }
-            // A node of release 0.4.0 ends its queued job in that round too.
-            Answer::Queued => has_legacy_peer,
+            Answer::Queued => false,
             // The orphan's call may still be on its way.
             Answer::Absent if cancellation.is_for_orphan => false,
             // Replicas that are down may have a submission on their disks.
@@ -161,7 +158,6 @@ impl CancellationRequest {
         let has_dead_holder = (result.claim_holders.iter()).any(|holder| engine.is_dead(*holder));
         let rounds = [
             (Round::Commit, true),
-            (Round::Lookup, has_legacy_peer && !has_dead_holder),
             (Round::Settlement, has_dead_holder),
             (Round::Stop, needs_stop),
             (Round::Confirmation, self.waiter.is_some()),

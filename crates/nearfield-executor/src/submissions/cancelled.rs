@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use nearfield_replication::{Engine, Storage, SyncId};
-use nearfield_wire::{Capabilities, FaceId, Key, Outbox, Shard, Time};
+use nearfield_wire::{FaceId, Key, Outbox, Shard, Time};
 
 use super::replicas::is_replicated;
 use super::{ANNOUNCEMENT_INTERVAL, connect_to_recipients};
@@ -144,13 +144,7 @@ impl CancelledSubmissions {
                 let missing =
                     (shard.entries.values()).filter(|entry| !shard.has_synced(face, entry));
                 let records = Vec::from_iter(missing.map(|entry| entry.record));
-                if engine.lacks_capability(face, Capabilities::SUBMISSION_REPAIR) {
-                    // Release 0.5.0 keeps a tombstone for each, but acknowledges none.
-                    for record in records {
-                        SubmissionMessage::End.send(record.id, face, out);
-                    }
-                    shard.synced_sequences.insert(face, self.last_sequence);
-                } else if !records.is_empty() {
+                if !records.is_empty() {
                     is_complete = false;
                     if is_due {
                         shard.sent_at = now;

@@ -17,15 +17,15 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use nearfield_replication::{Engine, Storage, SyncId};
 use nearfield_wire::link::TransferMessage;
 use nearfield_wire::transfer::{FetchEvent, Fetcher, WorkSpawner, send_to, serve_range};
-use nearfield_wire::{Capabilities, FaceId, Key, Outbox, Priority, Shard, Time};
+use nearfield_wire::{FaceId, Key, Outbox, Priority, Shard, Time};
 
 use self::cancelled::CancelledSubmissions;
 pub use self::cancelled::MAX_RECORD_COUNT as MAX_CANCELLATION_RECORDS;
 use self::disk::PendingWrites;
 pub(crate) use self::renewals::{Renewals, Tombstone};
 pub(crate) use self::replicas::{
-    can_hold_copies, compute_age, connect_to_live_nodes, connect_to_recipients, find_handover,
-    list_replica_faces, select_handover_quorum,
+    compute_age, connect_to_live_nodes, connect_to_recipients, find_handover, list_replica_faces,
+    select_handover_quorum,
 };
 pub(crate) use self::submission::{ANNOUNCEMENT_INTERVAL, Submission};
 use self::tombstones::TombstoneTable;
@@ -97,12 +97,6 @@ impl SubmissionTable {
     pub fn find_complete(&self, key: Key) -> Option<&Submission> {
         self.iter_by_key(key)
             .find(|submission| submission.is_complete() && !submission.may_have_ended)
-    }
-
-    /// Returns the submission of `key` that a further `submit` may join.
-    pub fn find_renewable(&self, key: Key) -> Option<&Submission> {
-        self.iter_by_key(key)
-            .find(|copy| copy.is_complete() && !copy.may_have_ended && copy.is_renewable())
     }
 
     pub fn find_submission(&mut self, id: u64) -> Option<&mut Submission> {
@@ -177,7 +171,7 @@ impl SubmissionTable {
         now: Time,
         id: u64,
         tombstone: &Tombstone,
-        engine: &Engine<impl Storage>,
+        _engine: &Engine<impl Storage>,
         out: &mut impl Outbox,
     ) -> Option<Key> {
         self.tombstones.add_tombstone(id, tombstone);
@@ -186,7 +180,7 @@ impl SubmissionTable {
         let submission = self.remove_copy(id, out)?;
         self.tombstones.record_ended_copy(now, &submission);
         for holder in &submission.holders {
-            send_tombstone(id, &tombstone, holder.face, engine, out);
+            send_tombstone(id, &tombstone, holder.face, out);
         }
         Some(submission.key)
     }
@@ -232,10 +226,7 @@ impl SubmissionTable {
             let is_answered = !submission.may_have_ended
                 || reaches_replicas
                     && live_faces.iter().all(|face| {
-                        face.is_some_and(|face| {
-                            submission.answered_faces.contains(&face)
-                                || !can_hold_copies(engine, face)
-                        })
+                        face.is_some_and(|face| submission.answered_faces.contains(&face))
                     })
                     && faces
                         .iter()
@@ -273,7 +264,6 @@ impl SubmissionTable {
         let waiting = self.submissions.values_mut().filter(|submission| {
             submission.awaits_offer
                 && VersionName::from_identity(submission.description.identity.as_ref()) == name
-                && can_hold_copies(engine, face)
         });
         for submission in waiting {
             submission.awaits_offer = false;
@@ -393,8 +383,6 @@ impl SubmissionTable {
         for submission in self.submissions.values_mut() {
             submission.may_have_absent_holder |=
                 (submission.holders.iter()).any(|holder| holder.face == face);
-            submission.has_lost_holder |=
-                (submission.holders.iter()).any(|holder| holder.face == face && holder.has_copy());
             submission.holders.retain(|holder| holder.face != face);
         }
     }
@@ -427,18 +415,9 @@ impl SubmissionTable {
     }
 }
 
-pub(crate) fn send_tombstone(
-    id: u64,
-    tombstone: &Tombstone,
-    face: FaceId,
-    engine: &Engine<impl Storage>,
-    out: &mut impl Outbox,
-) {
-    let is_legacy = engine.lacks_capability(face, Capabilities::SUBMISSION_RENEWALS);
+pub(crate) fn send_tombstone(id: u64, tombstone: &Tombstone, face: FaceId, out: &mut impl Outbox) {
     let message = match tombstone {
-        Tombstone::Finished(renewals) if !is_legacy => {
-            SubmissionMessage::Finished(renewals.clone())
-        }
+        Tombstone::Finished(renewals) => SubmissionMessage::Finished(renewals.clone()),
         _ => SubmissionMessage::End,
     };
     message.send(id, face, out);

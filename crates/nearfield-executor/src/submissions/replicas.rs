@@ -4,19 +4,16 @@ use std::time::Duration;
 
 use nearfield_membership::{Node, NodeId, QUORUM, Reconfiguration};
 use nearfield_replication::{Engine, Storage};
-use nearfield_wire::{Capabilities, FaceId, Key, Outbox, Time};
+use nearfield_wire::{FaceId, Key, Outbox, Time};
 use smallvec::SmallVec;
 
 use super::{Submission, SubmissionTable};
 use crate::submission_message::CopyState;
 
-/// Lists the faces of the other replicas of `key` that can hold a copy.
+/// Lists the faces of the other replicas of `key`.
 pub(crate) fn list_replica_faces(engine: &Engine<impl Storage>, key: Key) -> SmallVec<[FaceId; 3]> {
     let replicas = engine.iter_other_replicas(key);
-    let faces = replicas.filter_map(|node| engine.find_face(node));
-    faces
-        .filter(|face| can_hold_copies(engine, *face))
-        .collect()
+    replicas.filter_map(|node| engine.find_face(node)).collect()
 }
 
 /// Returns the pending [handover](nearfield_membership::Copyset::find_handover) of the shard of `key`.
@@ -47,13 +44,11 @@ pub(crate) fn connect_to_recipients(
     let nodes = list_recipients(engine, key);
     (nodes.iter()).for_each(|node| engine.connect_node(*node, out));
     let faces = nodes.into_iter().filter_map(|node| engine.find_face(node));
-    faces
-        .filter(|face| can_hold_copies(engine, *face))
-        .collect()
+    faces.collect()
 }
 
 /// Returns the faces of the receivers of `handover`, and how many of them must sync a record of this
-/// node for a quorum to have it. One of an earlier release may never do so, and is not awaited.
+/// node for a quorum to have it.
 pub(crate) fn select_handover_quorum(
     engine: &Engine<impl Storage>,
     handover: &Reconfiguration,
@@ -61,18 +56,12 @@ pub(crate) fn select_handover_quorum(
     let (mut faces, mut required_count) = (SmallVec::new(), QUORUM);
     for receiver in &handover.receivers {
         match engine.find_face(receiver.node) {
-            Some(face) if !engine.lacks_capability(face, Capabilities::SUBMISSION_REPAIR) => {
-                faces.push(face)
-            }
+            Some(face) => faces.push(face),
             None if *receiver != engine.get_incarnation() => {}
             _ => required_count = required_count.saturating_sub(1),
         }
     }
     (faces, required_count)
-}
-
-pub(crate) fn can_hold_copies(engine: &Engine<impl Storage>, face: FaceId) -> bool {
-    !engine.lacks_capability(face, Capabilities::SUBMISSIONS)
 }
 
 /// Returns the face of each other live compute node, or `None` for one that it has had to dial.
@@ -95,17 +84,16 @@ pub(crate) fn connect_to_live_nodes(
 }
 
 /// Returns whether a quorum of the replicas of `key` is alive, and each of them but this node
-/// `has_synced` a record. One of release 0.4.0 never does, and is not awaited.
+/// `has_synced` a record.
 pub(super) fn is_replicated(
     engine: &Engine<impl Storage>,
     key: Key,
     has_synced: impl Fn(FaceId) -> bool,
 ) -> bool {
     engine.iter_other_replicas(key).count() + usize::from(engine.is_replica(key)) >= QUORUM
-        && engine.iter_other_replicas(key).all(|node| {
-            (engine.find_face(node))
-                .is_some_and(|face| has_synced(face) || !can_hold_copies(engine, face))
-        })
+        && engine
+            .iter_other_replicas(key)
+            .all(|node| (engine.find_face(node)).is_some_and(&has_synced))
 }
 
 /// A record from the disk has a `created_at` of zero, and may have any age.
@@ -126,15 +114,9 @@ impl SubmissionTable {
             let has_synced = |face| submission.is_synced_by(face);
             let faces = list_replica_faces(engine, submission.key);
             let peer_count = faces.into_iter().filter(|face| has_synced(*face)).count();
-            let has_quorum = peer_count + usize::from(engine.is_replica(submission.key)) >= QUORUM;
-            // A replica of release 0.5.0 may refuse the third copy until it is upgraded.
-            let is_settled = |face| {
-                has_synced(face)
-                    || has_quorum && engine.lacks_capability(face, Capabilities::SUBMISSION_REPAIR)
-            };
             submission.is_complete()
                 && submission.may_be_accepted
-                && !(peer_count > 0 && is_replicated(engine, submission.key, is_settled))
+                && !(peer_count > 0 && is_replicated(engine, submission.key, has_synced))
         })
     }
 

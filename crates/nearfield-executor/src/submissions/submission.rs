@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use nearfield_replication::{Engine, Storage};
-use nearfield_wire::{Capabilities, ErrorCode, FaceId, Key, Outbox, Sha256Digest, Time};
+use nearfield_wire::{ErrorCode, FaceId, Key, Outbox, Sha256Digest, Time};
 use smallvec::SmallVec;
 
 use super::Renewals;
@@ -16,10 +16,6 @@ pub(crate) const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A holder that has acknowledged no announcement of this period counts as unreachable.
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// With a legacy holder, a `submit` gets a new submission if any holder has not acknowledged a renewal
-/// for this long.
-const RENEWAL_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// A holder starts a job once no holder has had one for this long.
 const TAKEOVER_DELAY: Duration = Duration::from_secs(3);
@@ -88,12 +84,8 @@ pub(crate) struct Submission {
     pub renewals: Renewals,
     /// When this node last told the holders of a `submit` that it had received.
     pub renewal_sent_at: Time,
-    /// A holder has disconnected, or has not acknowledged a renewal in time.
-    pub has_lost_holder: bool,
     /// A node that is not among `holders` may have a copy, and would miss the tombstone.
     pub may_have_absent_holder: bool,
-    /// A holder lacks `SUBMISSION_RENEWALS`, so any holder's outcome can end every copy.
-    has_legacy_holder: bool,
     pub announced_at: Time,
     /// When this node or another holder last had a job.
     last_job_at: Time,
@@ -121,9 +113,9 @@ impl Submission {
             renewed_at: now,
             renewals: Renewals::default(),
             renewal_sent_at: Time::ZERO,
-            has_lost_holder: false,
+
             may_have_absent_holder: false,
-            has_legacy_holder: false,
+
             announced_at: Time::ZERO,
             last_job_at: now,
             earliest_start: now,
@@ -147,11 +139,6 @@ impl Submission {
     /// would name a submission that only its own disk has, so that job would run after a restart.
     pub fn may_write_header(&self) -> bool {
         !self.is_unaccepted || self.holders.iter().any(|holder| holder.is_stored)
-    }
-
-    /// Returns whether a further `submit` may join the submission.
-    pub fn is_renewable(&self) -> bool {
-        !(self.has_legacy_holder && self.has_lost_holder)
     }
 
     /// Returns whether some holder has had a job so recently that it may still have it.
@@ -220,16 +207,6 @@ impl Submission {
         self.is_stored && confirmed.count() >= required_count
     }
 
-    /// Returns whether no holder's earlier outcome can end the latest renewal. With a legacy holder,
-    /// every holder must have acknowledged it within [`RENEWAL_TIMEOUT`].
-    pub fn check_renewal(&mut self, now: Time) -> bool {
-        let is_acknowledged = !self.has_legacy_holder
-            || (self.holders.iter())
-                .all(|holder| !holder.has_copy() || holder.confirmed_at >= self.renewal_sent_at);
-        self.has_lost_holder |= !is_acknowledged && now - self.renewal_sent_at >= RENEWAL_TIMEOUT;
-        is_acknowledged
-    }
-
     /// Fails unless `required_count` of `faces` may yet confirm a `submit` from `received_at`.
     pub fn check_replicas(
         &self,
@@ -250,7 +227,7 @@ impl Submission {
             (false, 1..) => Err(Refusal::NoSubmissionMemory.into()),
             (false, 0) => Err(Reply::new_failure(
                 ErrorCode::Unavailable,
-                "fewer than two replicas of the request are reachable and newer than release 0.4.0",
+                "fewer than two replicas of the request are reachable",
             )),
         }
     }
@@ -282,7 +259,7 @@ impl Submission {
         now: Time,
         faces: &[FaceId],
         (has_job, epoch): (bool, u64),
-        engine: &Engine<impl Storage>,
+        _engine: &Engine<impl Storage>,
         out: &mut impl Outbox,
     ) {
         self.announced_at = self.compute_announcement_time(now);
@@ -302,12 +279,9 @@ impl Submission {
                 description: (needs_description && !self.may_have_ended)
                     .then(|| self.description.clone().into()),
             };
-            let is_repair = self.may_be_accepted
-                && !engine.lacks_capability(holder.face, Capabilities::SUBMISSION_REPAIR);
-            let is_legacy = engine.lacks_capability(holder.face, Capabilities::SUBMISSION_RENEWALS);
-            self.has_legacy_holder |= is_legacy;
+            let is_repair = self.may_be_accepted;
             let message = match is_repair {
-                _ if !is_legacy && !self.renewals.is_empty() => SubmissionMessage::Renewed {
+                _ if !self.renewals.is_empty() => SubmissionMessage::Renewed {
                     announcement,
                     is_repair,
                     renewals: self.renewals.clone(),

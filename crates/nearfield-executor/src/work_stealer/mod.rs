@@ -114,7 +114,12 @@ impl WorkStealer {
             let send_offer = |face, job_count| {
                 let job_count = job_count as u32;
                 let overhead = load.get_overhead(now);
-                PeerMessage::Offer { name, job_count }.send_with_overhead(face, overhead, out);
+                PeerMessage::Offer {
+                    name,
+                    job_count,
+                    overhead,
+                }
+                .send(face, out);
             };
             let round_trip = scheduler.estimate_round_trip();
             let spare_count = scheduler.count_spare_capacity(now, index);

@@ -349,23 +349,6 @@ impl Cluster {
         }
     }
 
-    /// Makes the node and its peers exchange the queries of release 0.4.0.
-    pub fn use_legacy_queries(&mut self, node_index: usize) {
-        for other_index in (0..NODE_COUNT).filter(|index| *index != node_index) {
-            for (index, peer_index) in [(node_index, other_index), (other_index, node_index)] {
-                let peer = Peer {
-                    capabilities: Capabilities::default(),
-                    ..Peer::new_node(get_name(peer_index), Role::Compute, "")
-                };
-                let face = self.network.ensure_face(index, peer_index);
-                let host = &mut self.hosts[index];
-                host.node.handle_close(self.now, face, &mut host.out);
-                host.node.handle_open(self.now, face, &peer, &mut host.out);
-            }
-        }
-        self.advance_time(10);
-    }
-
     pub fn get_reply(&self, token: u64) -> Option<Reply> {
         self.hosts
             .iter()

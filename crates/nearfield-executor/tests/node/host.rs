@@ -157,10 +157,7 @@ impl Host {
             host.node.handle_open(
                 now,
                 network.ensure_face(index, peer),
-                &Peer {
-                    capabilities: Capabilities::SUPPORTED,
-                    ..Peer::new_node(get_name(peer), role, "")
-                },
+                &Peer::new_node(get_name(peer), role, ""),
                 &mut host.out,
             );
         }

@@ -3,7 +3,7 @@
 use nearfield_replication::MemoryStorage;
 use nearfield_wire::harness::{Delivery, Input};
 use nearfield_wire::link::RequestState;
-use nearfield_wire::{Capabilities, Channel, Endpoint, Method, Packet, Peer, Role};
+use nearfield_wire::{Channel, Method, Packet};
 
 use crate::cluster::*;
 
@@ -196,51 +196,4 @@ fn outcome_ends_a_job_whose_renewal_the_executor_has_missed() {
     cluster.advance_time(1500);
     assert_eq!(cluster.count_job_copies(), [0; 3]);
     assert_eq!(cluster.count_executions(), 1);
-}
-
-/// Makes node 0 and `other_index` exchange the submission messages of release 0.5.0.
-fn use_legacy_submissions(cluster: &mut Cluster, other_index: usize) {
-    for (index, peer_index) in [(0, other_index), (other_index, 0)] {
-        let peer = Peer {
-            capabilities: Capabilities::SUBMISSIONS,
-            ..Peer::new_node(get_name(peer_index), Role::Compute, "")
-        };
-        let face = cluster.network.ensure_face(index, peer_index);
-        let host = &mut cluster.hosts[index];
-        host.node.handle_close(cluster.now, face, &mut host.out);
-        (host.node).handle_open(cluster.now, face, &peer, &mut host.out);
-    }
-    cluster.advance_time(10);
-}
-
-#[test]
-fn known_legacy_holder_does_not_end_a_job_resubmitted_after_a_reset() {
-    let mut cluster = Cluster::new();
-    (1..NODE_COUNT).for_each(|index| use_legacy_submissions(&mut cluster, index));
-    reset_error_of_paused_holder(&mut cluster);
-    let token = send_request(&mut cluster, 1, Method::Submit);
-    cluster.advance_time(1200);
-    assert_eq!(cluster.get_reply(token), QUEUED);
-    cluster.hosts[0].is_paused = false;
-    assert_job_runs_again(&mut cluster);
-}
-
-mod known_issues {
-    use super::*;
-
-    /// An open bug: see `journal/resubmitted-job-ended.md`.
-    #[test]
-    #[should_panic(expected = "the resubmitted job has ended")]
-    fn unknown_legacy_holder_does_not_end_a_job_resubmitted_after_a_reset() {
-        let mut cluster = Cluster::new();
-        use_legacy_submissions(&mut cluster, 2);
-        resubmit_beside_unknown_holder(&mut cluster);
-        cluster.hosts[0].is_paused = false;
-        cluster.advance_time(100);
-        assert_ne!(
-            cluster.count_job_copies(),
-            [0; 3],
-            "the resubmitted job has ended"
-        );
-    }
 }

@@ -217,32 +217,24 @@ fn save_result_without_node_2(cluster: &mut Cluster, token: u64) {
 }
 
 #[test]
-fn cancellation_finds_a_result_that_only_legacy_replicas_have() {
-    for is_legacy in [false, true] {
-        let mut cluster = Cluster::new();
-        if is_legacy {
-            cluster.use_legacy_queries(2);
-        }
-        let call = start_run_granted_by_node_2(&mut cluster, &create_plain_identity(1));
-        cluster.hosts[2].confirms_cancellations = false;
-        let cancel = send_cancel(&mut cluster, 1, 1, InterestFlags::MAY_CANCEL_RUNNING);
-        save_result_without_node_2(&mut cluster, call);
-        let confirmation = nearfield_wire::link::LinkMessage::ConfirmWaiter(cancel);
-        cluster.hosts[2].push_frame(ROUTER, |buffer| confirmation.encode(buffer));
-        cluster.advance_time(100);
-        assert_eq!(
-            cluster.get_reply(cancel),
-            Some(NOT_FOUND),
-            "is_legacy: {is_legacy}"
-        );
-        cluster.assert_idle();
-    }
+fn cancellation_finds_a_result_that_only_other_replicas_have() {
+    let mut cluster = Cluster::new();
+
+    let call = start_run_granted_by_node_2(&mut cluster, &create_plain_identity(1));
+    cluster.hosts[2].confirms_cancellations = false;
+    let cancel = send_cancel(&mut cluster, 1, 1, InterestFlags::MAY_CANCEL_RUNNING);
+    save_result_without_node_2(&mut cluster, call);
+    let confirmation = nearfield_wire::link::LinkMessage::ConfirmWaiter(cancel);
+    cluster.hosts[2].push_frame(ROUTER, |buffer| confirmation.encode(buffer));
+    cluster.advance_time(100);
+    assert_eq!(cluster.get_reply(cancel), Some(NOT_FOUND));
+    cluster.assert_idle();
 }
 
 #[test]
-fn cancellation_stops_a_run_on_a_legacy_node() {
+fn concurrent_cancellations_stop_a_run_that_another_node_follows() {
     let mut cluster = Cluster::new();
-    cluster.use_legacy_queries(2);
+
     let identity = create_plain_identity(1);
     let calls = [0, 2].map(|node| cluster.send_interest(node, &identity));
     let cancels = [1, 2]
@@ -263,9 +255,9 @@ fn cancellation_stops_a_run_on_a_legacy_node() {
 }
 
 #[test]
-fn legacy_cancellation_spares_a_queued_job_whose_result_is_saved() {
+fn cancellation_spares_a_queued_job_that_has_missed_its_saved_result() {
     let mut cluster = Cluster::with_slots(1);
-    cluster.use_legacy_queries(2);
+
     let identity = create_plain_identity(3);
     let first_call = start_run_granted_by_node_2(&mut cluster, &identity);
     for index in [0, 2] {

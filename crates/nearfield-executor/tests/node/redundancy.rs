@@ -6,9 +6,7 @@ use nearfield_executor::ComputeSettings;
 use nearfield_membership::*;
 use nearfield_replication::MemoryStorage;
 use nearfield_wire::link::RequestState;
-use nearfield_wire::{
-    Capabilities, Endpoint, ErrorCode, IdentityRef, InterestFlags, Method, Peer, Role,
-};
+use nearfield_wire::{Endpoint, ErrorCode, IdentityRef, InterestFlags, Method, Peer, Role};
 
 use crate::cluster::*;
 
@@ -116,10 +114,7 @@ impl Cluster {
         let delta = create_restart_delta(&map, NodeId(index as u16));
         map.apply_delta(&delta).unwrap();
         let (name, map) = (get_name(index), Arc::new(map));
-        let peer = Peer {
-            capabilities: Capabilities::SUPPORTED,
-            ..Peer::new_node(name.clone(), Role::Compute, "")
-        };
+        let peer = Peer::new_node(name.clone(), Role::Compute, "");
         let descriptor = NodeDescriptor {
             zone: name.clone(),
             address: name.clone(),
@@ -168,11 +163,6 @@ impl Cluster {
         let reply = self.send_method(1, Method::Cancel, 1, 0);
         assert_eq!(reply, Reply::Status(RequestState::Cancelled, None));
         (0..NODE_COUNT).for_each(|index| self.finish_execution(index, Ok(b"")));
-    }
-
-    fn get_redundancy_status(&self, node_index: usize) -> nearfield_executor::RedundancyStatus {
-        let executor = self.hosts[node_index].node.get_executor().unwrap();
-        executor.get_redundancy_status(self.now)
     }
 
     pub fn count_job_copies(&self) -> [usize; NODE_COUNT] {
@@ -378,29 +368,6 @@ fn loaded_job_runs_beside_a_live_node_with_a_placeholder() {
     cluster.delivers_executor_messages = true;
     cluster.advance_time(10_000);
     assert_eq!(cluster.count_executions(), 1);
-}
-
-#[test]
-fn status_does_not_wait_for_a_third_copy_that_an_old_replica_refuses() {
-    let mut cluster = Cluster::with_settings(create_settings());
-    cluster.close_faces_to_node(2);
-    let peer = Peer {
-        capabilities: Capabilities::SUBMISSIONS,
-        ..Peer::new_node(get_name(2), Role::Compute, "")
-    };
-    for host in &mut cluster.hosts[..2] {
-        let face = cluster.network.ensure_face(host.index, 2);
-        (host.node).handle_open(cluster.now, face, &peer, &mut host.out);
-    }
-    cluster.get_disk(2).set_full(true);
-    cluster.submit_job(0, 1, 0);
-    cluster.advance_time(2000);
-    assert_eq!(cluster.get_redundancy_status(0).jobs.count, 0);
-
-    // It still waits for the second copy.
-    cluster.move_shards([1, 2]);
-    cluster.advance_time(2000);
-    assert_eq!(cluster.get_redundancy_status(0).jobs.count, 1);
 }
 
 #[test]

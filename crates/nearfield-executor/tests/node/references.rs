@@ -1,8 +1,7 @@
 //! Inputs that are read from the replicas of saved results.
 
 use nearfield_wire::{
-    BlobReference, Endpoint, ErrorCode, Identity, InterestFlags, Method, Peer, Reference, Role,
-    compute_parameters_digest,
+    BlobReference, ErrorCode, Identity, InterestFlags, Method, Reference, compute_parameters_digest,
 };
 
 use crate::cluster::*;
@@ -117,32 +116,6 @@ fn no_node_caches_the_referenced_input_of_a_handed_off_job() {
         }
         cluster.assert_idle();
     }
-}
-
-#[test]
-fn node_without_the_capability_is_handed_no_referenced_input() {
-    let mut cluster = Cluster::new();
-    let reference = save_result(&mut cluster, b"tensor");
-    for peer_index in [1, 2] {
-        let (host, face) = (
-            &mut cluster.hosts[0],
-            cluster.network.ensure_face(0, peer_index),
-        );
-        let peer = Peer::new_node(get_name(peer_index), Role::Compute, "");
-        host.node.handle_close(cluster.now, face, &mut host.out);
-        host.node
-            .handle_open(cluster.now, face, &peer, &mut host.out);
-    }
-    cluster.send_call(0, &create_blob_identity(&[]), Call::new());
-    cluster.send_call(0, &create_json_identity(WITH_BLOBS, "{}"), Call::new());
-    cluster.advance_time(40);
-    assert_eq!(cluster.count_executions(), 3);
-    let identity = create_blob_identity(&[reference.content.sha256]);
-    send_reference(&mut cluster, &identity, &reference);
-    cluster.advance_time(200);
-    assert_eq!(cluster.count_executions(), 3);
-    cluster.finish_execution(0, Ok(b""));
-    assert_eq!(cluster.hosts[0].executions[2].identity, identity);
 }
 
 #[test]

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use nearfield_wire::limits::PROGRESS_INTERVAL;
 use nearfield_wire::link::{CloseReason, RangeRequest, Segment, TransferMessage};
 use nearfield_wire::transfer::{SourceSampler, WINDOW_BYTES, send_to, serve_range};
-use nearfield_wire::{Capabilities, FaceId, Outbox, Sha256Digest, Time};
+use nearfield_wire::{FaceId, Outbox, Sha256Digest, Time};
 
 use super::cache::BlobCache;
 use crate::ForwarderConfig;
@@ -50,8 +50,7 @@ impl Relay {
     fn report_queued(&mut self, now: Time, faces: &FaceTable, out: &mut impl Outbox) {
         let (face, transfer) = self.upstream;
         self.reported_at = now;
-        let capabilities = faces.get(face).map(|face| face.peer.capabilities);
-        if capabilities.is_some_and(|set| set.contains(Capabilities::QUEUED_TRANSFERS)) {
+        if faces.get(face).is_some_and(|face| !face.is_device()) {
             send_to(out)(face, TransferMessage::Queued { transfer });
         }
     }

@@ -7,8 +7,8 @@ use std::time::Duration;
 use nearfield_wire::limits::MAX_INLINE_PARAMS_BYTES;
 use nearfield_wire::link::decode_token;
 use nearfield_wire::{
-    BlobReference, Capabilities, ErrorCode, Interest, InterestFlags, Method, Outbox, Role, Time,
-    compute_sha256, format_name,
+    BlobReference, ErrorCode, Interest, InterestFlags, Method, Outbox, Role, Time, compute_sha256,
+    format_name,
 };
 
 use super::Forwarder;
@@ -220,7 +220,7 @@ impl<O: Observer> Forwarder<O> {
             interest.token,
             NameDigest::Canonical(digest),
         );
-        if face.peer.capabilities.contains(Capabilities::READMISSION) {
+        if !face.is_device() {
             waiter.flags |= interest.flags & InterestFlags::ADMITTED;
         }
         waiter.deadline = now + Duration::from_millis(interest.lifetime_ms);

@@ -6,8 +6,7 @@ use nearfield_wire::limits::PROGRESS_TIMEOUT;
 use nearfield_wire::link::{CANNOT_SERVE, ProgressReport, StatusReply, decode_token};
 use nearfield_wire::transfer::send_to;
 use nearfield_wire::{
-    Capabilities, Content, Data, ErrorCode, Failure, InterestFlags, Method, Nack, Outbox, Time,
-    Trace,
+    Content, Data, ErrorCode, Failure, InterestFlags, Method, Nack, Outbox, Time, Trace,
 };
 
 use super::Forwarder;
@@ -168,11 +167,11 @@ impl<O: Observer> Forwarder<O> {
         now: Time,
         id: EntryId,
         hop: HopIndex,
-        (mut failure, load): (Failure, Option<u32>),
+        (mut failure, delay_ms): (Failure, Option<u32>),
         out: &mut impl Outbox,
     ) {
         let next_hop = self.fib.get_hop(hop);
-        let delay_ms = load.filter(|_| next_hop.capabilities.contains(Capabilities::LOAD_REPORTS));
+
         let is_draining = next_hop.locality == Locality::Direct && next_hop.announcement.draining;
         if is_draining {
             // Downstream routers must not take it as final either.

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use nearfield_wire::link::{CallCutoff, LinkMessage, PendingCall};
-use nearfield_wire::{Capabilities, Failure, InterestFlags, Method, Outbox, Time};
+use nearfield_wire::{Failure, InterestFlags, Method, Outbox, Time};
 
 use super::Forwarder;
 use crate::Observer;
@@ -42,10 +42,8 @@ impl<O: Observer> Forwarder<O> {
         let mut oldest_by_caller = BTreeMap::new();
         for waiter in (self.pit.get(id).iter_waiters()).filter(|waiter| waiter.is_interested()) {
             // A device that has moved to another edge router may have had its reply there.
-            let can_ask = match waiter.face.is_device() {
-                true => waiter.flags.contains(InterestFlags::CONFIRMS_CALL),
-                false => (waiter.face.peer.capabilities).contains(Capabilities::REPLICA_QUERIES),
-            };
+            let can_ask =
+                !waiter.face.is_device() || waiter.flags.contains(InterestFlags::CONFIRMS_CALL);
             match waiter.get_link().filter(|_| can_ask) {
                 Some((face, token)) => LinkMessage::CheckWaiter(token).send(face, out),
                 None => {
@@ -94,7 +92,7 @@ impl<O: Observer> Forwarder<O> {
         if self.pit.get(id).get_checking_face() != Some(hop.face) {
             return;
         }
-        let message = match call.filter(|_| hop.capabilities.contains(Capabilities::CALL_CUTOFFS)) {
+        let message = match call {
             Some(call) => LinkMessage::ConfirmCall(id.to_token(), call),
             None => LinkMessage::ConfirmWaiter(id.to_token()),
         };
@@ -121,11 +119,9 @@ impl<O: Observer> Forwarder<O> {
                 created_at + Duration::from_nanos(*age_ns),
             )?,
             Some(cutoff @ CallCutoff::EdgeTime { edge, time_ns }) => {
-                let is_selected = match is_device {
-                    true => *edge == self.config.name && started_at.as_nanos() < *time_ns,
-                    // That router selects among its own waiters.
-                    false => (waiter.face.peer.capabilities).contains(Capabilities::CALL_CUTOFFS),
-                };
+                // A router selects among its own waiters.
+                let is_selected =
+                    !is_device || *edge == self.config.name && started_at.as_nanos() < *time_ns;
                 is_selected.then(|| cutoff.clone())?
             }
         };

@@ -1,8 +1,8 @@
 //! Sends an entry's Interests, and tries another next hop after a refusal.
 
 use nearfield_wire::{
-    Capabilities, ErrorCode, Failure, InterestFlags, InterestOptions, Method, Outbox,
-    OutgoingInterest, Sha256Digest, Time,
+    ErrorCode, Failure, InterestFlags, InterestOptions, Method, Outbox, OutgoingInterest,
+    Sha256Digest, Time,
 };
 
 use super::Forwarder;
@@ -121,22 +121,18 @@ impl<O: Observer> Forwarder<O> {
         );
         flags.set(InterestFlags::NO_NEW_WORK, entry.scope == Scope::Shed);
         flags.set(InterestFlags::PRIVATE_INPUTS, entry.has_private_inputs());
-        flags.set(
-            InterestFlags::NO_CONTENT,
-            entry.omits_content() && hop.capabilities.contains(Capabilities::REFERENCES),
-        );
+        flags.set(InterestFlags::NO_CONTENT, entry.omits_content());
         if entry.get_method() == Method::Cancel {
             flags.extend(
                 (entry.iter_waiters()).map(|waiter| waiter.flags & InterestFlags::CONFIRMS_CALL),
             );
         }
-        if hop.capabilities.contains(Capabilities::READMISSION) {
-            flags.extend(
-                entry
-                    .iter_waiters()
-                    .map(|waiter| waiter.flags & InterestFlags::ADMITTED),
-            );
-        }
+
+        flags.extend(
+            entry
+                .iter_waiters()
+                .map(|waiter| waiter.flags & InterestFlags::ADMITTED),
+        );
         let interest = OutgoingInterest {
             token: &id.to_token().to_be_bytes(),
             flags,
@@ -164,12 +160,7 @@ impl<O: Observer> Forwarder<O> {
         let entry = self.pit.get(id);
         let failure = entry.get_last_refusal().cloned().unwrap_or_else(|| {
             let function = &entry.target.function_text;
-            let mut message = format!("no reachable compute node runs {function}");
-            if entry.depends_on_references() {
-                message += " and accepts references, which need release 0.5.0";
-            } else if entry.get_method() == Method::Submit {
-                message += " and accepts `submit`, which needs release 0.5.0";
-            }
+            let message = format!("no reachable compute node runs {function}");
             self.replier.create_failure(ErrorCode::Unavailable, message)
         });
         self.finish_entry(now, id, Reply::Failure(&failure), out);

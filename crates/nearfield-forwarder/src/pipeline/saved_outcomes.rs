@@ -51,7 +51,6 @@ impl<O: Observer> Forwarder<O> {
         let replicas = self.fib.get_replicas(get_shard(&entry.compute_digest()));
         let may_cross = matches!(entry.scope, Scope::Origin | Scope::Shed);
         list_hops()
-            .filter(|(_, hop)| entry.is_supported_by(hop))
             .filter(|(_, hop)| match hop.locality {
                 // A zone router may have a route that the edge router has yet to hear of.
                 Locality::Direct => self.config.role != Role::Edge,

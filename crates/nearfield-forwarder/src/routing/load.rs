@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::rc::Rc;
 
 use nearfield_wire::link::{LinkMessage, LoadReport, ZoneLoad};
-use nearfield_wire::{Capabilities, Outbox, Role, Time};
+use nearfield_wire::{Outbox, Role, Time};
 
 use crate::ForwarderConfig;
 use crate::table::face::{Face, FaceTable};
@@ -125,9 +125,7 @@ impl LoadReporter {
             (Role::ZoneRouter, Role::Edge) => &self.reports[1],
             _ => return,
         };
-        if face.peer.capabilities.contains(Capabilities::LOAD_REPORTS)
-            && let Some(id) = face.id
-        {
+        if let Some(id) = face.id {
             LinkMessage::ZoneLoad(report.clone()).send(id, out);
         }
     }

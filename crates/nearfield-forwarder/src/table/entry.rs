@@ -3,13 +3,12 @@
 use std::rc::Rc;
 
 use nearfield_wire::{
-    Attachments, Capabilities, FaceId, Failure, IdentityRef, InterestFlags, Method, Sha256Digest,
-    Time, compute_parameters_digest,
+    Attachments, FaceId, Failure, IdentityRef, InterestFlags, Method, Sha256Digest, Time,
+    compute_parameters_digest,
 };
 
 use super::face::{Face, Usage};
 use super::inputs::{BlobSearch, InputState};
-use super::next_hop::NextHop;
 use super::scheduling::SchedulingOptions;
 use super::target::Target;
 use super::waiter::{NameDigest, Waiter};
@@ -257,23 +256,9 @@ impl Entry {
         (self.extension.as_ref()).is_some_and(|state| state.inputs.is_private)
     }
 
-    /// Whether only a next hop with the capability for references may get the entry's Interests.
-    #[inline]
-    pub fn depends_on_references(&self) -> bool {
-        self.has_private_inputs() || !self.get_references().is_empty()
-    }
-
     #[inline]
     pub fn omits_content(&self) -> bool {
         (self.extension.as_ref()).is_some_and(|state| state.result.omits_content)
-    }
-
-    /// Whether `hop` can parse the entry's Interests.
-    #[inline]
-    pub fn is_supported_by(&self, hop: &NextHop) -> bool {
-        (hop.capabilities.contains(Capabilities::REFERENCES) || !self.depends_on_references())
-            && (hop.capabilities.contains(Capabilities::SUBMISSIONS)
-                || self.get_method() != Method::Submit)
     }
 
     /// Whether the entry's Interests ask for all that `waiter` needs, and supply its `references`.

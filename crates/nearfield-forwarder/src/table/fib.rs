@@ -6,7 +6,7 @@ use hashbrown::{HashMap, HashSet};
 use nearfield_wire::binding::{RouteTable, get_own_version, strip_binding};
 use nearfield_wire::limits::{MAX_BOUND_VERSION_BYTES, MAX_VERSION_BYTES, SHARD_COUNT};
 use nearfield_wire::link::{Announcement, FunctionRoute, VERSION_TTL, ZoneLoad};
-use nearfield_wire::{Capabilities, Failure, FunctionName, NameError, Shard, Time};
+use nearfield_wire::{Failure, FunctionName, NameError, Shard, Time};
 use smallvec::SmallVec;
 
 use super::bound_targets::BoundTargets;
@@ -381,8 +381,7 @@ impl Fib {
         }
         self.hops = hops;
         for (index, hop) in self.iter_hops_mut() {
-            hop.lacks_deletion = lacks_deletion[index.0 as usize]
-                && hop.capabilities.contains(Capabilities::DELETION_NUMBERS);
+            hop.lacks_deletion = lacks_deletion[index.0 as usize];
         }
     }
 

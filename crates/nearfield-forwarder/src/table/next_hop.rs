@@ -1,7 +1,7 @@
 //! A neighbour that Interests can be forwarded to: its announcement, load and liveness.
 
 use nearfield_wire::link::{Announcement, FunctionLoad, ZoneLoad};
-use nearfield_wire::{Capabilities, FaceId, Peer, SilenceDetector, Time, compute_sha256};
+use nearfield_wire::{FaceId, Peer, SilenceDetector, Time, compute_sha256};
 
 use crate::timing::MIN_SILENCE_TIMEOUT;
 
@@ -46,7 +46,6 @@ pub struct NextHop {
     pub silence: SilenceDetector,
     /// When it last completed a round trip too soon for a backlog.
     pub prompt_reply_at: Time,
-    pub capabilities: Capabilities,
     /// A compute node's last report.
     pub loads: Vec<NodeLoad>,
     /// A zone router's last report.
@@ -69,7 +68,7 @@ impl NextHop {
             is_expired: false,
             silence: SilenceDetector::new(MIN_SILENCE_TIMEOUT),
             prompt_reply_at: Time::ZERO,
-            capabilities: peer.capabilities,
+
             loads: Vec::new(),
             zone_load: None,
         }

@@ -4,10 +4,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use nearfield_wire::FunctionName;
 use nearfield_wire::link::{
     CANNOT_SERVE, FunctionClass, FunctionLoad, FunctionShares, LoadReport, ZoneLoad,
 };
-use nearfield_wire::{Capabilities, FunctionName};
 
 use super::fib::Fib;
 use super::next_hop::{Health, Locality, NextHop, NodeLoad};
@@ -48,8 +48,7 @@ pub fn advance_shares(fib: &mut Fib, elapsed: Duration, node_count: usize) -> (Z
     for (_, hop) in (fib.iter_hops_mut()).filter(|(_, hop)| hop.locality == Locality::Direct) {
         let is_healthy = hop.get_health() == Health::Healthy;
         let routes = &hop.announcement.functions;
-        let mut is_serving =
-            !hop.capabilities.contains(Capabilities::LOAD_REPORTS) && !routes.is_empty();
+        let mut is_serving = false;
         for NodeLoad { report, share } in &mut hop.loads {
             let can_serve = is_healthy && report.delay_ms != CANNOT_SERVE;
             is_serving |= can_serve;

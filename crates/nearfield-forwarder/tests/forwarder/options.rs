@@ -464,30 +464,3 @@ fn call_that_a_cancellation_spares_keeps_its_progress_timeout() {
     network.advance_ms(1100);
     network.assert_failure(zone.devices[0], ErrorCode::ProgressTimeout);
 }
-
-mod known_issues {
-    use super::*;
-
-    /// An open bug: see `journal/cancel-of-merged-call-in-upgrade.md`. The node answers as release 0.4.0
-    /// does if the first device's cancel reaches it before the news of the second caller.
-    #[test]
-    #[should_panic(expected = "the other device's call has ended")]
-    fn cancellation_on_a_legacy_node_spares_a_caller_that_it_did_not_know() {
-        let (mut network, zone) = create_zone(1, 0);
-        let peer = Peer::new_node("old", nearfield_wire::Role::Compute, "quay");
-        let node = network.add_peer(peer, &zone.routers);
-        network.send_announcement(node, create_announcement("1", 1));
-        network.advance_ms(10_000);
-        network.send_call(zone.devices[0], &Call::new(1));
-        let job = expect_one(network.take_jobs(&[node]));
-        network.send_call(zone.devices[1], &Call::new(1));
-        let failure = nearfield_wire::Failure::new(ErrorCode::Cancelled, "scripted");
-        network.send_nack(&job, &failure, None);
-        network.assert_failure(zone.devices[0], ErrorCode::Cancelled);
-        assert_ne!(
-            network.take_replies(zone.devices[1]),
-            [Err(ErrorCode::Cancelled)],
-            "the other device's call has ended"
-        );
-    }
-}

@@ -10,9 +10,9 @@ use nearfield_wire::link::{
     ProgressReport, decode_token,
 };
 use nearfield_wire::{
-    Attachments, Capabilities, Content, Data, ErrorCode, FaceId, Failure, FunctionName, Identity,
-    IdentityRef, InterestFlags, InterestOptions, Method, Nack, Outbox, OutgoingInterest, Packet,
-    Peer, Priority, Role, Sha256Digest, Signature, compute_parameters_digest, compute_sha256,
+    Attachments, Content, Data, ErrorCode, FaceId, Failure, FunctionName, Identity, IdentityRef,
+    InterestFlags, InterestOptions, Method, Nack, Outbox, OutgoingInterest, Packet, Peer, Priority,
+    Role, Sha256Digest, Signature, compute_parameters_digest, compute_sha256,
 };
 
 use crate::network::{Network, NodeId};
@@ -161,10 +161,8 @@ pub struct Job {
 
 impl Network {
     pub fn add_zone(&mut self, zone: &str, router_count: usize, compute_count: usize) -> Zone {
-        let create_peer = |role: Role, index| Peer {
-            capabilities: Capabilities::SUPPORTED,
-            ..Peer::new_node(format!("{zone}-{role}-{index}"), role, zone)
-        };
+        let create_peer =
+            |role: Role, index| Peer::new_node(format!("{zone}-{role}-{index}"), role, zone);
         let mut routers = Vec::new();
         for index in 0..router_count {
             routers.push(self.add_peer(create_peer(Role::ZoneRouter, index), &routers));

@@ -1,6 +1,6 @@
 //! Requests that supply references, or that need no content.
 
-use nearfield_wire::{BlobReference, Content, ErrorCode, InterestFlags, Peer, Reference, Role};
+use nearfield_wire::{BlobReference, Content, InterestFlags, Reference};
 
 use crate::peers::*;
 
@@ -80,28 +80,4 @@ fn pending_or_cached_digest_never_answers_a_request_for_content() {
         assert_eq!(network.take_replies(device), [Ok(encode_params(1))]);
     }
     network.assert_tables_empty();
-}
-
-#[test]
-fn node_without_the_capability_gets_neither_references_nor_the_flag() {
-    let (mut network, zone) = create_zone(1, 0);
-    let node = network.add_peer(Peer::new_node("old", Role::Compute, "quay"), &zone.routers);
-    network.send_announcement(node, create_announcement("1", 1));
-    network.advance_ms(10_000);
-    for call in [create_call_with_reference("1"), create_private_call()] {
-        network.send_call(zone.devices[0], &call);
-        assert_eq!(
-            network.take_replies(zone.devices[0]),
-            [Err(ErrorCode::Unavailable)]
-        );
-    }
-    network.send_call(zone.devices[0], &create_call_without_content());
-    let job = expect_one(network.take_jobs(&[node]));
-    assert!(!job.flags.contains(InterestFlags::NO_CONTENT));
-    network.send_result(&job);
-    let expected = BlobReference::from_content(&encode_params(1)).encode();
-    assert_eq!(
-        network.take_replies(zone.devices[0]),
-        [Ok(expected.to_vec())]
-    );
 }

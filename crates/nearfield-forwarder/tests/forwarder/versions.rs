@@ -3,7 +3,7 @@
 use nearfield_wire::link::{
     Announcement, FunctionClass, LinkMessage, RequestState, StatusReply, VERSION_TTL, VersionRoute,
 };
-use nearfield_wire::{Capabilities, ErrorCode, Method, Peer, Role, compute_sha256};
+use nearfield_wire::{ErrorCode, Method, Peer, Role, compute_sha256};
 
 use crate::network::{Network, NodeId, parse_link_message};
 use crate::peers::*;
@@ -175,10 +175,7 @@ fn create_partitioned_zone() -> (Network, Zone) {
 }
 
 fn start_router(network: &mut Network, role: Role, neighbours: &[NodeId]) -> NodeId {
-    let peer = Peer {
-        capabilities: Capabilities::SUPPORTED,
-        ..Peer::new_node(format!("restarted-{role}"), role, "quay")
-    };
+    let peer = Peer::new_node(format!("restarted-{role}"), role, "quay");
     let router = network.add_peer(peer, neighbours);
     network.advance_ms(1);
     router

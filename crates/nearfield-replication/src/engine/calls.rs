@@ -82,14 +82,13 @@ impl<S: Storage> Engine<S> {
             .get_operation(key)
             .map(Operation::get_followers);
         let mut receivers = followers.unwrap_or_default().to_vec();
-        if notice != Notice::Cancelled {
-            let replicas = &self
-                .shared
-                .topology
-                .get_configuration(key.get_shard())
-                .members;
-            receivers.extend(replicas.iter().map(|replica| replica.node));
-        }
+
+        let replicas = &self
+            .shared
+            .topology
+            .get_configuration(key.get_shard())
+            .members;
+        receivers.extend(replicas.iter().map(|replica| replica.node));
         receivers.sort_unstable();
         receivers.dedup();
         for node in receivers {

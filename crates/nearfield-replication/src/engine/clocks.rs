@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use nearfield_membership::{NodeId, NodeState, TimeReport};
-use nearfield_wire::{Capabilities, Time};
+use nearfield_wire::Time;
 
 use super::Engine;
 use crate::limits::{EXPIRY_MARGIN, MIN_CLOCK_STEP};
@@ -34,8 +34,6 @@ pub(super) struct Clocks {
     last_queried: Option<NodeId>,
     has_warned: bool,
     has_second_clock: bool,
-    /// Outcomes expire by this host's clock alone, because the peers run a release up to 0.5.0.
-    expires_by_local_clock: bool,
 }
 
 impl Clocks {
@@ -100,9 +98,6 @@ impl<S: Storage> Engine<S> {
 
     /// Returns the second of the cluster time up to which this node has applied expiries, or 0.
     pub fn get_latest_expiry(&self) -> u64 {
-        if self.clocks.expires_by_local_clock {
-            return 0;
-        }
         self.acceptor.replica.get_latest_expiry()
     }
 
@@ -115,7 +110,7 @@ impl<S: Storage> Engine<S> {
                 provisional_outcomes: self.acceptor.replica.get_provisional_outcomes().cloned(),
                 lag_start_version: self.clocks.lag_start_version.unwrap_or(0),
             },
-            None if self.clocks.expires_by_local_clock => TimeReport::LocalClock,
+
             None => TimeReport::Unknown,
         }
     }
@@ -177,13 +172,12 @@ impl<S: Storage> Engine<S> {
         };
         let mut readings = ClockReadings::new(local_clock.earliest);
         let mut holdover_times = ClockReadings::new(local_clock.earliest);
-        let mut has_old_peer = false;
+
         for node in topology.map.get_nodes() {
             if node.state == NodeState::Member || node.id == topology.local.node {
                 readings.add_node(&node.address, self.clocks.read_clock(now, node.id));
                 holdover_times
                     .add_node(&node.address, self.clocks.read_holdover_time(now, node.id));
-                has_old_peer |= self.supports_clock_messages(node.id) == Some(false);
             }
         }
         let controllers = match &topology.map.get_controllers().addresses {
@@ -208,13 +202,10 @@ impl<S: Storage> Engine<S> {
             .or_else(|| readings.compute_bounds())
             .unwrap_or(local_clock);
         self.clocks.has_second_clock = readings.has_second_clock();
-        // The first upgraded node expires outcomes as its peers still do, by its own clock.
-        let is_confirmed = readings.has_second_clock() || has_old_peer;
-        self.clocks.expires_by_local_clock = has_old_peer && !readings.has_second_clock();
         let stored_time = self.acceptor.replica.get_stored_time();
         let (start, stored_time) = *self.clocks.stored_time.get_or_insert((now, stored_time));
         let min_date = stored_time.saturating_add(now - start);
-        let (provisional_date, own_date) = if !is_confirmed {
+        let (provisional_date, own_date) = if !readings.has_second_clock() {
             bounds.latest = bounds.latest.max(min_date);
             (
                 Some(ProvisionalDate::Unconfirmed(topology.local)),
@@ -255,14 +246,8 @@ impl<S: Storage> Engine<S> {
     }
 
     fn send_clock_message(&mut self, node: NodeId, message: ClockMessage) {
-        if self.supports_clock_messages(node) == Some(true) {
+        if self.shared.links.find_face(node).is_some() {
             self.shared.links.send(node, Message::Clock(message));
         }
-    }
-
-    /// Returns `None` unless `node` is connected.
-    fn supports_clock_messages(&self, node: NodeId) -> Option<bool> {
-        let links = &self.shared.links;
-        Some(!links.lacks_capability(links.find_face(node)?, Capabilities::CLUSTER_TIME))
     }
 }

@@ -54,7 +54,9 @@ impl<S: Storage> Engine<S> {
                 self.remove_exhaustion(key)?;
                 if result == ResetResult::Cleared {
                     for node in self.shared.topology.map.get_nodes() {
-                        (self.shared.links).send_claim_notice(node.id, Message::Reset(key));
+                        if self.shared.links.find_face(node.id).is_some() {
+                            self.shared.links.send(node.id, Message::Reset(key));
+                        }
                     }
                 }
                 Event::Reset { key, result }

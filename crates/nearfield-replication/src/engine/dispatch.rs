@@ -125,7 +125,7 @@ impl<S: Storage> Engine<S> {
             ClaimMessage::Commit(ballot) => replica.commit_result(key, ballot)?,
             ClaimMessage::QueryHolder(ballot) => {
                 if self.departure.is_draining {
-                    (shared.links).send_claim_notice(sender.node, Message::Draining);
+                    shared.links.send(sender.node, Message::Draining);
                 }
                 coordinator.handle_query(shared, sender.node, key, ballot)
             }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use hashbrown::HashMap;
 use nearfield_membership::{ClusterMap, NodeId, NodeState};
-use nearfield_wire::{Capabilities, Channel, FaceId, Outbox, Time, encode_message};
+use nearfield_wire::{Channel, FaceId, Outbox, Time, encode_message};
 use smallvec::SmallVec;
 
 use crate::limits::{MAX_MESH_NODES, MAX_QUEUED_BYTES, MAX_SILENT_INTERVALS};
@@ -49,8 +49,6 @@ pub(super) struct Links {
     /// Indexed by node.
     links: Vec<Link>,
     face_nodes: HashMap<FaceId, NodeId>,
-    /// Of every open face, whatever its peer's role.
-    pub capabilities: HashMap<FaceId, Capabilities>,
     /// The faces whose peer names are not in the map yet.
     unresolved_faces: BTreeMap<FaceId, String>,
     dials: Dials,
@@ -71,7 +69,7 @@ impl Links {
             local,
             links: Vec::new(),
             face_nodes: HashMap::new(),
-            capabilities: HashMap::new(),
+
             unresolved_faces: BTreeMap::new(),
             dials: Dials::default(),
             outgoing: Vec::new(),
@@ -94,15 +92,6 @@ impl Links {
         }
     }
 
-    /// Queues `message` if `node` has a face with [`Capabilities::CLAIM_NOTICES`].
-    pub fn send_claim_notice(&mut self, node: NodeId, message: Message) {
-        if (self.find_face(node))
-            .is_some_and(|face| !self.lacks_capability(face, Capabilities::CLAIM_NOTICES))
-        {
-            self.send(node, message);
-        }
-    }
-
     pub fn pop_loopback(&mut self) -> Option<Message> {
         self.loopback.pop_front()
     }
@@ -121,10 +110,6 @@ impl Links {
 
     pub fn find_node(&self, face: FaceId) -> Option<NodeId> {
         self.face_nodes.get(&face).copied()
-    }
-
-    pub fn lacks_capability(&self, face: FaceId, capability: Capabilities) -> bool {
-        (self.capabilities.get(&face)).is_some_and(|announced| !announced.contains(capability))
     }
 
     /// Returns whether `node` is connected and not suspected.
@@ -256,7 +241,7 @@ impl Links {
             }
         }
         let mut sent_count = 0;
-        for (node, mut message) in self.outgoing.drain(..) {
+        for (node, message) in self.outgoing.drain(..) {
             let link = get_or_insert_link(&mut self.links, node);
             let Some(&face) = link.faces.last() else {
                 self.dials.dial_node(&topology.map, node, out);
@@ -267,11 +252,6 @@ impl Links {
             }
             if out.get_queued_bytes(face) > MAX_QUEUED_BYTES {
                 continue;
-            }
-            if !(self.capabilities.get(&face))
-                .is_some_and(|announced| announced.contains(Capabilities::CLUSTER_TIME))
-            {
-                message.strip_outcome_extensions();
             }
             let write = |buffer: &mut Vec<u8>| {
                 encode_message(

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use nearfield_membership::{ClusterMap, NodeId};
-use nearfield_wire::{Capabilities, FaceId, Outbox, Peer, Role, Time};
+use nearfield_wire::{FaceId, Outbox, Peer, Role, Time};
 
 use super::Engine;
 use crate::Storage;
@@ -26,9 +26,8 @@ impl<S: Storage> Engine<S> {
         }
     }
 
-    /// Reports an open face. Of a peer other than a compute node, only the capabilities are kept.
+    /// Reports an open face. A peer other than a compute node is ignored.
     pub fn handle_open(&mut self, now: Time, face: FaceId, peer: &Peer) {
-        (self.shared.links.capabilities).insert(face, peer.capabilities);
         if peer.role == Role::Compute {
             self.shared.links.add_face(face, &peer.name);
             self.process_input(now, Self::resolve_faces);
@@ -40,13 +39,7 @@ impl<S: Storage> Engine<S> {
         (self.shared.links).connect_node(&self.shared.topology.map, node, out);
     }
 
-    /// Returns whether `face` is open, and its peer has not announced `capability`.
-    pub fn lacks_capability(&self, face: FaceId, capability: Capabilities) -> bool {
-        self.shared.links.lacks_capability(face, capability)
-    }
-
     pub fn handle_close(&mut self, face: FaceId) {
-        self.shared.links.capabilities.remove(&face);
         let closed_node = self.shared.links.find_node(face);
         if let Some(node) = self.shared.links.remove_face(self.shared.now, face) {
             self.process_input(self.shared.now, |engine| engine.retransmit_to_node(node));

@@ -90,8 +90,6 @@ pub struct Node {
     pub clock_offset_seconds: i64,
     /// The node whose host this one shares from its next start.
     pub shared_host_index: Option<usize>,
-    /// The peers with which this node shares no capabilities, as if one of the two ran an early release.
-    pub old_peers: Vec<usize>,
 }
 
 impl Node {

@@ -440,20 +440,6 @@ mod known_issues {
         expect_expiry_after(&mut cluster, RETENTION_SECONDS);
     }
 
-    /// Node 2 does not report its clock, so no time mark is added.
-    #[test]
-    #[should_panic(expected = "the result has outlived its retention")]
-    fn unconfirmed_result_expires_while_the_other_host_runs_an_earlier_release() {
-        let mut cluster = save_on_only_host(0);
-        (0..2).for_each(|node| cluster.nodes[node].old_peers = vec![2]);
-        cluster.nodes.push(Node {
-            old_peers: vec![0, 1],
-            ..Node::default()
-        });
-        cluster.start_node(2);
-        expect_expiry_after(&mut cluster, RETENTION_SECONDS);
-    }
-
     #[test]
     #[should_panic(expected = "the result has outlived its retention")]
     fn retention_counts_from_the_save_once_a_fast_only_clock_is_corrected() {

@@ -194,23 +194,6 @@ fn transient_error_answers_every_node_for_its_duration_and_uses_no_attempt() {
 }
 
 #[test]
-fn cancellation_ends_the_attached_operations_and_no_later_one() {
-    let mut cluster = Cluster::start(3);
-    cluster.start_execution(0, 0, 60);
-    cluster.start_call(Call::Claim, 1, 0);
-    cluster.run_for_millis(20);
-    release_claim(&mut cluster, 0, Notice::Cancelled);
-    assert_eq!(
-        cluster.finish_call(1, 0),
-        Event::Released {
-            key: compute_key(0),
-            notice: Notice::Cancelled
-        }
-    );
-    cluster.expect_outcome(Call::Claim, 2, 0);
-}
-
-#[test]
 pub fn saved_result_ends_a_transient_error_that_one_replica_still_repeats() {
     let mut cluster = Cluster::start(4);
     let (executor, replicas) = (cluster.find_non_replica(0), cluster.get_replicas(0));

@@ -11,10 +11,8 @@ mod node;
 use std::io;
 use std::time::Duration;
 
-use nearfield_wire::limits::{DEVICE_WIRE_VERSION, WIRE_VERSION};
-use nearfield_wire::{
-    Capabilities, Channel, Packet, Role, Sha256Digest, decode_message, encode_message, tlv,
-};
+use nearfield_wire::limits::{DEVICE_WIRE_VERSION, RELEASE, WIRE_VERSION};
+use nearfield_wire::{Channel, Packet, Role, Sha256Digest, decode_message, encode_message, tlv};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 
@@ -32,17 +30,21 @@ use crate::Stream;
 /// The time that a peer has for TLS and its Hello.
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_HELLO_BYTES: usize = 16 << 10;
+/// The variant index of [`Hello::Node`].
+const NODE_HELLO_INDEX: u8 = 0;
 
 /// A message on the Hello channel. On the wire it follows the sender's wire version.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Hello {
-    /// After the handshake it is a keepalive, which the receiver ignores.
+    /// After the handshake it is a keepalive, which the receiver ignores. `name` and `release` stay
+    /// first in every later wire version, so that a refusal can name them. New fields go last.
     Node {
         name: String,
+        release: String,
         role: Role,
         zone: String,
         revocations_digest: Sha256Digest,
-        capabilities: Capabilities,
+        protocol_version: u32,
     },
     Device {
         token: String,
@@ -54,7 +56,6 @@ pub(crate) enum Hello {
     /// A signed revocation, which nodes send at any time after the handshake.
     Revocation(String),
     /// Follows the sender's revocations on a new link, and again when the sender becomes synchronized.
-    /// Requires [`Capabilities::REVOCATION_SYNC`].
     RevocationsEnd {
         is_synchronized: bool,
     },
@@ -79,6 +80,7 @@ impl Hello {
             return Err(io::Error::other("the peer's first frame is not a Hello"));
         };
         let version = decode_message::<u32>(payload).map_err(io::Error::other)?;
+        check_node_release(payload)?;
         match decode_message::<(u32, Self)>(payload) {
             Ok((_, hello)) if version == hello.get_wire_version() => Ok(hello),
             _ => Err(io::Error::other(format!(
@@ -99,6 +101,27 @@ impl Hello {
     async fn read(stream: &mut impl Stream) -> io::Result<Self> {
         Self::parse(&read_frame(stream, MAX_HELLO_BYTES).await?)
     }
+}
+
+/// Fails with [`io::ErrorKind::Unsupported`] if `payload` is a [`Hello::Node`] of another wire version.
+fn check_node_release(payload: &[u8]) -> io::Result<()> {
+    let Ok((version, NODE_HELLO_INDEX, name)) = decode_message::<(u32, u8, &str)>(payload) else {
+        return Ok(());
+    };
+    let release = match version {
+        WIRE_VERSION => return Ok(()),
+        // These wire versions name no release.
+        1 => "0.3.0",
+        2 => "0.4.0 to 0.6.0",
+        _ => (decode_message::<(u32, u8, &str, &str)>(payload).map_err(io::Error::other)?).3,
+    };
+    let message = format!(
+        "node {name:?} runs release {} (wire version {version}), and this node runs release {RELEASE} \
+         (wire version {WIRE_VERSION}); they cannot form one cluster, so restart every node with the \
+         newer release",
+        release.escape_debug()
+    );
+    Err(io::Error::new(io::ErrorKind::Unsupported, message))
 }
 
 /// Reads one TLV of at most `max_length` bytes, and no byte beyond it.
@@ -134,14 +157,29 @@ mod tests {
     }
 
     #[test]
-    fn a_later_release_may_add_capabilities_and_fields() {
-        let node = (0u8, "edge-0", Role::Edge, "quay", [0u8; 32]);
-        let Ok(Hello::Node { capabilities, .. }) =
-            parse_hello(&(WIRE_VERSION, node, u64::MAX, "new"))
-        else {
-            panic!("the Hello was refused");
-        };
-        assert_eq!(capabilities.negotiate(), Capabilities::SUPPORTED);
+    fn a_later_release_may_raise_the_protocol_version_and_add_fields() {
+        let node = (0u8, "edge-0", "9.0.0", Role::Edge, "quay", [0u8; 32]);
+        let hello = parse_hello(&(WIRE_VERSION, node, 7u32, "new"));
+        assert!(matches!(
+            hello,
+            Ok(Hello::Node {
+                protocol_version: 7,
+                ..
+            })
+        ));
+    }
+
+    #[test]
+    fn refusal_of_another_wire_version_names_both_releases() {
+        let earlier = parse_hello(&(2u32, 0u8, "edge-0", Role::Edge, "quay", [0u8; 32], 1u64));
+        let later = parse_hello(&(WIRE_VERSION + 1, 0u8, "edge-0", "9.0.0"));
+        for (hello, release) in [(earlier, "0.6.0"), (later, "9.0.0")] {
+            let error = hello.err().unwrap();
+            assert_eq!(error.kind(), io::ErrorKind::Unsupported);
+            for expected in ["edge-0", release, RELEASE] {
+                assert!(error.to_string().contains(expected), "{error}");
+            }
+        }
     }
 
     #[test]

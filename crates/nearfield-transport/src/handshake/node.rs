@@ -4,7 +4,8 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use nearfield_wire::{Capabilities, Peer, Sha256Digest};
+use nearfield_wire::limits::{PROTOCOL_VERSION, RELEASE};
+use nearfield_wire::{Peer, Sha256Digest};
 use tokio::time::sleep;
 
 use super::Hello;
@@ -139,10 +140,11 @@ pub(crate) fn create_node_hello(context: &LocalNode) -> Hello {
         .unwrap_or_default();
     Hello::Node {
         name,
+        release: RELEASE.into(),
         role,
         zone,
         revocations_digest,
-        capabilities: Capabilities::SUPPORTED,
+        protocol_version: PROTOCOL_VERSION,
     }
 }
 
@@ -157,10 +159,11 @@ async fn exchange_hellos(
             role,
             zone,
             revocations_digest,
-            capabilities,
+            protocol_version,
+            ..
         } => {
             let peer = Peer {
-                capabilities: capabilities.negotiate(),
+                protocol_version,
                 ..Peer::new_node(name, role, zone)
             };
             Ok((peer, revocations_digest))

@@ -29,8 +29,7 @@ pub(super) struct FaceInput {
     is_node: bool,
     /// Set if the peer is a device.
     caller: Option<u64>,
-    /// The endpoint has received a frame, which follows the peer's preamble.
-    pub has_endpoint_frame: bool,
+
     framer: Framer,
     slow_frames: SlowFrameDetector,
     pub last_arrival: Option<LastArrival>,
@@ -66,7 +65,7 @@ impl<E: Endpoint> Core<E> {
             is_node,
             caller: matches!(peer.role, Role::Device | Role::Admin)
                 .then(|| compute_caller_id(&peer.name)),
-            has_endpoint_frame: false,
+
             framer: Framer::new(is_node),
             slow_frames: SlowFrameDetector::default(),
             last_arrival,
@@ -90,7 +89,7 @@ impl<E: Endpoint> Core<E> {
             face,
             is_node,
             caller,
-            ref mut has_endpoint_frame,
+
             ref mut framer,
             ref mut slow_frames,
             ref last_arrival,
@@ -130,11 +129,9 @@ impl<E: Endpoint> Core<E> {
                     handle_hello(&frame, links)
                 }
                 FramerEvent::Frame(Cow::Borrowed(frame)) => {
-                    *has_endpoint_frame = true;
                     endpoint.handle_frame(now, face, frame, links)
                 }
                 FramerEvent::Frame(Cow::Owned(frame)) => {
-                    *has_endpoint_frame = true;
                     endpoint.handle_owned_frame(now, face, frame, links)
                 }
                 FramerEvent::Refused { .. } if is_node => links.close(face),

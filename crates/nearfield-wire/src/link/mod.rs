@@ -52,21 +52,18 @@ pub enum LinkMessage<'a> {
     /// serve requests. The device then prefers another edge router.
     NotReady,
     /// From a compute node to its zone routers, when a face opens and after a large change. It
-    /// replaces the sender's previous report. Requires
-    /// [`Capabilities::LOAD_REPORTS`](crate::Capabilities::LOAD_REPORTS).
+    /// replaces the sender's previous report.
     Load(LoadReport),
     /// From a zone router to the other routers, when a face opens and after a change. It replaces the
-    /// sender's previous one. Requires the same capability.
+    /// sender's previous one.
     ZoneLoad(ZoneLoad),
-    /// Asks downstream whether a device still waits for the Interest with this PIT token. Requires
-    /// [`Capabilities::REPLICA_QUERIES`](crate::Capabilities::REPLICA_QUERIES), or of a device
-    /// [`InterestFlags::CONFIRMS_CALL`].
+    /// Asks downstream whether a device still waits for the Interest with this PIT token. A device is
+    /// asked only if it has set [`InterestFlags::CONFIRMS_CALL`].
     CheckWaiter(u64),
     /// Answers that it does. Otherwise there is no answer.
     ConfirmWaiter(u64),
     /// The same answer for a call. It travels as a [`LinkMessage::ConfirmWaiter`] followed by the
-    /// call, which release 0.5.0 ignores. Between nodes it requires
-    /// [`Capabilities::CALL_CUTOFFS`](crate::Capabilities::CALL_CUTOFFS).
+    /// call, which is an optional part of the device protocol.
     ConfirmCall(u64, #[serde(borrow)] PendingCall<'a>),
     /// Between a device and its edge router, on a slow link: the sender is still receiving the other's
     /// bytes, so the other's requests may be queued behind them.
@@ -80,11 +77,6 @@ impl<'a> LinkMessage<'a> {
         let (mut message, trailer) = postcard::take_from_bytes(payload).map_err(invalid)?;
         if let Self::Announcement(announcement) = &mut message {
             announcement.decode_trailer(trailer).map_err(invalid)?;
-        }
-        if let Self::Status(status) = &mut message
-            && !trailer.is_empty()
-        {
-            status.version = crate::decode_message(trailer)?;
         }
         if let Self::ConfirmWaiter(token) = message
             && !trailer.is_empty()
@@ -100,9 +92,6 @@ impl<'a> LinkMessage<'a> {
             && let Some(trailer) = announcement.create_trailer()
         {
             return crate::encode_message(buffer, Channel::Link, &(self, trailer));
-        }
-        if let Self::Status(status) = self {
-            return crate::encode_message(buffer, Channel::Link, &(self, status.version));
         }
         if let Self::ConfirmCall(token, call) = self {
             let message = (Self::ConfirmWaiter(*token), call);
@@ -171,9 +160,7 @@ pub struct StatusReply<'a> {
     pub state: RequestState,
     /// The completed fraction, from 0 to 1, if the function reports one.
     pub fraction: Option<f32>,
-    /// The version of the work, or empty from release 0.4.0. It follows the message's other fields,
-    /// where that release ignores it.
-    #[serde(skip)]
+    /// The version of the work.
     pub version: &'a str,
 }
 

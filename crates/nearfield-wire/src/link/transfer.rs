@@ -31,7 +31,7 @@ pub enum TransferMessage<'a> {
         transfer: u64,
     },
     /// To the fetcher: the next segment is delayed by other bytes that the device's link is carrying.
-    /// Requires [`Capabilities::QUEUED_TRANSFERS`](crate::Capabilities::QUEUED_TRANSFERS).
+    /// It is sent only to nodes.
     Queued {
         /// The transfer that has not stalled.
         transfer: u64,

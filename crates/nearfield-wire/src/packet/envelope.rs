@@ -27,8 +27,7 @@ bitflags::bitflags! {
         const ABANDONED = 1 << 7;
         /// The caller may cancel running work and other callers' work. Only an edge router sets it.
         const MAY_CANCEL_RUNNING = 1 << 8;
-        /// A node had admitted the request before its drain, so a full queue does not refuse it. This
-        /// requires `Capabilities::READMISSION`, as edge routers of release 0.4.0 also set the bit.
+        /// A node had admitted the request before its drain, so a full queue does not refuse it.
         const ADMITTED = 1 << 9;
         /// To a zone router: the edge router suspects the identity's replica in the zone.
         const SUSPECTED = 1 << 10;

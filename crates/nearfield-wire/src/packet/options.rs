@@ -20,7 +20,6 @@ pub enum Method {
     /// Asks to end the work.
     Cancel,
     /// Like a detached call, but is answered once two replicas hold the request and its inputs.
-    /// Requires [`Capabilities::SUBMISSIONS`](crate::Capabilities::SUBMISSIONS).
     Submit,
 }
 

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail};
 use nearfield_testkit::local::LocalNode;
 use nearfield_testkit::local::harness::{HttpReply, LocalCluster, wait_until};
 use nearfield_transport::security::{Access, CredentialsDirectory, create_client_config};
-use nearfield_wire::limits::{DEVICE_WIRE_VERSION, WIRE_VERSION};
+use nearfield_wire::limits::{DEVICE_WIRE_VERSION, PROTOCOL_VERSION, RELEASE, WIRE_VERSION};
 use nearfield_wire::{Channel, ErrorCode, Failure, Packet, Role, decode_message, encode_message};
 use serde::{Deserialize, Serialize};
 use tokio_rustls::rustls::{ClientConfig, ClientConnection, StreamOwned};
@@ -27,10 +27,11 @@ pub type TlsStream = StreamOwned<ClientConnection, TcpStream>;
 pub enum Hello {
     Node {
         name: String,
+        release: String,
         role: Role,
         zone: String,
         revocations_digest: [u8; 32],
-        capabilities: u64,
+        protocol_version: u32,
     },
     Device {
         token: String,
@@ -149,10 +150,11 @@ pub fn connect_as_node(
     let mut stream = connect_tls(&target.ndn_address, tls)?;
     let hello = Hello::Node {
         name: name.into(),
+        release: RELEASE.into(),
         role,
         zone: target.zone.clone(),
         revocations_digest: [0; 32],
-        capabilities: 0,
+        protocol_version: PROTOCOL_VERSION,
     };
     exchange_hellos(&mut stream, hello)?;
     Ok(stream)

@@ -247,7 +247,9 @@ impl Coordinator {
         if ballot.owner == shared.topology.local {
             let entry = self.operations.get_mut(&key);
             if entry.as_ref().is_some_and(|entry| entry.has_remote_callee) {
-                (shared.links).send_claim_notice(sender, Message::RemoteCallee(key, ballot));
+                shared
+                    .links
+                    .send(sender, Message::RemoteCallee(key, ballot));
             }
             let status = entry.map_or(HolderStatus::Left, |entry| {
                 entry.operation.handle_query(sender, ballot)

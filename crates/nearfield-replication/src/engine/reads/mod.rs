@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use nearfield_membership::{ClusterMap, NodeId, QUORUM, REPLICA_COUNT};
 use nearfield_wire::link::{Segment, TransferMessage};
 use nearfield_wire::transfer::{FetchError, FetchEvent, Fetcher, WINDOW_BYTES, WorkSpawner};
-use nearfield_wire::{Capabilities, Key, Time};
+use nearfield_wire::{Key, Time};
 
 pub(super) use self::holder::prefetch_range;
 use super::Engine;
@@ -207,15 +207,11 @@ impl Reads {
         let Shared {
             topology, links, ..
         } = shared;
-        let is_legacy = |node| {
-            (links.find_face(node))
-                .is_some_and(|face| links.lacks_capability(face, Capabilities::REFERENCES))
-        };
         let members = topology.get_configuration(key.get_shard()).members.iter();
         let mut nodes: Vec<_> = members
             .filter(|member| !topology.is_dead(**member))
             .map(|member| member.node)
-            .filter(|node| !links.is_disconnected(*node) && !is_legacy(*node))
+            .filter(|node| !links.is_disconnected(*node))
             .collect();
         let local = topology.local.node;
         let get_zone = |node| topology.map.get_node(node).map(|node| &node.zone);

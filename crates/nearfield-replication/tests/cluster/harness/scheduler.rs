@@ -6,7 +6,7 @@ use std::time::Duration;
 use nearfield_membership::{AgentAction, ControlMessage, ControllerAction, ExitReason};
 use nearfield_replication::{Engine, Event};
 use nearfield_wire::harness::{Delivery, Input, VirtualClock};
-use nearfield_wire::{Capabilities, MemoryOutbox, Packet, Peer, Role, Time};
+use nearfield_wire::{MemoryOutbox, Packet, Peer, Role, Time};
 use rand::Rng;
 
 use super::Cluster;
@@ -179,13 +179,7 @@ impl Cluster {
                 Input::Open => engine.handle_open(
                     now,
                     face,
-                    &Peer {
-                        capabilities: match node.old_peers.contains(&sender) {
-                            true => Capabilities::default(),
-                            false => Capabilities::SUPPORTED,
-                        },
-                        ..Peer::new_node(sender.to_string(), Role::Compute, "")
-                    },
+                    &Peer::new_node(sender.to_string(), Role::Compute, ""),
                 ),
                 Input::Close => engine.handle_close(face),
                 Input::Frame(frame) => match Packet::parse(&frame) {

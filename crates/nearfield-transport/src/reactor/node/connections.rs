@@ -1,13 +1,14 @@
 //! Accepts and dials a reactor's connections, and spreads revocations over those between nodes.
 
+use std::cell::Cell;
 use std::io;
 use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::Duration;
 
 use nearfield_wire::config::Listener;
-use nearfield_wire::{Capabilities, Endpoint, FaceId, Outbox, Peer, Role};
-use tokio::time::{sleep, timeout};
+use nearfield_wire::{Endpoint, FaceId, Outbox, Peer, Role};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Links, Reactor};
 use crate::authenticator::Authenticator;
@@ -20,6 +21,9 @@ use crate::{
 /// A dialed link sends a keepalive after one to two of these periods without output, which is before
 /// the kernel at the other end probes. See [`NODE_TCP_SETTINGS`](crate::socket::NODE_TCP_SETTINGS).
 const KEEPALIVE_PERIOD: Duration = Duration::from_secs(1);
+
+/// Each refused node dials again several times a second.
+const REFUSAL_WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Returns the credentials for the name given to [`Outbox::connect`].
 type CredentialsLookup = Box<dyn Fn(&str) -> Option<DeviceCredentials>>;
@@ -40,12 +44,14 @@ impl<E: Endpoint + 'static> Reactor<E> {
         let reactor = Self::new(endpoint, Dialer::Node(context.clone()));
         let (acceptor, context) = (reactor.clone(), context.clone());
         spawn_task(async move {
+            let next_warning = Rc::new(Cell::new(Instant::now()));
             loop {
                 let (stream, address) = listener.accept_stream().await;
                 let (reactor, context) = (acceptor.clone(), context.clone());
+                let next_warning = next_warning.clone();
                 spawn_task(async move {
                     if let Err(error) = reactor.serve_accepted(&context, stream, address).await {
-                        tracing::debug!(%address, %error, "handshake failed");
+                        log_failed_handshake(address, &error, &next_warning);
                     }
                 });
             }
@@ -131,11 +137,9 @@ impl<E: Endpoint + 'static> Reactor<E> {
         if is_dialer {
             self.with(|_, _, links| links.enable_keepalives(face.input.face));
         }
-        let _sync_task = (self.0.authenticator.clone())
-            .filter(|_| (connection.peer.capabilities).contains(Capabilities::REVOCATION_SYNC))
-            .map(|authenticator| {
-                spawn_scoped_task(self.clone().announce_sync(authenticator, face.input.face))
-            });
+        let _sync_task = (self.0.authenticator.clone()).map(|authenticator| {
+            spawn_scoped_task(self.clone().announce_sync(authenticator, face.input.face))
+        });
         tokio::select! {
             biased;
             error = revocation => tracing::warn!(%error, "closed a link"),
@@ -205,6 +209,16 @@ impl<E: Endpoint + 'static> Reactor<E> {
                 tracing::error!(%error, "cannot save revocations");
             }
         }
+    }
+}
+
+/// Warns only of a node of another release, and not before `next_warning`.
+fn log_failed_handshake(address: SocketAddr, error: &io::Error, next_warning: &Cell<Instant>) {
+    if error.kind() == io::ErrorKind::Unsupported && Instant::now() >= next_warning.get() {
+        next_warning.set(Instant::now() + REFUSAL_WARNING_INTERVAL);
+        tracing::warn!(%address, %error, "refused a connection");
+    } else {
+        tracing::debug!(%address, %error, "handshake failed");
     }
 }
 

@@ -11,7 +11,7 @@ use std::future::poll_fn;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
-use nearfield_wire::{Capabilities, Endpoint, Peer, Time};
+use nearfield_wire::{Endpoint, Peer, Time};
 use tokio::task::coop::unconstrained;
 use tokio::task::yield_now;
 
@@ -160,15 +160,7 @@ impl<E: Endpoint + 'static> FaceReader<E> {
                 connections::handle_hello(authenticator, peer, frame, links);
             }
         };
-        let poll = (self.reactor.begin_event()).poll_input(context, &mut self.input, handle_hello);
-        // A release without `RevocationsEnd` cannot say whether its own list is complete.
-        if let Some((authenticator, peer)) = node_link
-            && self.input.has_endpoint_frame
-            && !peer.capabilities.contains(Capabilities::REVOCATION_SYNC)
-        {
-            authenticator.sync.record_list(peer, true);
-        }
-        poll
+        (self.reactor.begin_event()).poll_input(context, &mut self.input, handle_hello)
     }
 }
 

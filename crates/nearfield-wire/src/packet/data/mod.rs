@@ -70,8 +70,7 @@ pub enum Content<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Data<'a> {
     pub token: &'a [u8],
-    /// A compute node's [`delay_ms`](crate::link::FunctionLoad::delay_ms) for the function, on a link
-    /// with [`LOAD_REPORTS`](crate::Capabilities::LOAD_REPORTS). Meaningless on other links.
+    /// A compute node's [`delay_ms`](crate::link::FunctionLoad::delay_ms) for the function.
     pub load: Option<u32>,
     pub trace: Option<Trace<'a>>,
     /// The name components of the Interest that this answers.
