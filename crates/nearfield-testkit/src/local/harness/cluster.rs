@@ -24,7 +24,10 @@ use crate::local::{AddedRole, FaultAction, Inventory, LocalNode, process};
 
 /// Setting this environment variable keeps each cluster's directory, with its logs.
 const KEEP_VARIABLE: &str = "NEARFIELD_KEEP_DATA";
-/// Clusters that share fewer cores miss their own 3 s progress timeout.
+/// Set by nextest, which reserves each test's cores by the rules in `.config/nextest.toml`.
+const NEXTEST_VARIABLE: &str = "NEXTEST";
+/// What the timing tests need to meet the 3 s progress timeout. Other test runners cannot tell
+/// those tests from the rest, so every cluster reserves as much.
 const CORES_PER_CLUSTER: usize = 4;
 
 /// A cluster of real processes in a temporary directory.
@@ -34,28 +37,31 @@ pub struct LocalCluster {
     binary: PathBuf,
     up: Option<UpProcess>,
     directory: TempDir,
-    permit: Arc<UnixDatagram>,
+    permit: Option<Arc<UnixDatagram>>,
 }
 
 impl LocalCluster {
     /// Runs `binary up` with the options `arguments`, and returns once the cluster is ready.
     ///
-    /// It first waits until few enough clusters of this `binary` run on the machine. A test that
-    /// needs two at once starts the second with [`start_beside`](Self::start_beside).
+    /// Except under nextest, it first waits until few enough clusters of this `binary` run on the
+    /// machine. A test that needs two at once starts the second with
+    /// [`start_beside`](Self::start_beside).
     pub fn start(binary: impl AsRef<Path>, arguments: &[&str]) -> Result<Self> {
         let binary = binary.as_ref();
-        Self::start_with_permit(binary, arguments, Arc::new(acquire_permit(binary)))
+        let needs_permit = std::env::var_os(NEXTEST_VARIABLE).is_none();
+        let permit = needs_permit.then(|| Arc::new(acquire_permit(binary)));
+        Self::start_with_permit(binary, arguments, permit)
     }
 
     /// Starts another, independent cluster without waiting for this one to end.
     pub fn start_beside(&self, arguments: &[&str]) -> Result<Self> {
-        Self::start_with_permit(&self.binary, arguments, Arc::clone(&self.permit))
+        Self::start_with_permit(&self.binary, arguments, self.permit.clone())
     }
 
     fn start_with_permit(
         binary: &Path,
         arguments: &[&str],
-        permit: Arc<UnixDatagram>,
+        permit: Option<Arc<UnixDatagram>>,
     ) -> Result<Self> {
         let mut directory = TempDir::with_prefix("nearfield-")?;
         if std::env::var_os(KEEP_VARIABLE).is_some() {
@@ -251,7 +257,7 @@ fn send_signal(pid: u32, signal: Signal) -> Result<()> {
     kill_process(pid, signal).with_context(|| format!("cannot signal process {pid}"))
 }
 
-/// The limit holds across processes, because some test runners start one process per test.
+/// The limit holds across all processes that run the same `binary` path.
 fn acquire_permit(binary: &Path) -> UnixDatagram {
     let scope = hex::encode(&compute_sha256(binary.as_os_str().as_encoded_bytes())[..8]);
     let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
