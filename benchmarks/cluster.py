@@ -54,7 +54,7 @@ class Cluster:
 
 
 def add_cluster_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("--binary", default="target/release/nearfield")
+    parser.add_argument("--binary", default="target/production/nearfield")
     parser.add_argument("--data-parent", default="/dev/shm", help="parent of the data directory")
 
 

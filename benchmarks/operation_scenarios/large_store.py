@@ -31,7 +31,7 @@ Report = dict[str, Any]
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("steps", nargs="+", choices=["read", *OPERATIONS])
-    parser.add_argument("--binary", default="target/release/nearfield")
+    parser.add_argument("--binary", default="target/production/nearfield")
     parser.add_argument("--data-dir", type=Path, default=Path("nearfield-data"))
     parser.add_argument("--rate", default="600", help="new results per second")
     parser.add_argument("--stored-seed", default="1", help="a seed that has filled the stores")
