@@ -1,6 +1,7 @@
 """Checks a Nearfield cluster against its documented promises; see docs/internals/audit.md."""
 
 import asyncio
+import signal
 import sys
 from argparse import ArgumentParser, Namespace
 from dataclasses import fields
@@ -13,6 +14,7 @@ from audit.history import load_history
 from audit.links import NdnPorts, record_links
 from audit.load import LoadOptions, run_load, send_bulk_plans, send_crash_requests
 from audit.local import FAULTS, LocalAudit, Schedule
+from audit.node_crashes import serve_crash_requests
 from audit.operations import OPERATIONS
 from audit.probes import run_probes
 from audit.records import Phase, Recorder
@@ -76,6 +78,7 @@ def build_parser() -> ArgumentParser:
     links.add_argument("--edges", nargs="+", default=(), help="HTTP addresses on this machine")
     links.add_argument("--seconds", type=float, default=60, help="duration of the recording")
     add_command("bulk-plans", "Send six plans of 4 s with 5 MB results", history, target)
+    add_command("serve-crashes", "Kill local nodes at their workers' request", history)
     add_command("crash", "Send two requests that kill their executors", history, target)
     add_command("replay", "Repeat every recorded request", history, target, processes)
     operator = (history, target, binary, config)
@@ -137,6 +140,9 @@ def run_command(arguments: Namespace) -> bool:
             record_links(directory, ports, arguments.edges, arguments.seconds)
         case "bulk-plans":
             asyncio.run(send_bulk_plans(read_target(arguments), directory))
+        case "serve-crashes":
+            with serve_crash_requests(directory):
+                signal.pause()
         case "crash":
             asyncio.run(send_crash_requests(read_target(arguments), directory))
         case "replay":

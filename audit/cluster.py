@@ -18,6 +18,7 @@ from audit.clock import Clock
 from audit.functions import NICENESS, Declaration, format_functions_file
 from audit.host import NodeClocks
 from audit.load import STOP_FILE, LoadOptions, run_load
+from audit.node_crashes import serve_crash_requests
 from audit.process import Process
 from audit.records import Phase, Recorder
 from audit.scenarios import run_scenario
@@ -55,9 +56,12 @@ class LocalCluster:
         command += ["--functions", str(self._functions_file)]
         command += [f"--set={setting}" for setting in settings]
         environment = os.environ | (self.clocks.build_library() if has_node_clocks else {})
-        with subprocess.Popen(
-            command, stdout=subprocess.PIPE, text=True, env=environment
-        ) as process:
+        with (
+            serve_crash_requests(self.history_directory),
+            subprocess.Popen(
+                command, stdout=subprocess.PIPE, text=True, env=environment
+            ) as process,
+        ):
             try:
                 if not any("is ready" in line for line in process.stdout or []):
                     raise RuntimeError(f"`nearfield up` exited with status {process.wait()}")

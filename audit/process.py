@@ -43,6 +43,10 @@ class Process:
         return not (has_pending_sigkill(status_text) or self.has_exited())
 
 
+def find_parent(pid: int) -> int:
+    return int(read_process_status(pid)[1])
+
+
 def find_executor() -> Process:
     """Returns the compute node of the calling function, which is the parent of its reaper."""
-    return Process(int(read_process_status(os.getppid())[1]))
+    return Process(find_parent(os.getppid()))

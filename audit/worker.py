@@ -18,6 +18,7 @@ from typing import Any, BinaryIO
 from audit.canonical import compute_digest
 from audit.clock import Clock
 from audit.functions import IMAGE_FUNCTION, OUTAGE_FILE, PARENT_FUNCTION, SHORT_FUNCTION
+from audit.node_crashes import request_node_crash
 from audit.process import Process, find_executor
 from audit.program import call_function
 from audit.records import (
@@ -59,9 +60,10 @@ class Worker:
         self._function = function
         self._version = version
         self._model_file = model_file
-        self._clock = Clock(Path(history_directory))
-        self._recorder = Recorder(Path(history_directory))
-        self._outage_file = Path(history_directory) / OUTAGE_FILE
+        self._history_directory = Path(history_directory)
+        self._clock = Clock(self._history_directory)
+        self._recorder = Recorder(self._history_directory)
+        self._outage_file = self._history_directory / OUTAGE_FILE
         self._name = Process(os.getpid()).name
         self._executor = find_executor()
         self._socket = socket.socket(fileno=0)
@@ -70,7 +72,7 @@ class Worker:
             # The other workers start faster without asyncio and TLS.
             from audit.parent import Parent
 
-            self._parent = Parent(Path(history_directory))
+            self._parent = Parent(self._history_directory)
 
     def serve_requests(self) -> None:
         threading.Thread(target=self._record_heartbeats, daemon=True).start()
@@ -126,7 +128,7 @@ class Worker:
             self._send_message({"type": "progress", "fraction": 1})
             time.sleep(stall)
         if params.get("crash"):
-            os.kill(self._executor.pid, signal.SIGKILL)
+            request_node_crash(self._history_directory)
             signal.pause()
         if params.get("crash_worker"):
             append_record(WorkerFault(self._name, self._function, get_time()))

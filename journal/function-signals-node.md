@@ -22,3 +22,9 @@ the audit first needs a process outside the sandbox that sends the signal.
 **Reviewed again, and not changed.** The local audit, the upgrade audit and the audit for separate machines all crash a node from
 `audit/worker.py`. The last must stay as it is and could not be run, and the fix would silently turn its node crashes into worker crashes.
 The worker of the external fault cases sends the same signal for its `crash_node` parameter, although no present case sets that.
+
+**Restored in 0.7.0.** The audit's worker now writes its process ID to a FIFO, and the driver, outside the sandbox, sends the same SIGKILL
+to that worker's node. Opening the FIFO blocks without a driver, so a missing one hangs the request and cannot turn a node's crash into a
+worker's. Separate machines each run `python3 -m audit serve-crashes`. A node logs a warning if its kernel lacks the signal scope.
+`a_function_signals_only_its_descendants_if_the_kernel_has_the_signal_scope` tries `kill` and `pidfd_send_signal` on the node, the reaper,
+another run and a child, in both mechanisms. The test of `EINTR` under Landlock now stops the reaper from outside.

@@ -24,3 +24,7 @@ expected to fail.
 
 **Cost.** Each function process copies the mount table twice. Starting `true` under a reaper took a median of 15.1 ms instead of
 14.7 ms (200 alternating runs, development build, load average 49).
+
+**Closed in 0.7.0.** A namespace that cannot set the limit now fails, so the probe selects Landlock. So does one whose second view lacks an
+ancestor, as below an unbindable mount, which used to be skipped in the same way. Functions on such hosts get Landlock's restrictions on new
+files beside the cluster's directory. That is a smaller cost than readable keys. The test is `a_function_reaches_no_key_if_proc_sys_is_read_only`.

@@ -15,7 +15,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use super::environment::defer_variables;
 use super::{home, reaper};
 use crate::context::{FunctionContext, RunnerContext};
-use crate::sandbox::{SANDBOX_VARIABLE, Sandbox, SandboxMechanism};
+use crate::sandbox::{SANDBOX_VARIABLE, Sandbox, SandboxMechanism, can_restrict_signals};
 use crate::startup::CORE_COUNT;
 
 /// Its presence makes the clients mark their calls as nested.
@@ -97,6 +97,11 @@ async fn choose_mechanism(
     sandbox: &Sandbox,
 ) -> Result<SandboxMechanism, String> {
     let probe_namespace = || async {
+        if !can_restrict_signals() {
+            tracing::warn!(
+                "functions can signal their node; the sandbox needs Linux 6.12 with Landlock to prevent that"
+            );
+        }
         if let Some(mechanism) = sandbox.mechanism {
             return Ok(mechanism);
         }

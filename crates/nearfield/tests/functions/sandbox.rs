@@ -222,12 +222,15 @@ fn replacing_a_hidden_directory_kills_a_running_function() -> Result<()> {
     Ok(())
 }
 
-fn create_protected_files(root: &Path, mechanism: SandboxMechanism) -> Result<Sandbox> {
+fn create_protected_files(
+    root: &Path,
+    mechanism: impl Into<Option<SandboxMechanism>>,
+) -> Result<Sandbox> {
     fs::create_dir(root.join("credentials"))?;
     fs::write(root.join("credentials/key"), "content")?;
     fs::write(root.join("settings"), "content")?;
     Ok(Sandbox {
-        mechanism: Some(mechanism),
+        mechanism: mechanism.into(),
         hidden_directories: vec![root.join("credentials")],
         read_only_paths: vec![root.join("settings")],
         ..Sandbox::default()
@@ -425,7 +428,10 @@ os.chmod("directory/closed", 0o700)
 }
 
 /// Returns what `script` prints in `root`, whose subdirectory `outer/cluster` has the protected files.
-fn run_above_cluster(mechanism: SandboxMechanism, script: &str) -> Result<String> {
+fn run_above_cluster(
+    mechanism: impl Into<Option<SandboxMechanism>>,
+    script: &str,
+) -> Result<String> {
     let directory = TempDir::new()?;
     let cluster_directory = directory.path().join("outer/cluster");
     fs::create_dir_all(&cluster_directory)?;
@@ -451,20 +457,100 @@ fn a_function_cannot_rename_an_ancestor_of_a_protected_path() -> Result<()> {
     run_above_cluster(SandboxMechanism::Namespace, script).map(drop)
 }
 
-#[test]
-fn a_nested_namespace_cannot_rename_an_ancestor_of_a_protected_path() {
-    // Only a mount in the caller's own namespace prevents a rename.
-    let script = r#"mkdir root; python3 -c '
+/// Prints `moved` if it can rename `outer`. Only a mount in the caller's own namespace prevents a rename.
+const NESTED_RENAME_SCRIPT: &str = r#"mkdir "$HOME/root"; python3 -c '
 import ctypes, os, platform
 libc, directory = ctypes.CDLL(None), os.open(".", os.O_PATH)
 pivot_root = {"x86_64": 155, "aarch64": 41}[platform.machine()]
+os.chdir(os.environ["HOME"])
 if not (libc.unshare(0x10020000) or libc.mount(b"root", b"root", None, 4096, None)):
     os.chdir("root")
     if not (libc.syscall(pivot_root, b".", b".") or libc.umount2(b".", 2)):
         os.rename("outer", "moved", src_dir_fd=directory, dst_dir_fd=directory)
 '; ls -d moved 2> /dev/null; true"#;
-    let output = run_above_cluster(SandboxMechanism::Namespace, script).unwrap();
-    assert_eq!(output, "", "a function renamed the cluster's directory");
+
+#[test]
+fn a_nested_namespace_cannot_rename_an_ancestor_of_a_protected_path() {
+    for mechanism in MECHANISMS {
+        let output = run_above_cluster(mechanism, NESTED_RENAME_SCRIPT).unwrap();
+        assert_eq!(output, "", "{mechanism:?}");
+    }
+}
+
+#[test]
+fn a_function_reaches_no_key_if_proc_sys_is_read_only() -> Result<()> {
+    const INNER_RUN_VARIABLE: &str = "HAS_READ_ONLY_PROC_SYS";
+    if std::env::var_os(INNER_RUN_VARIABLE).is_some() {
+        let error = run_above_cluster(SandboxMechanism::Namespace, "true").unwrap_err();
+        assert!(error.to_string().contains("max_mnt_namespaces"), "{error}");
+        let script = format!("{NESTED_RENAME_SCRIPT}; cat */cluster/credentials/key; echo done");
+        assert_eq!(run_above_cluster(None, &script)?, "done\n");
+        return Ok(());
+    }
+    let script = r#"mount --bind -o ro /proc/sys /proc/sys && exec "$0" --exact "$1""#;
+    let output = std::process::Command::new("unshare")
+        .args(["--user", "--map-root-user", "--mount", "sh", "-c", script])
+        .arg(std::env::current_exe()?)
+        .arg("sandbox::a_function_reaches_no_key_if_proc_sys_is_read_only")
+        .env(INNER_RUN_VARIABLE, "1")
+        .output()?;
+    let report = String::from_utf8_lossy(&output.stdout);
+    assert!(report.contains(" 1 passed"), "{output:?}");
+    Ok(())
+}
+
+/// Prints the processes that it may signal. Signal 0 checks the permission and delivers nothing.
+const SIGNAL_SCRIPT: &str = r#"
+import contextlib, os, signal, subprocess, sys
+child = subprocess.Popen(["sleep", "120"], start_new_session=True)
+targets = {"node": int(sys.argv[1]), "reaper": os.getppid(), "sibling": int(sys.argv[2]), "child": child.pid}
+for name, pid in targets.items():
+    for send in lambda: os.kill(pid, 0), lambda: signal.pidfd_send_signal(os.pidfd_open(pid), 0):
+        with contextlib.suppress(PermissionError):
+            send()
+            print(name)
+child.kill()
+"#;
+
+#[test]
+fn a_function_signals_only_its_descendants_if_the_kernel_has_the_signal_scope() -> Result<()> {
+    const SIGNAL_SCOPE_ABI: nix::libc::c_long = 6;
+    const VERSION_FLAG: u32 = 1;
+    // SAFETY: with this flag, the call reads no memory and returns Landlock's ABI version.
+    let abi = unsafe {
+        nix::libc::syscall(
+            nix::libc::SYS_landlock_create_ruleset,
+            0usize,
+            0usize,
+            VERSION_FLAG,
+        )
+    };
+    let expected = match abi >= SIGNAL_SCOPE_ABI {
+        true => &["child"][..],
+        false => &["node", "reaper", "sibling", "child"],
+    };
+    let expected = String::from_iter(expected.iter().map(|name| format!("{name}\n{name}\n")));
+    for mechanism in MECHANISMS {
+        let (directory, shared) = (TempDir::new()?, TempDir::new()?);
+        let (root, pid_path) = (directory.path(), shared.path().join("sibling.pid"));
+        let sandbox = create_protected_files(root, mechanism)?;
+        fs::write(root.join("send.py"), SIGNAL_SCRIPT)?;
+        // This process is the node. The first run is the second one's sibling.
+        let script = format!(
+            "[ -e {pid_path:?} ] && exec python3 send.py {} $(cat {pid_path:?})
+            echo $$ > {pid_path:?}; sleep 120",
+            std::process::id()
+        );
+        let mut runner = create_runner(root, &script, sandbox);
+        runner.start_execution("{}", Vec::new());
+        runner.wait_for_pid(&pid_path.to_string_lossy());
+        assert_eq!(
+            runner.run_execution("{}"),
+            Ok(expected.clone()),
+            "{mechanism:?}"
+        );
+    }
+    Ok(())
 }
 
 #[test]
@@ -479,35 +565,6 @@ mod known_issues {
     use nix::unistd::{Pid, getpgid, getpgrp};
 
     use super::*;
-
-    #[test]
-    #[should_panic(expected = "a function signalled its node")]
-    fn a_function_cannot_signal_its_node() {
-        // This process is the node. Signal 0 checks the permission and delivers nothing.
-        let script = build_script(&[&format!("kill -0 {}", Pid::this())]);
-        let outputs = MECHANISMS.map(|mechanism| {
-            let directory = TempDir::new().unwrap();
-            let sandbox = create_protected_files(directory.path(), mechanism).unwrap();
-            create_runner(directory.path(), &script, sandbox)
-                .run_execution("{}")
-                .unwrap()
-        });
-        assert_eq!(outputs, ["", ""], "a function signalled its node");
-    }
-
-    #[test]
-    #[should_panic(expected = "a function renamed the cluster's directory")]
-    fn a_nested_namespace_cannot_rename_an_ancestor_if_proc_sys_is_read_only() {
-        let script = r#"mount --bind -o ro /proc/sys /proc/sys && exec "$0" --exact "$1""#;
-        let output = std::process::Command::new("unshare")
-            .args(["--user", "--map-root-user", "--mount", "sh", "-c", script])
-            .arg(std::env::current_exe().unwrap())
-            .arg("sandbox::a_nested_namespace_cannot_rename_an_ancestor_of_a_protected_path")
-            .output()
-            .unwrap();
-        let report = String::from_utf8_lossy(&output.stdout);
-        assert!(report.contains(" 1 passed"), "{output:?}");
-    }
 
     #[test]
     #[should_panic(expected = "chmod failed in a non-dumpable process")]
@@ -531,10 +588,10 @@ except OSError as error:
     #[should_panic(expected = "the call was interrupted")]
     fn a_signal_does_not_interrupt_chmod_under_landlock() {
         // The timer fires while the reaper gets no CPU time.
-        let script = r#"python3 -c '
-import os, signal, time
-reaper = os.getppid()
-os.kill(reaper, signal.SIGSTOP)
+        let script = r#"exec python3 -c '
+import os, pathlib, signal, sys, time
+shared, reaper = pathlib.Path(sys.argv[1]), os.getppid()
+(shared / "reaper.pid").write_text(f"{reaper}\n")
 while open(f"/proc/{reaper}/stat").read().rsplit(")")[-1].split()[0] != "T":
     time.sleep(0.01)
 signal.signal(signal.SIGALRM, lambda *_: None)
@@ -542,12 +599,23 @@ signal.setitimer(signal.ITIMER_REAL, 0.1, 0.1)
 try:
     os.chmod(os.environ["HOME"], 0o700)
 except InterruptedError:
-    print("interrupted")
+    (shared / "interrupted").touch()
 signal.setitimer(signal.ITIMER_REAL, 0)
-os.kill(reaper, signal.SIGCONT)
+(shared / "done").touch()
 '"#;
-        let output = run_above_cluster(SandboxMechanism::Landlock, &format!("exec {script}"));
-        assert_eq!(output.unwrap(), "", "the call was interrupted");
+        let (directory, shared) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+        let (root, shared) = (directory.path(), shared.path());
+        let sandbox = create_protected_files(root, SandboxMechanism::Landlock).unwrap();
+        let mut runner = create_runner(root, &format!("{script} {shared:?}"), sandbox);
+        runner.start_execution("{}", Vec::new());
+        let reaper = runner.wait_for_pid(&shared.join("reaper.pid").to_string_lossy());
+        kill(reaper, Signal::SIGSTOP).unwrap();
+        runner.wait_until(|_| shared.join("done").exists());
+        kill(reaper, Signal::SIGCONT).unwrap();
+        assert!(
+            !shared.join("interrupted").exists(),
+            "the call was interrupted"
+        );
     }
 
     fn read_status_field(pid: Pid, prefix: &str) -> Result<String> {
