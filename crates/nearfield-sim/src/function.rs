@@ -16,6 +16,7 @@ use serde_json::json;
 
 use crate::clock::MAX_WALL_CLOCK_STEP;
 use crate::scenario::choose_value;
+use crate::simulation::retention::Retentions;
 use crate::timeline::Timeline;
 
 pub const IMAGE_BYTES: usize = 64 << 10;
@@ -29,12 +30,14 @@ pub const FUNCTION_VERSION: &str = "1";
 /// The function that is declared in each of `VERSIONS`.
 pub const VERSIONED_FUNCTION: &str = "/simulated/versioned";
 pub const VERSIONS: [&str; 2] = ["1", "2"];
+/// The function with short retentions, which only some scenarios declare.
+pub const EXPIRING_FUNCTION: &str = "/simulated/expiring";
 const PROGRESS_PERIOD: Duration = Duration::from_millis(400);
 /// A result starts with the parameters' digest, the function's index and the execution ID.
 const RESULT_HEADER_BYTES: usize = 32 + 2 + 8;
 const ERROR_PREFIX: &str = "error of execution ";
 
-pub fn list_functions() -> Vec<FunctionConfig> {
+pub fn list_functions(retentions: Option<Retentions>) -> Vec<FunctionConfig> {
     let declare_function = |name: &str, class| FunctionConfig {
         class,
         progress: ProgressMode::Reported,
@@ -51,7 +54,12 @@ pub fn list_functions() -> Vec<FunctionConfig> {
         version: version.into(),
         ..declare_function(VERSIONED_FUNCTION, FunctionClass::Short)
     };
-    vec![
+    let expiring_function = retentions.map(|retentions| FunctionConfig {
+        retention: Some(retentions.results),
+        error_retention: Some(retentions.errors),
+        ..declare_function(EXPIRING_FUNCTION, FunctionClass::Short)
+    });
+    let functions = [
         declare_function(FUNCTION_NAMES[0], FunctionClass::Short),
         declare_function(FUNCTION_NAMES[1], FunctionClass::Long),
         FunctionConfig {
@@ -60,7 +68,8 @@ pub fn list_functions() -> Vec<FunctionConfig> {
         },
         declare_version(VERSIONS[0]),
         declare_version(VERSIONS[1]),
-    ]
+    ];
+    functions.into_iter().chain(expiring_function).collect()
 }
 
 /// Draws the request with the unique `serial_number`. Returns it with its function's index.
@@ -203,6 +212,11 @@ pub fn build_versioned_request(serial_number: usize) -> Request {
     Request::new(VERSIONED_FUNCTION, params.to_string()).expect("the request is valid")
 }
 
+pub fn build_expiring_request(serial_number: usize, ending: &str) -> Request {
+    let params = build_params(serial_number, Duration::from_millis(20), ending);
+    Request::new(EXPIRING_FUNCTION, params.to_string()).expect("the request is valid")
+}
+
 /// Returns the version of `VERSIONED_FUNCTION` that computed `content`.
 pub fn parse_version(content: &[u8]) -> &'static str {
     VERSIONS[usize::from(content[32]) - FUNCTION_NAMES.len()]
@@ -328,9 +342,18 @@ fn build_result(identity: IdentityId, execution_id: u64, params: &[u8]) -> Vec<u
     header.repeat((get_number(params, "result_bytes") as usize).div_ceil(RESULT_HEADER_BYTES))
 }
 
+pub fn parse_execution_id(content: &[u8]) -> u64 {
+    content.last_chunk().copied().map_or(0, u64::from_le_bytes)
+}
+
+/// Returns `None` unless `message` is a function's error.
+pub fn parse_error_execution_id(message: &str) -> Option<u64> {
+    message.split_once(ERROR_PREFIX)?.1.parse().ok()
+}
+
 /// Describes the `content` that a device received for `request`.
 pub fn parse_result(identity: IdentityId, request: &Request, content: &[u8]) -> ResultRecord {
-    let execution_id = content.last_chunk().copied().map_or(0, u64::from_le_bytes);
+    let execution_id = parse_execution_id(content);
     ResultRecord {
         params_sha256: content.first_chunk().copied().unwrap_or_default(),
         is_answer_correct: content
@@ -343,9 +366,7 @@ pub fn parse_result(identity: IdentityId, request: &Request, content: &[u8]) -> 
 
 /// Describes a function's error as a result, because P1 and P3 apply to every saved outcome.
 pub fn parse_error(identity: IdentityId, message: &str) -> ResultRecord {
-    let execution_id = message
-        .split_once(ERROR_PREFIX)
-        .and_then(|(_, id)| id.parse().ok());
+    let execution_id = parse_error_execution_id(message);
     ResultRecord {
         params_sha256: identity.params_sha256,
         is_answer_correct: execution_id.is_some(),

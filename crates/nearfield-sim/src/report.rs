@@ -10,7 +10,7 @@ use rand::rngs::SmallRng;
 use crate::coverage::Coverage;
 use crate::mutation::{Mutation, with_removed_rule};
 use crate::scenario::Scenario;
-use crate::simulation::Simulation;
+use crate::simulation::{Simulation, retention};
 use crate::{overload, planned, submissions};
 
 #[derive(Debug, PartialEq, Eq)]
@@ -44,6 +44,8 @@ pub enum Suite {
     JobFaults,
     /// Calls from several devices, cancelled around one fault and then repeated
     Cancellations,
+    /// Random faults and wall clocks, while outcomes expire and retentions are lengthened
+    Retention,
     /// Joins, removals and a rolling restart, which may fail no call and rerun nothing
     Planned,
     /// More load than the workers can run, checked for goodput and fairness
@@ -79,6 +81,7 @@ pub fn run_mutated_seed(
             submits_detached_calls: true,
             ..Scenario::generate_random(&mut rng)
         },
+        Suite::Retention => retention::generate_scenario(&mut rng),
         Suite::Overload => overload::generate_scenario(&mut rng),
         Suite::Planned => planned::generate_scenario(&mut rng),
         Suite::Pipelines => Scenario {
@@ -100,6 +103,7 @@ pub fn run_mutated_seed(
         }
         Suite::Jobs => simulation.run_submitted_jobs(),
         Suite::Cancellations => simulation.run_cancellations(),
+        Suite::Retention => simulation.run_with_retentions(),
         Suite::Overload => simulation.run_overload(seed),
         Suite::Planned => simulation.run_planned_operations(),
         Suite::Pipelines => simulation.run_scenario(),

@@ -16,6 +16,7 @@ use rand::seq::IndexedRandom;
 
 use crate::fault_kind::FaultKind;
 use crate::network::NetworkModel;
+use crate::simulation::retention::Retentions;
 
 #[derive(Clone, Debug)]
 pub struct Topology {
@@ -67,6 +68,8 @@ pub struct Scenario {
     pub query_probability: f64,
     /// Devices send `submit` in place of each detached call.
     pub submits_detached_calls: bool,
+    /// If set, the nodes also have the function whose outcomes expire.
+    pub retentions: Option<Retentions>,
     pub interleavings: Option<Interleavings>,
     /// Edge routers lose some of their replies, which the run must detect.
     pub drops_replies: bool,
@@ -108,6 +111,7 @@ impl Scenario {
             max_traffic_bytes: u64::MAX,
             query_probability: 0.0,
             submits_detached_calls: false,
+            retentions: None,
             interleavings: None,
             drops_replies: false,
             allows_failures: true,

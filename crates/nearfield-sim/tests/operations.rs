@@ -45,6 +45,14 @@ fn no_call_gets_the_previous_version_after_an_activation() {
 }
 
 #[test]
+fn no_outcome_expires_early_or_returns() {
+    let coverage = run_seeds(Suite::Retention, 100);
+    for name in ["result", "error", "not-found", "changed"] {
+        assert!(coverage.get_count("retention", name) >= 10, "{coverage}");
+    }
+}
+
+#[test]
 fn overload_keeps_goodput_and_fairness() {
     let coverage = run_seeds(Suite::Overload, 10);
     for name in [

@@ -76,6 +76,7 @@ impl Simulation {
             !self.is_running(key),
             "P4: {key:?} starts while it is running"
         );
+        self.expiries.record_execution_start(self.timeline.now, key);
         let Some(&index) = self.workload.test_request_indexes.get(&key) else {
             return;
         };
@@ -116,6 +117,7 @@ impl Simulation {
         };
         trace!(self, "execution {execution_id} of {key:?} ends: {name}");
         self.recorder.coverage.increment("ending", name);
+        (self.expiries).record_execution_end(self.timeline.now, execution_id);
         self.fire_trigger(Trigger::ExecutionEnd, Some(key.get_shard()), Some(host));
         let Some(test_request) = self.workload.find_test_request_mut(key) else {
             return;

@@ -201,7 +201,7 @@ impl Simulation {
             },
             dead_host_locks: dead_host_locks.to_vec(),
             settings: self.scenario.compute.clone(),
-            functions: list_functions(),
+            functions: list_functions(self.scenario.retentions),
             seed: self.timeline.rng.random(),
         };
         let now = host.clock.to_local_time(self.timeline.now);

@@ -11,6 +11,7 @@ pub mod lifecycle;
 pub mod pipelines;
 pub mod recorder;
 pub mod replies;
+pub mod retention;
 pub mod uploads;
 pub mod workload;
 
@@ -29,6 +30,7 @@ use self::consensus::Consensus;
 use self::faults::FaultState;
 use self::frames::Link;
 use self::recorder::Recorder;
+use self::retention::Expiries;
 use self::workload::Workload;
 use crate::controller::handle_consensus_input;
 use crate::cpu::{Work, take_turn};
@@ -58,6 +60,7 @@ pub struct Simulation {
     pub workload: Workload,
     pub faults: FaultState,
     pub activations: Activations,
+    pub expiries: Expiries,
     pub recorder: Recorder,
     pub load_counters: Counters,
     pub is_tracing: bool,
@@ -78,6 +81,7 @@ impl Simulation {
             workload: Workload::default(),
             faults: FaultState::default(),
             activations: Activations::default(),
+            expiries: Expiries::default(),
             recorder: Recorder::default(),
             load_counters: Counters::default(),
             scenario,

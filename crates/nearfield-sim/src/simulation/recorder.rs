@@ -10,6 +10,7 @@ use nearfield_wire::{ErrorCode, Failure, Key, Method, Time};
 use super::Simulation;
 use super::activation::FIRST_VERSIONED_CALL_ID;
 use super::replies::Replies;
+use super::retention::FIRST_EXPIRING_CALL_ID;
 use super::uploads::Uploads;
 use crate::coverage::Coverage;
 use crate::function::{has_stall, parse_error, parse_result};
@@ -69,7 +70,9 @@ impl Simulation {
         while let Some(Process::Device(device)) = &mut self.hosts[host].process
             && let Some((id, status)) = device.poll_status()
         {
-            self.handle_status(id as usize, &status);
+            if id < FIRST_EXPIRING_CALL_ID {
+                self.handle_status(id as usize, &status);
+            }
         }
         while let Some(Process::Device(device)) = &mut self.hosts[host].process
             && let Some(event) = device.poll_event()
@@ -80,6 +83,11 @@ impl Simulation {
                 ..
             } = &mut self.recorder;
             match event {
+                Event::Reply {
+                    id: id @ FIRST_EXPIRING_CALL_ID..,
+                    reply,
+                    ..
+                } => self.check_expiring_reply(id, &reply),
                 Event::Reply {
                     id: id @ FIRST_VERSIONED_CALL_ID..,
                     reply: Ok(result),
