@@ -1,6 +1,10 @@
 //! Binding the versions of a function's callees.
 
-use nearfield_wire::binding::{RouteTable, covers_version};
+use nearfield_wire::binding::{
+    RouteTable, covers_version, create_exact_pattern, is_within_size_limit, qualify_label,
+    qualify_version, strip_digests,
+};
+use nearfield_wire::limits::MAX_BOUND_VERSION_BYTES;
 use nearfield_wire::link::{Announcement, FunctionRoute, LinkMessage, VersionRoute};
 use nearfield_wire::{ErrorCode, Failure, FunctionName, Packet, decode_message};
 
@@ -36,6 +40,18 @@ fn create_routes() -> [FunctionRoute; 3] {
         create_route("/b", &[&["/b"], &["/c", "/b"]]),
         create_route("/c", &[&["/a"]]),
     ]
+}
+
+/// Only version 1 of `/b` is bare.
+fn create_qualified_routes() -> [FunctionRoute; 3] {
+    let mut routes = create_routes();
+    for (route, (label, digest)) in routes
+        .iter_mut()
+        .zip([("1", "aa"), ("2", "bb"), ("1", "cc")])
+    {
+        (route.qualified_versions).insert(label.into(), format!("{label}#{digest}"));
+    }
+    routes
 }
 
 fn bind_request(version: &str, digest: &[u8; 32]) -> Result<String, Failure> {
@@ -97,14 +113,105 @@ fn a_pattern_covers_the_bindings_that_have_all_of_its_parts() {
 }
 
 #[test]
-fn an_announcement_carries_calls_in_bytes_that_release_0_4_0_ignores() {
+fn a_label_is_qualified_unless_it_is_the_digest() {
+    let digest = std::array::from_fn(|index| index as u8);
+    assert_eq!(qualify_label("2", &digest), "2#000102030405");
+    assert_eq!(qualify_label("000102030405", &digest), "000102030405");
+}
+
+#[test]
+fn a_binding_has_the_digest_of_each_function_and_refuses_another() {
+    let routes = create_qualified_routes();
+    let bind = |version| routes.bind_request(&parse_name("/a"), version, &CANARY_DIGEST);
+    let expected = "1#aa,/b@2#bb,/c@1#cc";
+    for version in ["1", "1#aa", "1,/b@2", "1,/c@1#cc", expected] {
+        assert_eq!(bind(version).unwrap(), expected);
+    }
+    assert_eq!(strip_digests(expected), "1,/b@2,/c@1");
+    assert_eq!(bind("1,/b@1#").unwrap(), "1#aa,/b@1");
+    for version in [
+        "1#",
+        "1#a",
+        "1#ab",
+        "1,/b@2#",
+        "1,/b@1#bb",
+        "1,/c@1#dd",
+        "1,/d@1#aa",
+    ] {
+        let failure = bind(version).unwrap_err();
+        assert_eq!(failure.code, ErrorCode::UnknownFunction, "{version}");
+        assert!(!failure.message.contains('#'), "{failure}");
+    }
+}
+
+#[test]
+fn a_child_gets_only_the_code_that_its_parent_is_bound_to() {
+    let routes = create_qualified_routes();
+    let bind_b = |version| routes.bind_child(&parse_name("/b"), &parse_name("/a"), version);
+    assert_eq!(
+        bind_b("1#aa,/b@2#bb,/c@1#cc").unwrap(),
+        "2#bb,/a@1#aa,/c@1#cc"
+    );
+    assert_eq!(bind_b("1#aa,/b@1").unwrap(), "1");
+    for version in ["1#aa,/b@1#bb", "1#aa,/b@2,/c@1#cc", "1#aa,/b@2#bb,/c@1#dd"] {
+        assert_eq!(
+            bind_b(version).unwrap_err().code,
+            ErrorCode::UnknownFunction
+        );
+    }
+}
+
+#[test]
+fn a_label_covers_every_digest_and_an_exact_pattern_only_its_own() {
+    let versions = [
+        "1,/b@2",
+        "1#aa,/b@2",
+        "1,/b@2#aa",
+        "1#aa,/b@2#aa",
+        "1#ab,/b@2#aa",
+    ];
+    for version in versions {
+        assert!(covers_version(b"1,/b@2", version.as_bytes()));
+        let pattern = create_exact_pattern(version);
+        for other in versions {
+            assert_eq!(
+                covers_version(pattern.as_bytes(), other.as_bytes()),
+                other == version
+            );
+        }
+    }
+}
+
+#[test]
+fn qualifying_a_version_keeps_its_digests_and_unknown_labels() {
+    let qualify = |name: &str, label: &str| (label == "1").then(|| format!("1#{}", &name[1..]));
+    assert_eq!(
+        qualify_version("/a", "1,/b@1,/c@2,/d@1#e", qualify),
+        "1#a,/b@1#b,/c@2,/d@1#e"
+    );
+}
+
+#[test]
+fn digests_do_not_count_against_the_size_of_a_binding() {
+    let callee_count = (MAX_BOUND_VERSION_BYTES - 1) / ",/f@1".len();
+    let labels = format!("1{}", ",/f@1".repeat(callee_count));
+    let version = qualify_version("/a", &labels, |_, label| {
+        Some(qualify_label(label, &[0; 32]))
+    });
+    assert!(is_within_size_limit(&version));
+    assert!(!is_within_size_limit(&format!("1{labels}")));
+    assert!(!is_within_size_limit(&format!("1#{}", "0".repeat(1 << 20))));
+}
+
+#[test]
+fn an_announcement_carries_calls_and_digests_in_bytes_that_devices_ignore() {
     let create_message = |functions: &[FunctionRoute]| {
         LinkMessage::Announcement(Announcement {
             functions: functions.to_vec(),
             ..Announcement::default()
         })
     };
-    let (mut routes, mut frame) = (create_routes(), Vec::new());
+    let (mut routes, mut frame) = (create_qualified_routes(), Vec::new());
     (routes[0].deletion_number, routes[0].is_unconfirmed) = (7, true);
     create_message(&routes).encode(&mut frame);
     let Ok(Packet::Message(_, payload)) = Packet::parse(&frame) else {
@@ -112,6 +219,9 @@ fn an_announcement_carries_calls_in_bytes_that_release_0_4_0_ignores() {
     };
     assert_eq!(LinkMessage::decode(payload), Ok(create_message(&routes)));
     (routes[0].deletion_number, routes[0].is_unconfirmed) = (0, false);
-    routes.iter_mut().for_each(|route| route.calls.clear());
+    for route in &mut routes {
+        route.calls.clear();
+        route.qualified_versions.clear();
+    }
     assert_eq!(decode_message(payload), Ok(create_message(&routes)));
 }

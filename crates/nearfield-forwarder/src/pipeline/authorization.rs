@@ -2,7 +2,8 @@
 
 use std::rc::Rc;
 
-use nearfield_wire::limits::{MAX_BOUND_VERSION_BYTES, MAX_VERSION_BYTES};
+use nearfield_wire::binding::{is_within_size_limit, strip_digests};
+use nearfield_wire::limits::MAX_VERSION_BYTES;
 use nearfield_wire::{
     ErrorCode, FunctionName, InterestFlags, Method, Peer, Priority, Reference, Time, format_name,
 };
@@ -47,8 +48,9 @@ impl<O: Observer> Forwarder<O> {
                 .find_deployed_target(function, version)
                 .ok_or_else(|| {
                     let message = format!(
-                        "{} has no deployed version {version:.MAX_VERSION_BYTES$}",
-                        format_name(function)
+                        "{} has no deployed version {:.MAX_VERSION_BYTES$}",
+                        format_name(function),
+                        strip_digests(version)
                     );
                     (ErrorCode::UnknownFunction, message)
                 }),
@@ -69,7 +71,7 @@ impl<O: Observer> Forwarder<O> {
         match format_name(function).parse::<FunctionName>() {
             Ok(name)
                 if name.as_bytes() == function
-                    && named_version.len() <= MAX_BOUND_VERSION_BYTES
+                    && is_within_size_limit(named_version)
                     && !self.fib.has_functions() =>
             {
                 let last_version = self.find_last_announced_version(function, named_version);

@@ -76,14 +76,10 @@ impl<O: Observer> Forwarder<O> {
         let description = self
             .fib
             .find_description(&format_name(function).parse().ok()?)?;
-        let other_versions = description
-            .other_versions
-            .iter()
-            .map(|other| &other.version);
-        std::iter::once(&description.version)
-            .chain(other_versions)
+        description
+            .list_labels()
             .find(|version| named_version.is_empty() || *version == get_own_version(named_version))
-            .map(|version| version.as_str().into())
+            .map(Rc::from)
     }
 
     pub(super) fn send_refusal(

@@ -27,11 +27,13 @@ impl<O: Observer> Forwarder<O> {
                     && !request.target.has_route() =>
             {
                 let Target {
-                    function, version, ..
+                    function,
+                    qualified_version,
+                    ..
                 } = &**request.target;
                 let target = self
                     .fib
-                    .find_deployed_target(function.as_bytes(), version)?;
+                    .find_deployed_target(function.as_bytes(), qualified_version)?;
                 return self.fib.select_target(&target, request.params, true).ok();
             }
             _ if waiter.requester != Requester::Device => return None,

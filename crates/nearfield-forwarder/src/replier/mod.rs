@@ -11,6 +11,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use nearfield_wire::binding::strip_digests;
 use nearfield_wire::link::{LinkMessage, StatusReply};
 use nearfield_wire::transfer::Offers;
 use nearfield_wire::{
@@ -42,6 +43,15 @@ impl<'a> Request<'a> {
     #[inline]
     pub fn get_identity(&self) -> IdentityRef<'a> {
         self.target.to_identity(self.params)
+    }
+
+    /// Returns the identity as devices and operators see it, without the digests of its code.
+    #[inline]
+    fn get_device_identity(&self) -> IdentityRef<'a> {
+        IdentityRef {
+            version: self.target.version.as_bytes(),
+            ..self.get_identity()
+        }
     }
 }
 
@@ -110,7 +120,8 @@ impl<O: Observer> Replier<O> {
         if waiter.is_stock_client()
             && waiter.face.id.is_some()
             && let Reply::Result(content, _) = reply
-            && let Err(failure) = self.check_packet_size(&waiter, request.get_identity(), content)
+            && let Err(failure) =
+                self.check_packet_size(&waiter, request.get_device_identity(), content)
         {
             return self.write_reply(now, waiter, request, Reply::Failure(&failure), out);
         }
@@ -236,7 +247,7 @@ impl<O: Observer> Replier<O> {
         if !waiter.face.is_open.get() {
             return;
         }
-        let identity = request.get_identity();
+        let identity = request.get_device_identity();
         let token = waiter.get_numeric_token();
         let reply = match reply {
             Reply::Result(content, mut trace) => {
@@ -248,9 +259,11 @@ impl<O: Observer> Replier<O> {
             Reply::Failure(failure) => Err(failure),
             Reply::Status(mut status) => {
                 if status.version.is_empty() {
-                    status.version = &request.target.version;
+                    status.version = &request.target.qualified_version;
                 }
+                let device_version = strip_digests(status.version);
                 if waiter.face.is_device() {
+                    status.version = &device_version;
                     let version = status.version.as_bytes();
                     self.observer.observe_reply(&ReplyRecord {
                         state: Some(status.state),
@@ -339,7 +352,7 @@ fn create_reply_record<'a>(now: Time, waiter: &'a Waiter, request: Request<'a>) 
         state: None,
         failure: None,
         trace: None,
-        identity: Some(request.get_identity()),
+        identity: Some(request.get_device_identity()),
         traceparent: waiter.get_traceparent(),
     }
 }

@@ -25,15 +25,14 @@ impl<O: Observer> Replier<O> {
             .map(|(_, trace)| trace)
             .filter(|_| !waiter.is_stock_client());
         let reply = reply.map(|(content, _)| content);
-        let identity = request.get_identity();
         let digest = waiter
             .get_name_digest()
             .expect("a connection's waiter has a name");
         // A device's name has no version component.
-        let version = if waiter.face.is_device() {
-            &[]
+        let (identity, version) = if waiter.face.is_device() {
+            (request.get_device_identity(), &[][..])
         } else {
-            identity.version
+            (request.get_identity(), request.get_identity().version)
         };
         self.name_buffer.clear();
         encode_name(

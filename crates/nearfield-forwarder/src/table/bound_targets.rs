@@ -17,7 +17,7 @@ impl BoundTargets {
         let entry = self.0.entry((own_target.route_index, version));
         let target = entry.or_insert_with_key(|(_, version)| own_target.with_version(version));
         if target.class != own_target.class {
-            *target = own_target.with_version(&target.version);
+            *target = own_target.with_version(&target.qualified_version);
         }
         target.clone()
     }

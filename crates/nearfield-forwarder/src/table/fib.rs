@@ -3,8 +3,8 @@
 use std::rc::Rc;
 
 use hashbrown::{HashMap, HashSet};
-use nearfield_wire::binding::{RouteTable, get_own_version, strip_binding};
-use nearfield_wire::limits::{MAX_BOUND_VERSION_BYTES, MAX_VERSION_BYTES, SHARD_COUNT};
+use nearfield_wire::binding::{RouteTable, get_binding, is_within_size_limit, strip_binding};
+use nearfield_wire::limits::{MAX_VERSION_BYTES, SHARD_COUNT};
 use nearfield_wire::link::{Announcement, FunctionRoute, VERSION_TTL, ZoneLoad};
 use nearfield_wire::{Failure, FunctionName, NameError, Shard, Time};
 use smallvec::SmallVec;
@@ -188,11 +188,17 @@ impl Fib {
             false => entry.select_target(params).clone(),
         };
         let version = &*selected.version;
-        if !entry.description.calls.contains_key(version) && get_own_version(version) == version {
+        if !entry.description.calls.contains_key(version)
+            && get_binding(version.as_bytes()).is_empty()
+        {
             return Ok(selected);
         }
         let params_sha256 = selected.to_identity(params).compute_params_sha256();
-        let version = self.bind_request(&selected.function, version, &params_sha256)?;
+        let version = self.bind_request(
+            &selected.function,
+            &selected.qualified_version,
+            &params_sha256,
+        )?;
         Ok(match is_named {
             true => selected.with_version(&version),
             false => self.bound_targets.find_or_add(&selected, version),
@@ -212,8 +218,9 @@ impl Fib {
             return None;
         }
         let successor = self.select_target(target, params, false).ok()?;
-        (successor.version != target.version || successor.has_route() != target.has_route())
-            .then_some(successor)
+        (successor.qualified_version != target.qualified_version
+            || successor.has_route() != target.has_route())
+        .then_some(successor)
     }
 
     /// Whether some version is not reachable through `hop`.
@@ -223,28 +230,27 @@ impl Fib {
             .any(|route| route.get_cost(hop).is_none())
     }
 
-    /// Returns the target for any `version` of a function that is or was listed.
+    /// Returns the target for any qualified `version` of a function that is or was listed.
     #[inline]
     pub fn find_target(&self, function: &[u8], version: &[u8]) -> Option<Rc<Target>> {
         let entry = &self.functions[*self.function_indexes.get(function)?];
         let route = entry.find_route(&self.routes, strip_binding(version));
         let target = route.map_or(&entry.active, |route| &route.target);
-        Some(match target.version.as_bytes() == version {
+        Some(match target.qualified_version.as_bytes() == version {
             true => target.clone(),
             false => target.with_version(str::from_utf8(version).ok()?),
         })
     }
 
-    /// Returns the target of a request that names `version`.
-    pub fn find_deployed_target(&self, function: &[u8], version: &str) -> Option<Rc<Target>> {
+    /// Returns the target of a request that names `pattern`. [`Self::select_target`] binds its callees.
+    pub fn find_deployed_target(&self, function: &[u8], pattern: &str) -> Option<Rc<Target>> {
         let description = &self.find_function(function)?.description;
-        let mut other_versions = description.other_versions.iter();
-        let own_version = get_own_version(version);
-        let is_deployed = version.len() <= MAX_BOUND_VERSION_BYTES
-            && (description.version == own_version
-                || other_versions.any(|other| other.version == own_version));
-        self.find_target(function, version.as_bytes())
-            .filter(|_| is_deployed)
+        let own_version = description.find_deployed_version(pattern)?;
+        match get_binding(pattern.as_bytes()) {
+            [] => self.find_target(function, own_version.as_bytes()),
+            _ if is_within_size_limit(pattern) => self.find_target(function, pattern.as_bytes()),
+            _ => None,
+        }
     }
 
     #[inline]
@@ -356,7 +362,8 @@ impl Fib {
         let descriptions = confirmed.into_iter().chain(unconfirmed);
         let merged = Vec::from_iter(descriptions.filter_map(|(hop, locality, description)| {
             let is_usable = !description.is_unconfirmed
-                || self.accepts_unconfirmed_routes(&hops, &description.function);
+                || self.accepts_unconfirmed_routes(&hops, &description.function)
+                    && !self.is_forked(description);
             is_usable.then(|| {
                 (
                     hop,
@@ -412,6 +419,16 @@ impl Fib {
             }
         }
         parents.len() >= self.neighbour_count.max(1)
+    }
+
+    /// Returns whether `description` gives a label other code than a confirmed route has. It then comes
+    /// from a fork of the map, whose epoch says nothing about its age.
+    fn is_forked(&self, description: &FunctionRoute) -> bool {
+        (self.function_indexes.get(&description.function))
+            .map(|index| &self.functions[*index])
+            .is_some_and(|entry| {
+                entry.was_confirmed && entry.description.conflicts_with(description)
+            })
     }
 
     /// Adopts `description` unless a later epoch is known. The epoch outlives the function's last

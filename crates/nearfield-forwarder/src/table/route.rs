@@ -60,12 +60,14 @@ pub struct FunctionEntry {
     pub(super) is_withdrawn: bool,
 }
 
-fn find_canary(description: &FunctionRoute) -> Option<(&str, u32)> {
-    let canary = description
-        .other_versions
-        .iter()
-        .find(|other| other.share_ppm > 0)?;
-    Some((&canary.version, canary.share_ppm))
+/// Returns the qualified active version, and the qualified canary with its share.
+fn describe_traffic(description: &FunctionRoute) -> (&str, Option<(&str, u32)>) {
+    let qualify = |label| description.get_qualified_version(label);
+    let canary = (description.other_versions.iter()).find(|other| other.share_ppm > 0);
+    (
+        qualify(&description.version),
+        canary.map(|canary| (qualify(&canary.version), canary.share_ppm)),
+    )
 }
 
 /// Returns the cost of `version` in a next hop's `description`. A hop that does not list it has
@@ -108,8 +110,7 @@ impl FunctionEntry {
             return false;
         }
         let previous = std::mem::replace(&mut self.description, description.clone());
-        let is_activation = (&previous.version, find_canary(&previous))
-            != (&description.version, find_canary(description));
+        let is_activation = describe_traffic(&previous) != describe_traffic(description);
         if is_activation {
             for target in self
                 .canary
@@ -174,7 +175,9 @@ impl FunctionEntry {
         let index = existing
             .and_then(|route| route.target.route_index)
             .unwrap_or(routes.len());
-        let create_target = || Target::new(index, &self.description.function, version, class);
+        let qualified_version = self.description.get_qualified_version(version);
+        let create_target =
+            || Target::new(index, &self.description.function, qualified_version, class);
         if index == routes.len() {
             routes.push(Route {
                 retention: None,
@@ -186,7 +189,10 @@ impl FunctionEntry {
             self.route_indexes.push(index);
         }
         let route = &mut routes[index];
-        if route.target.class != class || route.target.superseded_at.get() != Time::MAX {
+        if route.target.class != class
+            || *route.target.qualified_version != *qualified_version
+            || route.target.superseded_at.get() != Time::MAX
+        {
             route.target = create_target();
         }
         route.retention = self.description.retention;

@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
+use nearfield_wire::binding::strip_digests;
 use nearfield_wire::link::FunctionClass;
 use nearfield_wire::{FunctionName, IdentityRef, Time};
 
@@ -11,7 +12,10 @@ use nearfield_wire::{FunctionName, IdentityRef, Time};
 pub struct Target {
     pub function: FunctionName,
     pub function_text: String,
+    /// What devices see: `qualified_version` without its digests.
     pub version: Rc<str>,
+    /// The version in identities. It is the device's pattern until the router has bound that.
+    pub qualified_version: Box<str>,
     pub class: FunctionClass,
     /// Once the requests are divided among the versions differently: the time after which that
     /// activation may have been reported as complete.
@@ -26,13 +30,14 @@ impl Target {
     pub(super) fn new(
         route_index: usize,
         function: &FunctionName,
-        version: &str,
+        qualified_version: &str,
         class: FunctionClass,
     ) -> Rc<Self> {
         Rc::new(Self {
             function: function.clone(),
             function_text: function.to_string(),
-            version: version.into(),
+            version: strip_digests(qualified_version).into(),
+            qualified_version: qualified_version.into(),
             class,
             superseded_at: Cell::new(Time::MAX),
             route_index: Some(route_index),
@@ -50,7 +55,8 @@ impl Target {
         Rc::new(Self {
             function_text: function.to_string(),
             function,
-            version: named_version.into(),
+            version: strip_digests(named_version).into(),
+            qualified_version: named_version.into(),
             class: FunctionClass::default(),
             superseded_at: Cell::new(Time::MAX),
             route_index: None,
@@ -59,9 +65,9 @@ impl Target {
     }
 
     /// Creates a target with the same route.
-    pub(super) fn with_version(&self, version: &str) -> Rc<Self> {
+    pub(super) fn with_version(&self, qualified_version: &str) -> Rc<Self> {
         let route_index = self.route_index.expect("the target has a route");
-        Self::new(route_index, &self.function, version, self.class)
+        Self::new(route_index, &self.function, qualified_version, self.class)
     }
 
     #[inline]
@@ -80,7 +86,7 @@ impl Target {
     pub fn to_identity<'a>(&'a self, params: &'a [u8]) -> IdentityRef<'a> {
         IdentityRef {
             function: self.function.as_bytes(),
-            version: self.version.as_bytes(),
+            version: self.qualified_version.as_bytes(),
             params,
         }
     }

@@ -17,6 +17,7 @@ mod network;
 mod options;
 mod peers;
 mod placement;
+mod qualified_versions;
 mod random_events;
 mod references;
 mod retention;

@@ -33,7 +33,7 @@ pub struct Announcement {
 }
 
 impl Announcement {
-    /// Returns the fields that follow the message, where earlier releases ignore them, unless all
+    /// Returns the fields that follow the message, where devices ignore them, unless all
     /// have their defaults.
     pub(super) fn create_trailer(&self) -> Option<impl Serialize> {
         let (calls, states): (Vec<_>, Vec<_>) = (self.functions.iter())
@@ -48,14 +48,20 @@ impl Announcement {
                 )
             })
             .unzip();
+        let versions = Vec::from_iter(self.functions.iter().map(|route| &route.qualified_versions));
         let is_default = calls.iter().all(|calls| calls.is_empty())
+            && versions.iter().all(|versions| versions.is_empty())
             && states.iter().all(|state| *state == (0, false, false));
-        (!is_default).then_some((calls, states))
+        (!is_default).then_some((calls, states, versions))
     }
 
     pub(super) fn decode_trailer(&mut self, trailer: &[u8]) -> postcard::Result<()> {
         let (calls, trailer) = take_list(trailer)?;
-        let (states, _) = take_list(trailer)?;
+        let (states, trailer) = take_list(trailer)?;
+        let (versions, _) = take_list(trailer)?;
+        for (route, versions) in self.functions.iter_mut().zip(versions) {
+            route.qualified_versions = versions;
+        }
         for (route, calls) in self.functions.iter_mut().zip(calls) {
             route.calls = calls;
         }
@@ -106,7 +112,7 @@ pub struct FunctionRoute {
     pub retention: Option<Duration>,
     /// The deployed versions other than `version`.
     pub other_versions: Vec<VersionRoute>,
-    /// It follows the announcement's other fields, where release 0.4.0 ignores it.
+    /// It follows the announcement's other fields, where devices ignore it.
     #[serde(skip)]
     pub calls: CallsByVersion,
     /// The map version of the latest deletion of any of its outcomes, or 0. It is in the trailer too.
@@ -120,6 +126,10 @@ pub struct FunctionRoute {
     /// function since it started. It is in the trailer too.
     #[serde(skip)]
     pub was_confirmed: bool,
+    /// The [qualified version](crate::binding::qualify_label) of each deployed label that is not bare.
+    /// It is in the trailer too.
+    #[serde(skip)]
+    pub qualified_versions: BTreeMap<String, String>,
 }
 
 impl FunctionRoute {
@@ -137,6 +147,7 @@ impl FunctionRoute {
             deletion_number: 0,
             is_unconfirmed: false,
             was_confirmed: false,
+            qualified_versions: BTreeMap::new(),
         }
     }
 }

@@ -182,7 +182,7 @@ impl Connection {
         })?;
         query.extend([
             ("priority".into(), call.lineage.priority.as_str().into()),
-            ("version".into(), call.version.clone()),
+            ("version".into(), call.create_version_pattern()),
         ]);
         let query = serde_urlencoded::to_string(query).expect("the query consists of text");
         *request.uri_mut() =

@@ -10,7 +10,6 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures_util::stream::{self, StreamExt};
 use nearfield_transport::{BoxedStream, YieldingStream, read_frame};
-use nearfield_wire::binding::covers_version;
 use nearfield_wire::limits::{MAX_BLOB_BYTES, MAX_FRAME_BYTES, PROGRESS_TIMEOUT};
 use nearfield_wire::link::{
     InterestUpdate, LinkMessage, RangeRequest, TransferMessage, decode_token,
@@ -236,11 +235,12 @@ impl PendingCalls {
             InterestFlags::PRIVATE_INPUTS,
             call.lineage.has_private_inputs,
         );
+        let version = call.create_version_pattern();
         let envelope = Envelope {
             token: interest.token,
             flags,
             options: InterestOptions {
-                version: call.version.as_bytes(),
+                version: version.as_bytes(),
                 priority: call.lineage.priority,
                 caller: call.lineage.caller,
                 depth: call.lineage.depth,
@@ -374,9 +374,7 @@ impl PendingCalls {
         self.record_edge_frame();
         match Packet::parse(&frame) {
             Ok(Packet::Data(data)) => {
-                let is_bound = |call: &ChildCall| {
-                    covers_version(call.version.as_bytes(), data.identity.version)
-                };
+                let is_bound = |call: &ChildCall| call.accepts_version(data.identity.version);
                 let Some(mut call) = self.take_call(data.token, data.name, is_bound) else {
                     return (Destination::Discard, frame);
                 };

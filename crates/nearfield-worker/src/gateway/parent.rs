@@ -8,7 +8,7 @@ use bytes::Bytes;
 use nearfield_membership::function::FunctionConfig;
 use nearfield_transport::LoopbackListener;
 use nearfield_transport::http::Blobs;
-use nearfield_wire::binding::{RouteTable, covers_version};
+use nearfield_wire::binding::{RouteTable, covers_version, create_exact_pattern, strip_digests};
 use nearfield_wire::limits::MAX_CALL_DEPTH;
 use nearfield_wire::link::FunctionRoute;
 use nearfield_wire::{
@@ -68,7 +68,8 @@ pub(crate) struct CallRequest<'a> {
 
 /// An admitted call. It stays unsettled unless its reply is recorded.
 pub(crate) struct ChildCall {
-    pub version: String,
+    /// The qualified version in the call's identity.
+    version: String,
     pub lineage: Lineage,
     pub timeout: Duration,
     /// No download follows the call's Data.
@@ -225,7 +226,8 @@ impl ParentRun {
         let version = version.clone()?;
         if !request.version.is_empty() && !covers_version(request.version, version.as_bytes()) {
             return refuse(format!(
-                "`calls` binds this run of {parent} to version {version} of {callee}, so the call may name no other"
+                "`calls` binds this run of {parent} to version {} of {callee}, so the call may name no other",
+                strip_digests(&version)
             ));
         }
         // The edge router checks only this node's credential, which covers every function.
@@ -302,6 +304,16 @@ impl Drop for ChildCall {
 }
 
 impl ChildCall {
+    /// Returns the version to name to the edge router, which must not resolve it to other code.
+    pub fn create_version_pattern(&self) -> String {
+        create_exact_pattern(&self.version)
+    }
+
+    /// Returns whether a result whose Data has `version` may answer the call.
+    pub fn accepts_version(&self, version: &[u8]) -> bool {
+        covers_version(strip_digests(&self.version).as_bytes(), version)
+    }
+
     /// Returns `None` once the run has ended.
     pub fn get_parent(&self) -> Option<Rc<ParentRun>> {
         Weak::upgrade(&self.parent)

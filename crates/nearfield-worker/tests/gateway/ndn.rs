@@ -66,7 +66,8 @@ fn encode_reply(interest_frame: &[u8], failure: Option<Failure>) -> Vec<u8> {
     let Ok(Packet::Interest(interest)) = Packet::parse(interest_frame) else {
         panic!("the frame is no Interest");
     };
-    let (token, name, version) = (interest.token, interest.name, interest.options.version);
+    let (token, name) = (interest.token, interest.name);
+    let version = nearfield_wire::binding::strip_binding(interest.options.version);
     let mut frame = Vec::new();
     if let Some(failure) = failure {
         let body = &failure.to_json();

@@ -30,6 +30,7 @@ fn encode_announcement() -> Result<Vec<u8>> {
         deletion_number: 0,
         is_unconfirmed: false,
         was_confirmed: false,
+        qualified_versions: Default::default(),
         calls: Default::default(),
         function: ANNOUNCED_FUNCTION.parse()?,
         version: "1".into(),

@@ -2,10 +2,16 @@
 //!
 //! `3,/port/detect@1,/port/ocr@7` is version 3 of a function that reaches those two through its
 //! `calls`. The callees are in name order, without the function itself. The text is complete, so no
-//! node keeps a table of bindings.
+//! node keeps a table of bindings. Between nodes, each label also has [its digest](qualify_label).
+
+mod qualification;
 
 use std::collections::BTreeMap;
 
+use self::qualification::{DIGEST_SEPARATOR, get_label, matches_part};
+pub use self::qualification::{
+    create_exact_pattern, is_within_size_limit, qualify_label, qualify_version, strip_digests,
+};
 use crate::limits::MAX_BOUND_VERSION_BYTES;
 use crate::link::FunctionRoute;
 use crate::{ErrorCode, Failure, FunctionName, Sha256Digest};
@@ -16,17 +22,25 @@ const VERSION_SEPARATOR: char = '@';
 
 const FULL_SHARE_PPM: u64 = 1_000_000;
 
-/// Returns the function's own version, without its callees.
+/// Returns the function's own label, without its digest and its callees.
 #[inline]
 pub fn strip_binding(version: &[u8]) -> &[u8] {
+    let is_separator = |byte: &u8| matches!(*byte, CALLEE_SEPARATOR | DIGEST_SEPARATOR);
+    let end = version.iter().position(is_separator);
+    &version[..end.unwrap_or(version.len())]
+}
+
+/// Returns the function's own label with its digest.
+#[inline]
+pub fn strip_callees(version: &[u8]) -> &[u8] {
     let end = version.iter().position(|byte| *byte == CALLEE_SEPARATOR);
     &version[..end.unwrap_or(version.len())]
 }
 
-/// Returns what [`strip_binding`] removes, which is empty for a function without callees.
+/// Returns what [`strip_callees`] removes, which is empty for a function without callees.
 #[inline]
 pub fn get_binding(version: &[u8]) -> &[u8] {
-    &version[strip_binding(version).len()..]
+    &version[strip_callees(version).len()..]
 }
 
 /// Like [`strip_binding`], for text.
@@ -43,18 +57,25 @@ pub fn format_callee(name: &str, version: &str) -> String {
     )
 }
 
-/// Lists the name and version of each callee in `version`.
+/// Lists the name and label of each callee in `version`.
 pub fn list_callees(version: &str) -> impl Iterator<Item = (&str, &str)> {
+    list_qualified_callees(version).map(|(name, version)| (name, get_label(version)))
+}
+
+/// Like [`list_callees`], with the digests.
+pub fn list_qualified_callees(version: &str) -> impl Iterator<Item = (&str, &str)> {
     let callees = version.split(char::from(CALLEE_SEPARATOR)).skip(1);
     callees.filter_map(|callee| callee.split_once(VERSION_SEPARATOR))
 }
 
-/// Returns whether `version` has the own version of `pattern`, and each callee that it lists.
+/// Returns whether `version` has the own version of `pattern`, and each callee that it lists. A
+/// label in `pattern` covers every digest.
 pub fn covers_version(pattern: &[u8], version: &[u8]) -> bool {
     let is_separator = |byte: &u8| *byte == CALLEE_SEPARATOR;
-    strip_binding(pattern) == strip_binding(version)
-        && (pattern.split(is_separator).skip(1))
-            .all(|callee| (version.split(is_separator).skip(1)).any(|other| other == callee))
+    matches_part(strip_callees(pattern), strip_callees(version))
+        && (pattern.split(is_separator).skip(1)).all(|callee| {
+            (version.split(is_separator).skip(1)).any(|other| matches_part(callee, other))
+        })
 }
 
 /// Returns whether a canary with `share_ppm` gets the request. It compares the first 32 bits of
@@ -71,6 +92,33 @@ impl FunctionRoute {
         let canary = others.find(|other| is_in_share(params_sha256, other.share_ppm));
         canary.map_or(&self.version, |canary| &canary.version)
     }
+
+    /// Returns the version that identities have for `label`.
+    pub fn get_qualified_version<'a>(&'a self, label: &'a str) -> &'a str {
+        (self.qualified_versions.get(label)).map_or(label, |qualified| qualified)
+    }
+
+    /// Lists the label of each deployed version, the active one first.
+    pub fn list_labels(&self) -> impl Iterator<Item = &str> {
+        let other_labels = self.other_versions.iter().map(|other| &*other.version);
+        std::iter::once(&*self.version).chain(other_labels)
+    }
+
+    /// Returns the qualified deployed version that the own version of `pattern` matches.
+    pub fn find_deployed_version(&self, pattern: &str) -> Option<&str> {
+        let own_label = get_own_version(pattern);
+        let label = self.list_labels().find(|label| *label == own_label)?;
+        let qualified = self.get_qualified_version(label);
+        matches_part(strip_callees(pattern.as_bytes()), qualified.as_bytes()).then_some(qualified)
+    }
+
+    /// Returns whether `other` gives one of this route's labels other code.
+    pub fn conflicts_with(&self, other: &Self) -> bool {
+        self.list_labels().any(|label| {
+            (other.find_deployed_version(label))
+                .is_some_and(|qualified| qualified != self.get_qualified_version(label))
+        })
+    }
 }
 
 /// Finds the announced versions of a function.
@@ -78,15 +126,15 @@ pub trait RouteTable {
     /// Returns `None` if `function` has no active version.
     fn find_route(&self, function: &FunctionName) -> Option<&FunctionRoute>;
 
-    /// Binds `version` of `function` for a device's request. Each callee that `version` does not
-    /// name gets the version that it would give a direct request with `params_sha256`.
+    /// Binds and qualifies `version` of `function` for a device's request. Each callee that `version`
+    /// does not name gets the version that it would give a direct request with `params_sha256`.
     fn bind_request(
         &self,
         function: &FunctionName,
         version: &str,
         params_sha256: &Sha256Digest,
     ) -> Result<String, Failure> {
-        let bound = bind_closure(self, function, get_own_version(version), |callee| {
+        let bound = bind_closure(self, function, version, |callee| {
             find_callee(version, &callee.function)
                 .or_else(|| Some(callee.select_version(params_sha256)))
         })?;
@@ -94,21 +142,24 @@ pub trait RouteTable {
             return Ok(bound);
         }
         let message = format!(
-            "version {version:.MAX_BOUND_VERSION_BYTES$} is no binding of {function}; {bound} is one"
+            "version {:.MAX_BOUND_VERSION_BYTES$} is no binding of {function}; {} is one",
+            strip_digests(version),
+            strip_digests(&bound)
         );
         Err(Failure::new(ErrorCode::UnknownFunction, message))
     }
 
-    /// Binds `callee` for a call from a run of `parent` under `parent_version`.
+    /// Binds `callee` for a call from a run of `parent` under the qualified `parent_version`.
     fn bind_child(
         &self,
         callee: &FunctionName,
         parent: &FunctionName,
         parent_version: &str,
     ) -> Result<String, Failure> {
+        let pattern = &*create_exact_pattern(parent_version);
         let find_version = |function: &FunctionName| match function == parent {
-            true => Some(get_own_version(parent_version)),
-            false => find_callee(parent_version, function),
+            true => Some(pattern),
+            false => find_callee(pattern, function),
         };
         let version = find_version(callee).ok_or_else(|| refuse_unbound(callee))?;
         bind_closure(self, callee, version, |other| find_version(&other.function))
@@ -123,17 +174,16 @@ impl RouteTable for [FunctionRoute] {
 
 fn find_callee<'a>(version: &'a str, callee: &FunctionName) -> Option<&'a str> {
     let callee = callee.to_string();
-    list_callees(version).find_map(|(name, version)| (name == callee).then_some(version))
+    list_qualified_callees(version).find_map(|(name, version)| (name == callee).then_some(version))
 }
 
 fn refuse_unbound(callee: &FunctionName) -> Failure {
-    let message = format!(
-        "the request is not bound to a version of {callee}; `calls` needs every router to be newer than release 0.4.0"
-    );
+    let message = format!("the request is not bound to a version of {callee}");
     Failure::new(ErrorCode::Unavailable, message)
 }
 
-/// Follows `calls` from `version` of `root`, and gives each function that it reaches one version.
+/// Follows `calls` from `version` of `root`, and gives each function that it reaches one qualified
+/// version. Of `version` and of each selected one, only the own version counts.
 fn bind_closure<'a>(
     routes: &'a (impl RouteTable + ?Sized),
     root: &FunctionName,
@@ -146,22 +196,27 @@ fn bind_closure<'a>(
             Failure::new(ErrorCode::Unavailable, message)
         })
     };
-    let mut callees = BTreeMap::new();
-    let mut unvisited = vec![(require_route(root)?, version)];
-    while let Some((route, version)) = unvisited.pop() {
-        let mut other_versions = route.other_versions.iter();
-        if route.version != version && other_versions.all(|other| other.version != version) {
+    let require_version = |route: &'a FunctionRoute, pattern: &str| {
+        route.find_deployed_version(pattern).ok_or_else(|| {
             let message = format!(
-                "{} has no deployed version {version:.MAX_BOUND_VERSION_BYTES$}",
-                route.function
+                "{} has no deployed version {:.MAX_BOUND_VERSION_BYTES$}",
+                route.function,
+                get_own_version(pattern)
             );
-            return Err(Failure::new(ErrorCode::UnknownFunction, message));
-        }
-        for callee in route.calls.get(version).into_iter().flatten() {
+            Failure::new(ErrorCode::UnknownFunction, message)
+        })
+    };
+    let root_route = require_route(root)?;
+    let version = require_version(root_route, version)?;
+    let mut callees = BTreeMap::new();
+    let mut unvisited = vec![(root_route, version)];
+    while let Some((route, version)) = unvisited.pop() {
+        for callee in route.calls.get(get_label(version)).into_iter().flatten() {
             let name = callee.to_string();
             if callee != root && !callees.contains_key(&name) {
                 let route = require_route(callee)?;
                 let version = select_version(route).ok_or_else(|| refuse_unbound(callee))?;
+                let version = require_version(route, version)?;
                 callees.insert(name, version);
                 unvisited.push((route, version));
             }
@@ -171,7 +226,7 @@ fn bind_closure<'a>(
     for (name, version) in callees {
         bound += &format_callee(&name, version);
     }
-    if bound.len() > MAX_BOUND_VERSION_BYTES {
+    if !is_within_size_limit(&bound) {
         let message = format!(
             "the names and versions that {root} reaches through `calls` exceed {MAX_BOUND_VERSION_BYTES} bytes"
         );
