@@ -8,6 +8,7 @@ mod failures;
 mod known_issues;
 mod lifetime;
 mod lineage;
+mod proxies;
 mod references;
 mod resets;
 mod scheduling;
