@@ -45,8 +45,8 @@ pub(crate) fn find_unused_zone_router(
     let zone_routers = Vec::from_iter(nodes.filter(|node| node.role == Role::ZoneRouter));
     responses.iter().find_map(|(node, response)| {
         let names = match &response.as_ref().ok()?.detail {
-            RoleStatus::Router(status) => status.upstream_names.as_ref()?,
-            RoleStatus::Compute(status) => status.upstream_names.as_ref()?,
+            RoleStatus::Router(status) => &status.upstream_names,
+            RoleStatus::Compute(status) => &status.upstream_names,
             RoleStatus::Controller(_) => return None,
         };
         let unused = list_upstreams(zone_routers.iter().copied(), node)

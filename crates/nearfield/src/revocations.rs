@@ -105,8 +105,7 @@ pub async fn fetch_revocations(config: &ClusterConfig) -> anyhow::Result<Vec<Str
         .map(|node| client.get_json::<Vec<String>>(node, REVOCATIONS_PATH));
     let mut outcomes = join_all(requests).await;
     if outcomes.iter().all(Result::is_err) {
-        (outcomes.pop().transpose())
-            .context("no controller listed its revocations, which needs release 0.5.0")?;
+        (outcomes.pop().transpose()).context("no controller listed its revocations")?;
     }
     Ok(outcomes.into_iter().flatten().flatten().collect())
 }

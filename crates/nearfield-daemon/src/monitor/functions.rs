@@ -71,7 +71,7 @@ pub struct VersionStatus {
     pub success_age_ms: Option<u64>,
     /// The times since the last [`FAILED_RUN_COUNT`] executions that did not.
     pub failure_ages_ms: Vec<u64>,
-    /// The time for which the node has recorded those. `None` up to release 0.5.0.
+    /// The time for which the node has recorded those.
     pub uptime_ms: Option<u64>,
     /// The runtimes of all executions.
     pub runtime: LatencyHistogram,

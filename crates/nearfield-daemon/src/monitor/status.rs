@@ -46,8 +46,8 @@ pub struct RouterStatus {
     pub device_connections: u64,
     /// Connected neighbours that requests can be forwarded to.
     pub next_hops: u64,
-    /// The zone routers that the node dials. `None` up to release 0.5.0.
-    pub upstream_names: Option<BTreeSet<String>>,
+    /// The zone routers that the node dials.
+    pub upstream_names: BTreeSet<String>,
     /// The version of each function that new requests get, and the cost of reaching it.
     pub functions: Vec<FunctionRoute>,
     pub counters: RouterCounters,
@@ -59,7 +59,7 @@ pub struct RouterStatus {
     /// versions are empty, and their names may be those of no function.
     pub unrouted_traffic: Vec<VersionTraffic>,
     pub unrouted_reply_ages: Vec<ReplyAges>,
-    /// The time for which an edge router has recorded replies. `None` up to release 0.5.0.
+    /// The time for which an edge router has recorded replies.
     pub uptime_ms: Option<u64>,
     /// The slowest results of the last minute or two.
     pub slow_requests: Vec<RequestRecord>,
@@ -106,9 +106,9 @@ pub struct ComputeStatus {
     pub functions: FunctionsStatus,
     /// The last runs of each version that have failed for good. They name no device or edge router.
     pub recent_failures: Vec<RequestRecord>,
-    /// The zone routers that the node dials. `None` up to release 0.5.0.
-    pub upstream_names: Option<BTreeSet<String>>,
-    /// `None` before the node has registered, and up to release 0.5.0.
+    /// The zone routers that the node dials.
+    pub upstream_names: BTreeSet<String>,
+    /// `None` before the node has registered.
     pub redundancy: Option<RedundancyStatus>,
 }
 

@@ -107,7 +107,7 @@ impl Router {
                 blob_store_bytes: statistics.blob_store_bytes,
                 device_connections: statistics.device_faces,
                 next_hops: statistics.next_hops,
-                upstream_names: Some(self.context.upstream_names.borrow().clone()),
+                upstream_names: self.context.upstream_names.borrow().clone(),
                 functions: forwarder.list_functions(),
                 counters: RouterCounters {
                     requests: statistics.requests,

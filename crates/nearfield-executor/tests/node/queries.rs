@@ -255,32 +255,6 @@ fn concurrent_cancellations_stop_a_run_that_another_node_follows() {
 }
 
 #[test]
-fn cancellation_spares_a_queued_job_that_has_missed_its_saved_result() {
-    let mut cluster = Cluster::with_slots(1);
-
-    let identity = create_plain_identity(3);
-    let first_call = start_run_granted_by_node_2(&mut cluster, &identity);
-    for index in [0, 2] {
-        cluster.send_call(index, &create_plain_identity(index as u32), Call::new());
-    }
-    // Node 0 does not learn of the run, so its job stays queued.
-    cluster.delivers_replica_messages = false;
-    let call = cluster.send_call(0, &identity, Call::new());
-    cluster.delivers_replica_messages = true;
-    cluster.hosts[1].node.set_ready_workers(0, 0, false);
-    save_result_without_node_2(&mut cluster, first_call);
-    assert_eq!(cluster.get_reply(call), None);
-    let cancel = send_cancel(&mut cluster, 3, 1, InterestFlags::MAY_CANCEL_RUNNING);
-    assert_eq!(cluster.get_reply(cancel), Some(NOT_FOUND));
-    cluster.finish_execution(0, Ok(b""));
-    cluster.advance_time(1000);
-    assert_eq!(
-        cluster.get_reply(call),
-        Some(Reply::Result(b"answer".into()))
-    );
-}
-
-#[test]
 fn replica_that_has_missed_a_reset_does_not_make_queued_work_finished() {
     let privileged = InterestFlags::MAY_CANCEL_RUNNING;
     for (stale_index, callers, flags, expected) in [

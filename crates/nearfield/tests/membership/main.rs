@@ -5,6 +5,7 @@ mod controllers;
 mod lineage;
 mod load;
 mod losses;
+mod releases;
 mod resizing;
 mod supervisor;
 mod support;
