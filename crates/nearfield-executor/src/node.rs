@@ -9,9 +9,7 @@ use nearfield_replication::{
     Engine, OpenError, Storage, TimeBounds, is_salvaged, read_disk_label, read_left_generation,
     read_stored_map,
 };
-use nearfield_wire::{
-    Channel, Endpoint, FaceId, Outbox, Packet, Peer, Role, Sha256Digest, Time, decode_message,
-};
+use nearfield_wire::{Channel, Endpoint, FaceId, Outbox, Packet, Peer, Role, Sha256Digest, Time};
 
 use crate::catalog::{Catalog, propose_versions};
 use crate::peers::Peers;
@@ -383,7 +381,7 @@ impl<S: Storage> Endpoint for ComputeNode<S> {
                 executor.engine.handle_message(now, face, payload);
             }
             (Role::Compute | Role::Controller, Packet::Message(Channel::Control, payload), _) => {
-                if let Ok(message) = decode_message(payload) {
+                if let Ok(message) = Channel::Control.decode_message(payload) {
                     self.handle_control_message(now, face, message);
                     self.process_agent_actions(now, out);
                 }

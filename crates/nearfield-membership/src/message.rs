@@ -1,13 +1,16 @@
 //! The messages on the control channel.
+//!
+//! A receiver ignores unknown fields. A new field needs `#[serde(default)]`, and a new variant is sent
+//! only once the map has the protocol version that added it.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 use crate::map::{
     ClusterId, ClusterMap, ControllerSet, FunctionVersion, HostLockId, Incarnation, Launch,
-    MapDelta, MapPosition, NodeDescriptor, Step, trailer,
+    MapDelta, MapPosition, NodeDescriptor, Step,
 };
 
 /// Says which incarnations wrote to a disk. It is stored with the replica's data, so that it is
@@ -29,12 +32,10 @@ pub struct Registration {
     pub disk_label: Option<DiskLabel>,
     /// The map on the node's disk.
     pub map_position: Option<MapPosition>,
-    /// The disk has no label, but the outcomes of a corrupt store. Releases up to 0.5.0 omit this.
-    #[serde(deserialize_with = "deserialize_appended_field")]
+    /// The disk has no label, but the outcomes of a corrupt store.
     pub is_salvaged: bool,
     /// The disk's last incarnation, if it has exited after a drain. No controller may have heard of
-    /// that. Releases up to 0.5.0 omit this.
-    #[serde(deserialize_with = "deserialize_appended_field")]
+    /// that.
     pub left_generation: Option<u32>,
 }
 
@@ -44,20 +45,12 @@ impl Registration {
     }
 }
 
-/// Returns the default for a message that ends before the field.
-pub fn deserialize_appended_field<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
-    deserializer: D,
-) -> Result<T, D::Error> {
-    Ok(T::deserialize(deserializer).unwrap_or_default())
-}
-
 /// A node's contribution to `bootstrap --recover`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct MapReport {
     /// `None` unless the node has registered.
     pub incarnation: Option<Incarnation>,
     /// The node's map, or before its registration the one on its disk.
-    #[serde(with = "trailer")]
     pub map: Option<Arc<ClusterMap>>,
 }
 
@@ -108,15 +101,10 @@ pub struct Heartbeat {
     pub refusals: Vec<Incarnation>,
     /// The completed steps of reconfigurations that are still pending.
     pub steps: Vec<Step>,
-    /// The sender's disk is too full or too slow to receive shards. Releases up to 0.5.0 omit this.
-    #[serde(deserialize_with = "deserialize_appended_field")]
+    /// The sender's disk is too full or too slow to receive shards.
     pub is_copy_stalled: bool,
-    /// The Unix second up to which the sender has applied expiries, or 0. Releases up
-    /// to 0.5.0 omit this.
-    #[serde(deserialize_with = "deserialize_appended_field")]
+    /// The Unix second up to which the sender has applied expiries, or 0.
     pub latest_expiry: u64,
-    /// Releases up to 0.5.0 omit this.
-    #[serde(deserialize_with = "deserialize_appended_field")]
     pub time_report: TimeReport,
 }
 
@@ -135,7 +123,6 @@ pub enum TimeReport {
         lag_seconds: u64,
         provisional_outcomes: Option<ProvisionalOutcomes>,
         /// The map version at which this incarnation began to measure `lag_seconds`, or 0.
-        #[serde(deserialize_with = "deserialize_appended_field")]
         lag_start_version: u64,
     },
 }
@@ -167,7 +154,7 @@ pub enum ControlMessage {
     /// The sender has become the leader.
     LeaderElected,
     /// The whole map. A registering node finds its incarnation in it.
-    Snapshot(#[serde(with = "trailer")] Arc<ClusterMap>),
+    Snapshot(Arc<ClusterMap>),
     Delta(Arc<MapDelta>),
     Renewal {
         request: LeaseRequest,
@@ -193,8 +180,7 @@ pub enum ControlMessage {
         witness: Incarnation,
     },
 
-    /// Asks a controller with [`CLUSTER_TIME`](nearfield_wire::Capabilities::CLUSTER_TIME) for its
-    /// wall clock.
+    /// Asks a controller for its wall clock.
     ClockQuery {
         sent_at_nanos: u64,
     },

@@ -25,7 +25,10 @@ pub fn describe_frame(frame: &[u8]) -> String {
             format!("Link {:?}", decode_message::<LinkMessage>(payload))
         }
         Ok(Packet::Message(Channel::Control, payload)) => {
-            format!("Control {:?}", decode_message::<ControlMessage>(payload))
+            format!(
+                "Control {:?}",
+                Channel::Control.decode_message::<ControlMessage>(payload)
+            )
         }
         Ok(Packet::Message(Channel::Replica, payload)) => {
             format!(

@@ -404,7 +404,8 @@ impl Cluster {
         match (target, Packet::parse(&frame).unwrap()) {
             (ROUTER, packet) => self.hosts[source].record_packet(packet),
             (CONTROLLER, Packet::Message(_, payload)) => {
-                if let ControlMessage::Heartbeat(heartbeat) = decode_message(payload).unwrap()
+                if let ControlMessage::Heartbeat(heartbeat) =
+                    Channel::Control.decode_message(payload).unwrap()
                     && self.renews_leases
                 {
                     self.hosts[source].has_left = heartbeat.intent == Intent::Leave;

@@ -2,9 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use nearfield_wire::{
-    Channel, Endpoint, FaceId, Outbox, Packet, PacketError, Peer, Role, Time, decode_message,
-};
+use nearfield_wire::{Channel, Endpoint, FaceId, Outbox, Packet, PacketError, Peer, Role, Time};
 
 use super::{Command, Controller, ControllerAction};
 use crate::ControlSettings;
@@ -67,15 +65,23 @@ impl<L: ReplicatedLog> ControllerEndpoint<L> {
             return self.log.handle_message(face, payload);
         }
         self.controller
-            .handle_message(now, &peer.name, decode_message(payload)?);
+            .handle_message(now, &peer.name, Channel::Control.decode_message(payload)?);
         Ok(())
     }
 }
 
 impl<L: ReplicatedLog> Endpoint for ControllerEndpoint<L> {
     fn handle_open(&mut self, now: Time, face: FaceId, peer: &Peer, out: &mut impl Outbox) {
+        (self.controller).record_protocol_version(&peer.name, peer.protocol_version);
         match peer.role {
-            Role::Controller => self.controller.handle_controller_up(now),
+            Role::Controller => {
+                // It would drop the fields that it does not know from its copy of the map.
+                if let Some(problem) = self.controller.describe_outdated_peer(&peer.name) {
+                    tracing::error!(problem, "refusing a controller");
+                    return out.close(face);
+                }
+                self.controller.handle_controller_up(now);
+            }
             Role::Compute => {
                 // Deltas sent on an older face may be lost.
                 self.controller.handle_peer_down(now, &peer.name);

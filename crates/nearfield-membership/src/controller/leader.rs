@@ -9,6 +9,7 @@ use nearfield_wire::Time;
 use super::expiries::{Expiries, deletes_by_age, lengthens_retention};
 use super::observations::Observations;
 use super::proposals::Proposals;
+use super::protocol_versions::ProtocolVersions;
 use super::reconfiguration::Reconfigurator;
 use super::recovery::Context;
 use super::registrations::Registrations;
@@ -245,6 +246,7 @@ impl Leader {
         map: &ClusterMap,
         settings: &ControlSettings,
         verification: &Verification,
+        protocol_versions: &ProtocolVersions,
         out: &mut Actions,
     ) {
         if now >= self.get_confirmation_deadline() {
@@ -259,7 +261,10 @@ impl Leader {
             self.next_plan_at = now + TICK_INTERVAL;
             let mut draft = Draft::new(map);
             match verification.find_problem(Some(map)) {
-                None => self.plan_changes(now, settings, verification, &mut draft),
+                None => {
+                    self.plan_changes(now, settings, verification, &mut draft);
+                    protocol_versions.plan_version(&mut draft);
+                }
                 // The nodes may not know this controller's address yet, or be lost for good.
                 Some(MapProblem::Unconfirmed { .. }) => self.apply_operations(&mut draft),
                 Some(_) => self.operations.clear(),

@@ -20,6 +20,7 @@ mod operation;
 mod planner;
 mod precondition;
 mod proposals;
+mod protocol_versions;
 mod reconfiguration;
 mod recovery;
 mod registrations;
@@ -42,6 +43,7 @@ pub use self::operation::{Operation, OperationError};
 #[cfg(feature = "simulation")]
 pub use self::planner::Planner;
 pub use self::precondition::{Precondition, Traffic};
+use self::protocol_versions::ProtocolVersions;
 pub use self::verification::MapProblem;
 use self::verification::{Verification, has_conflicting_digest};
 use crate::map::merge_trivial_fork;
@@ -84,6 +86,7 @@ pub struct Controller {
     branch: BranchId,
     verification: Verification,
     recovery: MapRecovery,
+    protocol_versions: ProtocolVersions,
     /// The names of the connected compute nodes.
     peers: BTreeSet<String>,
     /// A monotonic time, and the time since the Unix epoch at that instant.
@@ -101,6 +104,7 @@ impl Controller {
             branch: BranchId(seed),
             verification: Verification::default(),
             recovery: MapRecovery::default(),
+            protocol_versions: ProtocolVersions::default(),
             peers: BTreeSet::new(),
             unix_time: None,
             actions: Actions::default(),
@@ -176,6 +180,22 @@ impl Controller {
         }
     }
 
+    /// Records the protocol version in the handshake of the compute node or controller `name`.
+    pub fn record_protocol_version(&mut self, name: &str, version: u32) {
+        (self.protocol_versions.peer_versions).insert(name.to_owned(), version);
+    }
+
+    /// Makes this controller act as one of a release with protocol `version`.
+    #[cfg(feature = "simulation")]
+    pub fn set_own_protocol_version(&mut self, version: u32) {
+        self.protocol_versions.own_version = version;
+    }
+
+    /// Returns why the peer `name` must not act on the map, if it runs too early a release.
+    fn describe_outdated_peer(&self, name: &str) -> Option<String> {
+        (self.protocol_versions).describe_outdated_peer(name, self.map.as_ref()?)
+    }
+
     pub fn handle_peer_up(&mut self, _now: Time, name: &str) {
         self.peers.insert(name.to_owned());
         if let Some(controllers) = self.find_new_controllers(None) {
@@ -207,6 +227,9 @@ impl Controller {
 
     /// Handles a message from the authenticated compute node named `from`.
     pub fn handle_message(&mut self, now: Time, from: &str, message: ControlMessage) {
+        if let Some(problem) = self.describe_outdated_peer(from) {
+            return self.actions.send(from, ControlMessage::MapProblem(problem));
+        }
         let position = match message {
             ControlMessage::MapReport(report) => {
                 self.evict_fork_with_other_code(from, &report);
@@ -366,6 +389,7 @@ impl Controller {
                 map,
                 &self.settings,
                 &self.verification,
+                &self.protocol_versions,
                 &mut self.actions,
             );
         }

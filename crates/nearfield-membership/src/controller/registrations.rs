@@ -159,7 +159,6 @@ pub(super) fn add_incarnation(registration: &Registration, draft: &mut Draft) {
     let Some(id) = known_id.or_else(|| draft.add_node(descriptor.clone())) else {
         return;
     };
-    let disk_generations = draft.list_disk_generations(id, registration);
     // A removed node joins again with an empty disk, once its removal is complete or forced.
     // Until then, or with its old disk, it only hands over its data.
     let may_join = registration.has_empty_disk()
@@ -178,7 +177,7 @@ pub(super) fn add_incarnation(registration: &Registration, draft: &mut Draft) {
 
     node.zone.clone_from(&descriptor.zone);
     node.address.clone_from(&descriptor.address);
-    node.disk_generations = disk_generations;
+    node.record_disk(registration);
     if let Some(generation) = registration.left_generation
         && !node.has_left(generation)
         && (node.records.iter()).all(|record| record.incarnation.generation != generation)

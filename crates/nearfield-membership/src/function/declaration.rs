@@ -4,31 +4,73 @@
 //! have one value for the cluster, which may change. The others belong to each node.
 
 use std::collections::BTreeSet;
+use std::ops::Not;
 use std::path::{Path, PathBuf};
 
 use nearfield_wire::{Sha256Digest, compute_sha256};
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::{FunctionConfig, FunctionKind};
+use crate::FunctionVersion;
 
-/// Ends a declaration whose `calls` are complete. Nodes of release 0.4.0 must still read it during an
-/// upgrade, and they reject every new key but not whitespace.
-const COMPLETE_CALLS_SUFFIX: char = '\n';
-/// Follows the JSON of a declaration with `relocates_embedded_paths`, for the same reason.
-const EMBEDDED_PATHS_MARKER: char = '\t';
+/// The content of [`FunctionVersion::declaration`]: the keys of `config`, followed by those that no
+/// functions file may set.
+#[derive(Default, Serialize, Deserialize)]
+struct Declaration<C> {
+    #[serde(flatten)]
+    config: C,
+    #[serde(default, skip_serializing_if = "Not::not")]
+    predates_calls: bool,
+    #[serde(default, skip_serializing_if = "Not::not")]
+    relocates_embedded_paths: bool,
+    /// See [`FunctionVersion::mark_settings_unconfirmed`].
+    #[serde(default, skip_serializing_if = "Not::not")]
+    is_unconfirmed: bool,
+}
 
-impl crate::FunctionVersion {
+/// What a retired version keeps of its [`FunctionConfig`].
+#[derive(Default, Serialize, Deserialize)]
+struct RetiredConfig {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    directory: Option<PathBuf>,
+}
+
+impl<C: Serialize> Declaration<C> {
+    fn encode_json(&self) -> String {
+        serde_json::to_string(self).expect("every key is text")
+    }
+}
+
+/// Decodes the keys that the declaration of a version in any state has.
+fn decode_common_keys(text: &str) -> Declaration<RetiredConfig> {
+    serde_json::from_str(text).unwrap_or_default()
+}
+
+impl FunctionVersion {
     /// Returns [`FunctionConfig::relocates_embedded_paths`], also for a retired version.
     pub fn relocates_embedded_paths(&self) -> bool {
-        self.declaration.contains(EMBEDDED_PATHS_MARKER)
+        decode_common_keys(&self.declaration).relocates_embedded_paths
     }
 
     /// Returns [`FunctionConfig::directory`]. A retired version has it only if its declaration named it.
     pub fn find_directory(&self) -> Option<PathBuf> {
-        let config = FunctionConfig::from_declaration(&self.declaration);
-        (config.map(|config| config.directory))
-            .or_else(|_| serde_json::from_str(&self.declaration))
-            .ok()
+        decode_common_keys(&self.declaration).config.directory
+    }
+
+    /// Marks the settings of a published version as ones that a failing command may still revert. A
+    /// concurrent command that succeeds with the same settings removes the mark, and so prevents that.
+    pub fn mark_settings_unconfirmed(&mut self) {
+        if let Ok(mut declaration) =
+            serde_json::from_str::<Declaration<FunctionConfig>>(&self.declaration)
+        {
+            declaration.is_unconfirmed = true;
+            self.declaration = declaration.encode_json();
+        }
+    }
+
+    pub(crate) fn has_unconfirmed_settings(&self) -> bool {
+        decode_common_keys(&self.declaration).is_unconfirmed
     }
 
     /// Returns this entry with the relocation of `pinned`, an entry of the same version. It affects
@@ -60,15 +102,13 @@ impl crate::FunctionVersion {
     /// Keeps only the relocation rule and the relocated directory, which affect results but are not in
     /// the digest.
     pub(crate) fn discard_declaration(&mut self) {
-        let directory = match FunctionConfig::from_declaration(&self.declaration) {
-            Ok(config) => (self.is_package() && config.has_path_in(&config.directory))
-                .then(|| config.directory.to_string_lossy().into_owned()),
-            Err(_) => serde_json::from_str(&self.declaration).ok(),
-        };
-        self.declaration
-            .retain(|character| character == EMBEDDED_PATHS_MARKER);
-        self.declaration
-            .extend(directory.map(|directory| json!(directory).to_string()));
+        let mut retired = decode_common_keys(&self.declaration);
+        if let Ok(config) = FunctionConfig::from_declaration(&self.declaration) {
+            (retired.config.directory)
+                .take_if(|path| !self.is_package() || !config.has_path_in(path));
+        }
+        (retired.predates_calls, retired.is_unconfirmed) = (false, false);
+        self.declaration = retired.encode_json();
     }
 }
 
@@ -82,21 +122,22 @@ impl FunctionConfig {
             directory: self.directory.to_string_lossy().into_owned().into(),
             ..self.clone()
         };
-        let mut text = serde_json::to_string(&config).expect("every key is text");
-        text.extend(
-            self.relocates_embedded_paths
-                .then_some(EMBEDDED_PATHS_MARKER),
-        );
-        text.extend((!self.predates_calls).then_some(COMPLETE_CALLS_SUFFIX));
-        text
+        let declaration = Declaration {
+            config,
+            predates_calls: self.predates_calls,
+            relocates_embedded_paths: self.relocates_embedded_paths,
+            is_unconfirmed: false,
+        };
+        declaration.encode_json()
     }
 
     /// Encodes the declaration to replace `pinned`, which declares the same version. A change of
     /// settings does not end the calls of a version that predates `calls`, or change its relocation.
     pub fn to_redeclaration(&self, pinned: &str) -> String {
+        let pinned = decode_common_keys(pinned);
         let config = Self {
-            predates_calls: !pinned.ends_with(COMPLETE_CALLS_SUFFIX),
-            relocates_embedded_paths: pinned.contains(EMBEDDED_PATHS_MARKER),
+            predates_calls: pinned.predates_calls,
+            relocates_embedded_paths: pinned.relocates_embedded_paths,
             ..self.clone()
         };
         config.to_declaration()
@@ -104,10 +145,11 @@ impl FunctionConfig {
 
     /// Decodes the output of [`to_declaration`](Self::to_declaration).
     pub fn from_declaration(text: &str) -> Result<Self, serde_json::Error> {
+        let declaration: Declaration<Self> = serde_json::from_str(text)?;
         Ok(Self {
-            predates_calls: !text.ends_with(COMPLETE_CALLS_SUFFIX),
-            relocates_embedded_paths: text.contains(EMBEDDED_PATHS_MARKER),
-            ..serde_json::from_str(text)?
+            predates_calls: declaration.predates_calls,
+            relocates_embedded_paths: declaration.relocates_embedded_paths,
+            ..declaration.config
         })
     }
 

@@ -133,15 +133,14 @@ pub struct FunctionConfig {
     /// The labels that a node needs to run the function.
     #[serde(default)]
     pub labels: Vec<String>,
-    /// How many of its node's `gpus` each process gets. Release 0.4.0 rejects the key, so it is
-    /// omitted if zero.
+    /// How many of its node's `gpus` each process gets.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub gpus: u32,
     /// The parameters that hold blob digests, as dot-separated keys. An array at any step stands
     /// for each of its elements.
     #[serde(default)]
     pub blobs: Vec<String>,
-    /// The functions that this one calls. Release 0.4.0 rejects the key, so it is omitted if empty.
+    /// The functions that this one calls.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub calls: Vec<FunctionName>,
     /// A release without `calls` has pinned the version, so it may call any function, unbound.

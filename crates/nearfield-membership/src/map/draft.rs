@@ -100,6 +100,10 @@ impl<'a> Draft<'a> {
         }
     }
 
+    pub fn raise_protocol_version(&mut self, version: u32) {
+        self.map.protocol_version = self.map.protocol_version.max(version);
+    }
+
     pub fn set_active_version(&mut self, function: &str, version: &str) {
         self.map
             .active_versions
@@ -157,6 +161,8 @@ impl<'a> Draft<'a> {
             version: self.map.version,
             parent_branch: self.base.get_position().branch,
             branch,
+            protocol_version: Some(self.map.protocol_version)
+                .filter(|version| *version != self.base.protocol_version),
             controllers: Some(self.map.controllers).filter(|set| *set != self.base.controllers),
             nodes: select_changed(&self.base.nodes, self.map.nodes),
             copysets: select_changed(&self.base.copysets, self.map.copysets),
@@ -164,7 +170,8 @@ impl<'a> Draft<'a> {
             functions: self.map.functions,
             deletions: self.map.deletions,
         };
-        let is_empty = delta.controllers.is_none()
+        let is_empty = delta.protocol_version.is_none()
+            && delta.controllers.is_none()
             && delta.former_members.is_none()
             && delta.nodes.is_empty()
             && delta.copysets.is_empty()

@@ -7,6 +7,7 @@ mod draft;
 mod former_members;
 mod function;
 mod lineage;
+pub mod migration;
 mod node;
 pub(crate) mod placement;
 mod rebuild;
@@ -15,7 +16,6 @@ mod replaced_disks;
 mod retention;
 mod size;
 mod time_marks;
-pub mod trailer;
 mod unconfirmed_settings;
 mod waits;
 
@@ -47,6 +47,11 @@ pub const REPLICA_COUNT: usize = 3;
 /// The number of replicas, or of witnesses, that make a quorum.
 pub const QUORUM: usize = 2;
 
+/// Returns the protocol version of a new map, and of one that a release up to 0.6.0 has stored.
+fn get_first_protocol_version() -> u32 {
+    1
+}
+
 /// A random number, created once at bootstrap, that keeps disks of different clusters apart.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ClusterId(pub u64);
@@ -74,36 +79,33 @@ pub enum MapError {
 
 /// The entries that changed between map versions `version - 1` and `version`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(default)]
 pub struct MapDelta {
     pub version: u64,
-    #[serde(default)]
     pub parent_branch: BranchId,
-    #[serde(default)]
     pub branch: BranchId,
-    #[serde(default)]
+    pub protocol_version: Option<u32>,
     pub controllers: Option<ControllerSet>,
     pub nodes: Vec<Arc<Node>>,
     pub copysets: Vec<Arc<Copyset>>,
     pub active_versions: BTreeMap<String, String>,
-    #[serde(default)]
     pub functions: BTreeMap<String, Arc<Function>>,
-    #[serde(default)]
     pub deletions: Vec<Deletion>,
     /// The result of [`ClusterMap::list_shard_holders`] has changed.
-    #[serde(default)]
     pub changes_shard_holders: bool,
-    #[serde(default)]
     pub former_members: Option<Vec<FormerMembers>>,
 }
 
 /// Incarnations, shard configurations and function versions.
 ///
-/// Disks hold it as JSON, so a new field of this or any contained type needs `#[serde(default)]`.
-/// Messages hold it as postcard, so a new field must also travel in the [`trailer`].
+/// Disks and messages hold it with its fields' names. A new field of this or any contained type needs
+/// `#[serde(default)]`, and keeps its default until the map has the protocol version that added it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ClusterMap {
     cluster_id: ClusterId,
     version: u64,
+    #[serde(default = "get_first_protocol_version")]
+    protocol_version: u32,
     #[serde(default)]
     lineage: Lineage,
     #[serde(default)]
@@ -125,16 +127,16 @@ pub struct ClusterMap {
     #[serde(default)]
     former_members: Vec<FormerMembers>,
     /// The version and the lineage of the map that each recovery has started from.
-    #[serde(default, with = "trailer::self_describing_only")]
+    #[serde(default)]
     recovery_bases: Vec<(u64, Lineage)>,
     /// The same for the forks whose disks a recovery has merged.
-    #[serde(default, with = "trailer::self_describing_only")]
+    #[serde(default)]
     merged_forks: Vec<(u64, Lineage)>,
     /// By function and version: the declaration that an unconfirmed one has replaced.
-    #[serde(default, with = "trailer::self_describing_only")]
+    #[serde(default)]
     confirmed_declarations: BTreeMap<String, BTreeMap<String, String>>,
     /// The versions of those `recovery_bases` in which no copyset had a pending reconfiguration.
-    #[serde(default, with = "trailer::self_describing_only")]
+    #[serde(default)]
     stable_base_versions: Vec<u64>,
 }
 
@@ -157,6 +159,7 @@ impl ClusterMap {
         let mut map = Self {
             cluster_id,
             version: 1,
+            protocol_version: get_first_protocol_version(),
             lineage: Lineage::default(),
             controllers: ControllerSet::default(),
             copyset_width,
@@ -210,6 +213,12 @@ impl ClusterMap {
 
     pub fn get_version(&self) -> u64 {
         self.version
+    }
+
+    /// Returns the highest protocol version that every compute node and controller has reported. What
+    /// a later one adds must not be used yet. It never decreases.
+    pub fn get_protocol_version(&self) -> u32 {
+        self.protocol_version
     }
 
     pub fn get_position(&self) -> MapPosition {
@@ -450,6 +459,7 @@ impl ClusterMap {
         self.version = delta.version;
         self.holder_change_count += u64::from(delta.changes_shard_holders);
         self.lineage.append_version(delta.version, delta.branch);
+        self.protocol_version = delta.protocol_version.unwrap_or(self.protocol_version);
         if let Some(controllers) = &delta.controllers {
             self.controllers = controllers.clone();
         }

@@ -1,19 +1,13 @@
 //! Compute nodes and their incarnations.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-/// Marks the entries of `Node::disk_generations` that name an incarnation which has left without a
-/// claim. The higher bits are flags of `replaced_disks`.
-pub(super) const LEFT_FLAG: u32 = 1 << 29;
-/// A node keeps this many such entries. Replicas release the grants when they see one.
-const MAX_LEFT_ENTRIES: usize = 8;
-
-pub(super) fn is_left_entry(entry: &u32) -> bool {
-    (LEFT_FLAG..2 * LEFT_FLAG).contains(entry)
-}
+/// The limit of `Node::left_generations`. Replicas release the grants when they see an entry.
+const MAX_LEFT_GENERATIONS: usize = 8;
 
 /// The index of a compute node in the map. Indexes are dense and never reused.
 #[derive(
@@ -140,10 +134,16 @@ pub struct Node {
     pub state: NodeState,
     /// The generation of the latest incarnation.
     pub generation: u32,
-    /// The earlier generations that wrote to the latest incarnation's disk, followed by flagged
-    /// entries for [those that are absent from it](Self::has_absent_generations), that a copyset misses,
-    /// or that [have left](Self::has_left).
+    /// The earlier generations that wrote to the latest incarnation's disk.
     pub disk_generations: Vec<u32>,
+    /// The generations that wrote to an earlier disk, which may still return.
+    pub absent_generations: BTreeSet<u32>,
+    /// The voters for which the node is in `Copyset::missing_disks`.
+    pub missing_generations: BTreeSet<u32>,
+    /// The node is in the `missing_disks` of a copyset that has lost another disk permanently.
+    pub may_hold_last_copy: bool,
+    /// The latest generations that have exited after a drain, without a claim, oldest first.
+    pub left_generations: Vec<u32>,
     /// The incarnations that are not dead, oldest first. All but the latest are evicting.
     pub records: Vec<IncarnationRecord>,
 }
@@ -158,6 +158,10 @@ impl Node {
             state: NodeState::Member,
             generation: 0,
             disk_generations: Vec::new(),
+            absent_generations: BTreeSet::new(),
+            missing_generations: BTreeSet::new(),
+            may_hold_last_copy: false,
+            left_generations: Vec::new(),
             records: Vec::new(),
         }
     }
@@ -175,19 +179,16 @@ impl Node {
 
     /// Returns whether `generation` is a recent one that has exited after a drain, without a claim.
     pub fn has_left(&self, generation: u32) -> bool {
-        self.disk_generations.contains(&(generation | LEFT_FLAG))
+        self.left_generations.contains(&generation)
     }
 
     /// Declares `generation` dead, and records that it held no claim.
     pub fn record_leave(&mut self, generation: u32) {
         (self.records).retain(|record| record.incarnation.generation != generation);
-        let entries = &mut self.disk_generations;
-        if entries.iter().copied().filter(is_left_entry).count() >= MAX_LEFT_ENTRIES
-            && let Some(oldest_index) = entries.iter().position(is_left_entry)
-        {
-            entries.remove(oldest_index);
+        if self.left_generations.len() >= MAX_LEFT_GENERATIONS {
+            self.left_generations.remove(0);
         }
-        entries.push(generation | LEFT_FLAG);
+        self.left_generations.push(generation);
     }
 
     /// Returns the word that operators see for the node's state.

@@ -7,9 +7,6 @@ use serde::{Deserialize, Serialize};
 use super::draft::select_changed;
 use super::{ClusterMap, MapPosition, replace_or_push};
 
-/// Releases up to 0.5.0 hold at most this many deletions, and expect all of them in each record.
-const MAX_REPEATED_DELETIONS: usize = 1_000;
-
 /// Its encoding must be self-describing, so that the map can gain fields.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MapRecord {
@@ -17,7 +14,6 @@ pub struct MapRecord {
     base: Option<MapPosition>,
     changes: ClusterMap,
     /// The number of first deletions of the base that precede those of `changes`.
-    #[serde(default)]
     inherited_deletion_count: usize,
 }
 
@@ -34,12 +30,10 @@ impl MapRecord {
             changes.nodes = select_changed(&base.nodes, changes.nodes);
             changes.copysets = select_changed(&base.copysets, changes.copysets);
         }
-        let inherited_deletion_count = base
-            .filter(|_| map.deletions.len() > MAX_REPEATED_DELETIONS)
-            .map_or(0, |base| {
-                let pairs = base.deletions.iter().zip(&map.deletions);
-                pairs.take_while(|(old, new)| old == new).count()
-            });
+        let inherited_deletion_count = base.map_or(0, |base| {
+            let pairs = base.deletions.iter().zip(&map.deletions);
+            pairs.take_while(|(old, new)| old == new).count()
+        });
         changes.deletions.drain(..inherited_deletion_count);
         Self {
             inherited_deletion_count,

@@ -5,27 +5,14 @@
 
 use std::collections::BTreeSet;
 
-use super::node::{LEFT_FLAG, is_left_entry};
 use super::{ClusterMap, Copyset, Draft, Incarnation, Node, NodeId, NodeState, QUORUM, Recovery};
 use crate::Registration;
 use crate::rules::Rule;
 
-/// Marks the entries of `Node::disk_generations` that are absent from the disk. Releases up to 0.5.0
-/// cannot decode another field, and match such an entry with no incarnation.
-const ABSENT_FLAG: u32 = 1 << 31;
-/// Marks the entries that name the voters for which the node is in `Copyset::missing_disks`.
-const MISSING_FLAG: u32 = 1 << 30;
-/// The entry of a node in `Copyset::missing_disks` whose copyset has lost another disk permanently.
-const LAST_COPY_ENTRY: u32 = MISSING_FLAG;
-
-fn is_missing_disk_entry(entry: &u32) -> bool {
-    (MISSING_FLAG..ABSENT_FLAG).contains(entry)
-}
-
 impl Node {
     /// Returns whether a shard may have outcomes on a disk that this node no longer runs on.
     pub fn has_absent_generations(&self) -> bool {
-        self.iter_absent_generations().next().is_some()
+        !self.absent_generations.is_empty()
     }
 
     /// Returns whether the latest incarnation's disk lacks what an earlier `generation` wrote.
@@ -33,73 +20,49 @@ impl Node {
         (1..self.generation).contains(&generation) && !self.disk_generations.contains(&generation)
     }
 
-    fn iter_absent_generations(&self) -> impl Iterator<Item = u32> {
-        (self.disk_generations.iter()).filter_map(|entry| entry.checked_sub(ABSENT_FLAG))
-    }
-
-    pub(crate) fn retain_absent_generations(&mut self, predicate: impl Fn(u32) -> bool) {
-        (self.disk_generations)
-            .retain(|entry| entry.checked_sub(ABSENT_FLAG).is_none_or(&predicate));
-    }
-
-    fn iter_missing_generations(&self) -> impl Iterator<Item = u32> {
-        (self.disk_generations.iter())
-            .filter(|entry| (MISSING_FLAG + 1..ABSENT_FLAG).contains(*entry))
-            .map(|entry| entry - MISSING_FLAG)
+    pub(crate) fn retain_absent_generations(&mut self, predicate: impl FnMut(&u32) -> bool) {
+        self.absent_generations.retain(predicate);
     }
 
     /// Returns whether the node runs on another disk than a missing one that may still return.
     fn has_replaced_missing_disk(&self) -> bool {
-        self.iter_missing_generations()
-            .any(|generation| self.disk_generations.contains(&(generation | ABSENT_FLAG)))
+        !self
+            .missing_generations
+            .is_disjoint(&self.absent_generations)
     }
 
     /// Returns whether the disk of `generation` has been given up or salvaged.
     fn has_lost_generation(&self, generation: u32) -> bool {
-        self.lacks_generation(generation)
-            && !self.disk_generations.contains(&(generation | ABSENT_FLAG))
+        self.lacks_generation(generation) && !self.absent_generations.contains(&generation)
     }
 
     /// Returns the latest absent generation from before the disk's first use.
     fn find_replaced_generation(&self) -> Option<u32> {
         let first_generation =
             (self.disk_generations.iter().copied()).fold(self.generation, u32::min);
-        (self.iter_absent_generations())
-            .filter(|generation| *generation < first_generation)
-            .max()
+        self.absent_generations
+            .range(..first_generation)
+            .next_back()
+            .copied()
+    }
+
+    /// Records the disk of `registration`. It must precede the increment of `generation`.
+    pub(crate) fn record_disk(&mut self, registration: &Registration) {
+        let labels = registration.disk_label.iter();
+        let generations = Vec::from_iter(labels.flat_map(|label| label.generations.clone()));
+        if self.state == NodeState::ForceRemoved {
+            self.absent_generations.clear();
+        } else if !registration.is_salvaged {
+            // A salvaged store is all that remains of the previous disk, so that one cannot return.
+            let previous = self.disk_generations.iter().chain([&self.generation]);
+            (self.absent_generations).extend(previous.filter(|generation| **generation > 0));
+        }
+        (self.absent_generations).retain(|generation| !generations.contains(generation));
+        self.disk_generations = generations;
     }
 }
 
 impl ClusterMap {
-    /// Returns `Node::disk_generations` for the incarnation that `registration` adds to node `id`.
-    pub(crate) fn list_disk_generations(
-        &self,
-        id: NodeId,
-        registration: &Registration,
-    ) -> Vec<u32> {
-        let node = &self[id];
-        let labels = registration.disk_label.iter();
-        let mut generations = Vec::from_iter(labels.flat_map(|label| label.generations.clone()));
-        generations.extend(
-            node.disk_generations
-                .iter()
-                .copied()
-                .filter(|entry| is_missing_disk_entry(entry) || is_left_entry(entry)),
-        );
-        if node.state == NodeState::ForceRemoved {
-            return generations;
-        }
-        let mut absent = BTreeSet::from_iter(node.iter_absent_generations());
-        // A salvaged store is all that remains of the previous disk, so that one cannot return.
-        if !registration.is_salvaged {
-            let previous = node.disk_generations.iter().chain([&node.generation]);
-            absent.extend(previous.filter(|entry| (1..LEFT_FLAG).contains(*entry)));
-        }
-        absent.retain(|generation| !generations.contains(generation));
-        generations.extend(absent.iter().map(|generation| generation | ABSENT_FLAG));
-        generations
-    }
-
     /// Lists the live nodes whose previous disks `copyset` waits for.
     pub fn list_awaited_disks(&self, copyset: &Copyset) -> BTreeSet<NodeId> {
         self.list_replaced_disks(copyset, |node| node.get_live_incarnation().is_some())
@@ -116,9 +79,8 @@ impl ClusterMap {
         if self.count_live_members(copyset) < QUORUM {
             for voter in copyset.iter_voters().filter(|voter| !self.is_live(*voter)) {
                 let node = &self[voter.node];
-                let has_entry = |entry| node.disk_generations.contains(&entry);
-                if !is_running(node) || !has_entry(voter.generation) {
-                    voters.push((node, has_entry(voter.generation | ABSENT_FLAG)));
+                if !is_running(node) || !node.disk_generations.contains(&voter.generation) {
+                    voters.push((node, node.absent_generations.contains(&voter.generation)));
                 }
             }
         }
@@ -128,8 +90,7 @@ impl ClusterMap {
                 .filter(|(node, is_replaced)| *is_replaced || !is_running(node)),
         );
         let last_copies = Vec::from_iter(
-            (missing_disks.iter().copied())
-                .filter(|(node, _)| node.disk_generations.contains(&LAST_COPY_ENTRY)),
+            (missing_disks.iter().copied()).filter(|(node, _)| node.may_hold_last_copy),
         );
         // Until the deferred copy, the second copies of the survivor's outcomes are on missing disks.
         if copyset.has_deferred_copy() {
@@ -154,7 +115,8 @@ impl Draft<'_> {
     /// Records which generation each missing disk must have, and whether it may hold a last copy.
     /// It must precede the plans that remove a node from `Copyset::missing_disks`.
     pub fn track_missing_disks(&mut self) {
-        let (mut missing_nodes, mut entries) = (BTreeSet::new(), BTreeSet::new());
+        let (mut missing_nodes, mut last_copies) = (BTreeSet::new(), BTreeSet::new());
+        let mut missing_voters = BTreeSet::new();
         for copyset in self.get_copysets() {
             let recovery = (copyset.next.iter()).find(|next| next.recovery == Recovery::Survivor);
             let added_nodes = recovery.map_or(&[][..], |next| &next.missing_disks);
@@ -164,36 +126,39 @@ impl Draft<'_> {
                 has_lost_disk |= node.state == NodeState::ForceRemoved
                     || node.has_lost_generation(voter.generation);
                 if added_nodes.contains(&node.id) {
-                    entries.insert((node.id, voter.generation | MISSING_FLAG));
+                    missing_voters.insert(voter);
                 }
             }
             for node in copyset.missing_disks.iter().map(|id| &self[*id]) {
                 has_lost_disk |= node.state == NodeState::ForceRemoved
-                    || (node.iter_missing_generations())
-                        .any(|generation| node.has_lost_generation(generation));
+                    || (node.missing_generations.iter())
+                        .any(|generation| node.has_lost_generation(*generation));
                 // A rebuilt map, or that of a release up to 0.5.0, names only the node.
-                if node.iter_missing_generations().next().is_none()
+                if node.missing_generations.is_empty()
                     && let Some(generation) = node.find_replaced_generation()
                 {
-                    entries.insert((node.id, generation | MISSING_FLAG));
+                    missing_voters.insert(Incarnation::new(node.id, generation));
                 }
             }
             for &id in copyset.missing_disks.iter().chain(added_nodes) {
                 missing_nodes.insert(id);
-                entries.extend(has_lost_disk.then_some((id, LAST_COPY_ENTRY)));
+                last_copies.extend(has_lost_disk.then_some(id));
             }
         }
-        for (id, entry) in entries {
-            if !self[id].disk_generations.contains(&entry) {
-                self.edit_node(id).disk_generations.push(entry);
-            }
+        for voter in missing_voters {
+            (self.edit_node(voter.node).missing_generations).insert(voter.generation);
+        }
+        for id in last_copies {
+            self.edit_node(id).may_hold_last_copy = true;
         }
         let released_nodes = (self.get_nodes().iter())
-            .filter(|node| node.disk_generations.iter().any(is_missing_disk_entry))
+            .filter(|node| node.may_hold_last_copy || !node.missing_generations.is_empty())
             .map(|node| node.id)
             .filter(|id| !missing_nodes.contains(id));
         for id in Vec::from_iter(released_nodes) {
-            (self.edit_node(id).disk_generations).retain(|entry| !is_missing_disk_entry(entry));
+            let node = self.edit_node(id);
+            node.missing_generations.clear();
+            node.may_hold_last_copy = false;
         }
     }
 
@@ -208,7 +173,7 @@ impl Draft<'_> {
             let voters = copysets.flat_map(|copyset| copyset.iter_voters());
             let voters = BTreeSet::from_iter(voters.filter(|voter| voter.node == id));
             self.edit_node(id).retain_absent_generations(|generation| {
-                voters.contains(&Incarnation::new(id, generation))
+                voters.contains(&Incarnation::new(id, *generation))
             });
         }
     }

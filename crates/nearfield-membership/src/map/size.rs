@@ -1,18 +1,16 @@
 //! Bounds the map, which every node stores with each version and receives in one message.
 
-use nearfield_wire::{Channel, encode_message};
 use serde::Serialize;
 
 use super::{ClusterMap, Function};
 
-/// The limit for all versions of all functions. Releases up to 0.5.0 cannot receive a map above 16 MiB.
+/// The limit for all versions of all functions.
 const MAX_FUNCTIONS_BYTES: usize = 8 << 20;
 
-/// Returns the size of `value` as a control message.
+/// Returns the size of `value` without its fields' names, so that no limit depends on those.
 pub fn count_encoded_bytes(value: &impl Serialize) -> usize {
-    let mut buffer = Vec::new();
-    encode_message(&mut buffer, Channel::Control, value);
-    buffer.len()
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .expect("map types have sequences of known length")
 }
 
 impl ClusterMap {

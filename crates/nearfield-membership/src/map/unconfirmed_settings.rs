@@ -1,21 +1,8 @@
 //! The settings that a published version keeps until a deployment has confirmed their replacement.
-//!
-//! They follow from the deltas, since earlier releases cannot decode a new field of a [`Function`].
 
 use std::collections::BTreeMap;
 
 use super::{ClusterMap, Function, FunctionVersion};
-
-impl FunctionVersion {
-    /// Starts the declaration of a published version while a failing command may still revert it. A
-    /// concurrent command that succeeds with the same settings removes it, and so prevents that. Nodes of
-    /// earlier releases reject a new field or key, but not whitespace.
-    pub const UNCONFIRMED_PREFIX: char = ' ';
-
-    fn has_unconfirmed_settings(&self) -> bool {
-        self.declaration.starts_with(Self::UNCONFIRMED_PREFIX)
-    }
-}
 
 impl ClusterMap {
     /// Returns `version` of the function `name` with its last confirmed settings, if its own are

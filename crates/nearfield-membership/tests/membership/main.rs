@@ -10,3 +10,4 @@ mod recovery;
 mod registration;
 mod resizing;
 mod restarts;
+mod upgrade;

@@ -1,5 +1,4 @@
 use nearfield_membership::*;
-use nearfield_wire::{Channel, Packet, decode_message, encode_message};
 
 use crate::cluster::*;
 
@@ -156,33 +155,4 @@ fn an_abandoned_disk_is_refused_after_its_salvage() {
     cluster.run_until(seconds(1), |cluster| {
         matches!(cluster.hosts[0].exit_reason, Some(ExitReason::Refused(_)))
     });
-}
-
-#[test]
-fn a_registration_without_the_appended_flag_decodes() {
-    let create_message = |is_salvaged| {
-        ControlMessage::Register(Box::new(Registration {
-            descriptor: describe_node(0, 0),
-            launch: Launch::default(),
-            dead_host_locks: Vec::new(),
-            disk_label: None,
-            map_position: None,
-            is_salvaged,
-            left_generation: None,
-        }))
-    };
-    let mut frame = Vec::new();
-    encode_message(&mut frame, Channel::Control, &create_message(true));
-    let Ok(Packet::Message(_, payload)) = Packet::parse(&frame) else {
-        panic!("{frame:?} is not a message");
-    };
-    assert_eq!(decode_message(payload), Ok(create_message(true)));
-    assert_eq!(
-        decode_message(&payload[..payload.len() - 1]),
-        Ok(create_message(true))
-    );
-    assert_eq!(
-        decode_message(&payload[..payload.len() - 2]),
-        Ok(create_message(false))
-    );
 }

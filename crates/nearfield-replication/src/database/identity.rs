@@ -7,8 +7,9 @@ use super::{Database, MetadataTag, RecentWrites, StorageResult, read_value};
 use crate::listing::LogPosition;
 use crate::{Storage, StorageError, SyncId, Table};
 
-/// Version 2 adds variants of the outcome header, so it reads version 1 unchanged.
-const FORMAT_VERSION: u32 = 2;
+/// Version 2 adds variants of the outcome header, and version 3 a format of the stored map. Each reads
+/// the earlier ones.
+const FORMAT_VERSION: u32 = 3;
 const FORMAT_VERSION_KEY: [u8; 1] = [MetadataTag::FormatVersion as u8];
 const HEADER_KEY: [u8; 1] = [MetadataTag::DiskHeader as u8];
 const LEFT_GENERATION_KEY: [u8; 1] = [MetadataTag::LeftGeneration as u8];

@@ -7,12 +7,16 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
+use nearfield_membership::migration::migrate_records;
 use nearfield_membership::{ClusterMap, MapRecord};
+use serde::de::DeserializeOwned;
 
 use super::{Database, MetadataTag, StorageResult};
 use crate::{OpenError, Storage, Table};
 
 const TAG: u8 = MetadataTag::ClusterMap as u8;
+/// Precedes the JSON of a record. Releases up to 0.6.0 wrote only the JSON.
+const FORMAT_VERSION: u8 = 2;
 const CHUNK_BYTES: usize = 64 << 10;
 /// A whole map is written at least once in this many versions, and replaces the earlier records.
 const WHOLE_MAP_INTERVAL: u64 = 64;
@@ -35,16 +39,26 @@ pub fn read_stored_map(storage: &impl Storage) -> Result<Option<Arc<ClusterMap>>
         records.entry(version).or_default().extend(chunk);
         ControlFlow::Continue(())
     })?;
-    let mut map = None;
-    for json in records.values() {
-        match serde_json::from_slice::<MapRecord>(json) {
-            Ok(record) => record.apply_to(&mut map),
-            // A crash has interrupted its writing or its deletion.
-            Err(error) if error.is_eof() => {}
-            Err(error) => tracing::warn!(%error, "skipping a damaged record of the stored map"),
+    let (current, released): (Vec<_>, Vec<_>) =
+        (records.values()).partition(|record| record.first() == Some(&FORMAT_VERSION));
+    // The first record that a process writes is whole, so none has a base in the other format.
+    let mut map = migrate_records(released.iter().filter_map(|json| decode_record(json)));
+    for record in current {
+        if let Some(record) = decode_record::<MapRecord>(&record[1..]) {
+            record.apply_to(&mut map);
         }
     }
     Ok(map)
+}
+
+fn decode_record<T: DeserializeOwned>(json: &[u8]) -> Option<T> {
+    let record = serde_json::from_slice(json).inspect_err(|error| {
+        // A crash during its writing or its deletion truncates a record.
+        if !error.is_eof() {
+            tracing::warn!(%error, "skipping a damaged record of the stored map");
+        }
+    });
+    record.ok()
 }
 
 impl<S: Storage> Database<S> {
@@ -55,10 +69,11 @@ impl<S: Storage> Database<S> {
             previous.get_version() / WHOLE_MAP_INTERVAL == version / WHOLE_MAP_INTERVAL
         });
         let record = MapRecord::new(map, base);
-        let json = serde_json::to_vec(&record).expect("a map has only text and integer keys");
+        let mut bytes = vec![FORMAT_VERSION];
+        serde_json::to_writer(&mut bytes, &record).expect("a map has only text and integer keys");
         let mut keys = Vec::new();
         self.record_write();
-        for (chunk_index, chunk) in (0..).zip(json.chunks(CHUNK_BYTES)) {
+        for (chunk_index, chunk) in (0..).zip(bytes.chunks(CHUNK_BYTES)) {
             let key = create_key(version, chunk_index);
             self.storage.put(Table::Metadata, &key, chunk)?;
             keys.push(key);

@@ -1,4 +1,7 @@
-//! Messages between neighbours: one TLV whose type is the channel and whose value is postcard.
+//! Messages between neighbours: one TLV whose type is the channel.
+//!
+//! The value is postcard, which is positional. On the control channel it is MessagePack with the
+//! fields' names, so that two releases can share a cluster map. See `journal/tagged-control-messages.md`.
 
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +25,19 @@ pub enum Channel {
 }
 
 impl Channel {
+    /// Decodes the payload of a [`Packet::Message`](super::Packet::Message) on this channel.
+    pub fn decode_message<'a, T: Deserialize<'a>>(
+        self,
+        payload: &'a [u8],
+    ) -> Result<T, PacketError> {
+        match self {
+            Self::Control => {
+                rmp_serde::from_slice(payload).map_err(|_| PacketError::InvalidMessage)
+            }
+            _ => decode_message(payload),
+        }
+    }
+
     pub(super) fn from_tlv_type(tlv_type: u64) -> Option<Self> {
         [
             Self::Hello,
@@ -39,15 +55,20 @@ impl Channel {
 pub fn encode_message(buffer: &mut Vec<u8>, channel: Channel, message: &impl Serialize) {
     // The length is known only after serializing, so the header is appended and rotated to the front.
     let start = buffer.len();
-    postcard::to_io(message, &mut *buffer).expect("message types have sequences of known length");
+    if channel == Channel::Control {
+        rmp_serde::encode::write_named(buffer, message).expect("writing to a Vec cannot fail");
+    } else {
+        postcard::to_io(message, &mut *buffer)
+            .expect("message types have sequences of known length");
+    }
     let payload_end = buffer.len();
     tlv::write_header(buffer, channel as u64, payload_end - start);
     let header_size = buffer.len() - payload_end;
     buffer[start..].rotate_right(header_size);
 }
 
-/// Decodes the payload of a [`Packet::Message`](super::Packet::Message). Trailing bytes are
-/// ignored, so a later release can append fields.
+/// Decodes the payload of a [`Packet::Message`](super::Packet::Message) on any channel but
+/// [`Channel::Control`]. Trailing bytes are ignored, so a later release can append fields.
 pub fn decode_message<'a, T: Deserialize<'a>>(payload: &'a [u8]) -> Result<T, PacketError> {
     postcard::from_bytes(payload).map_err(|_| PacketError::InvalidMessage)
 }

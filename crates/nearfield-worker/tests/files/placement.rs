@@ -36,18 +36,17 @@ fn awaits_confirmation(confirmed: &str, known_nodes: &[&str], legacy_nodes: &[&s
         zone: "a".into(),
         address: "127.0.0.1:1".into(),
     });
-    let mut declaration = create_declaration(&["added"], &[]);
-    declaration.insert(0, FunctionVersion::UNCONFIRMED_PREFIX);
-    let version = FunctionVersion {
+    let mut version = FunctionVersion {
         version: "1".into(),
         digest: [1; 32],
-        declaration,
+        declaration: create_declaration(&["added"], &[]),
         files_digest: None,
         retention: None,
         error_retention: None,
         source: CodeSource::Package,
         state: VersionState::Published,
     };
+    version.mark_settings_unconfirmed();
     let mut fields = json!(ClusterMap::new_running(descriptors.into(), 3).unwrap());
     fields["functions"] = json!({"/f": Function { versions: vec![version], canary: None }});
     fields["confirmed_declarations"] = json!({"/f": {"1": confirmed}});

@@ -11,12 +11,15 @@ use nearfield_daemon::cancelled_jobs::CancelledJobs;
 use nearfield_daemon::controller::{
     Catalog, LogEntry, decode_checksummed_line, encode_checksummed_line,
 };
+use nearfield_membership::Function;
+use nearfield_membership::migration::{migrate_json, released};
 use nearfield_worker::package::{ChunkLocation, Manifest};
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use tempfile::NamedTempFile;
 
 const MAGIC: &str = "nearfield-backup ";
-const FORMAT_VERSION: &str = "1";
+const FORMAT_VERSION: &str = "2";
 const MAX_VERSION_LINE_BYTES: u64 = 32;
 
 /// The contents of text files, by relative path.
@@ -110,11 +113,10 @@ pub fn read_archive(path: &Path) -> anyhow::Result<(Index, Vec<ChunkLocation>)> 
     let mut reader = BufReader::new(File::open(path)?);
     let version = read_version(&mut reader)?.context("it is not a Nearfield backup")?;
     ensure!(
-        version == FORMAT_VERSION,
-        "it has format version {version:?}, and this release reads version {FORMAT_VERSION}"
+        ["1", FORMAT_VERSION].contains(&version.as_str()),
+        "it has format version {version:?}, and this release reads versions up to {FORMAT_VERSION}"
     );
-    let index: Index =
-        decode_checksummed_line(&read_line(&mut reader)?).context("its index is damaged")?;
+    let index = decode_index(&version, &read_line(&mut reader)?).context("its index is damaged")?;
     for name in index.credentials.keys().chain(index.functions_files.keys()) {
         ensure!(
             is_inside_directory(name),
@@ -135,6 +137,17 @@ pub fn read_archive(path: &Path) -> anyhow::Result<(Index, Vec<ChunkLocation>)> 
         bail!("it is damaged within the {length} bytes at offset {offset}");
     }
     Ok((index, chunks))
+}
+
+/// Releases up to 0.6.0 wrote format `version` 1.
+fn decode_index(version: &str, line: &str) -> anyhow::Result<Index> {
+    let mut index: Value = decode_checksummed_line(line)?;
+    if version == "1"
+        && let Some(Value::Object(functions)) = index.pointer_mut("/catalog/functions")
+    {
+        (functions.values_mut()).try_for_each(migrate_json::<released::Function, Function>)?;
+    }
+    Ok(serde_json::from_value(index)?)
 }
 
 pub fn is_inside_directory(relative_path: &Path) -> bool {

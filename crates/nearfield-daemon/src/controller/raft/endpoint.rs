@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use nearfield_membership::{Command, ReplicatedLog};
-use nearfield_wire::{Channel, FaceId, Outbox, PacketError, decode_message};
+use nearfield_wire::{Channel, FaceId, Outbox, PacketError};
 use tokio::sync::{mpsc, oneshot};
 
 use super::rpc::{Rpc, RpcRequest, RpcResponse};
@@ -70,7 +70,7 @@ impl ReplicatedLog for RaftAdapter {
     }
 
     fn handle_message(&mut self, face: FaceId, payload: &[u8]) -> Result<(), PacketError> {
-        match decode_message(payload)? {
+        match Channel::Control.decode_message(payload)? {
             Rpc::Request(id, request) => self.submit_job(Job::ServeRpc {
                 face,
                 id,

@@ -4,6 +4,7 @@ mod catch_up;
 mod compaction;
 mod endpoint;
 mod format_1;
+mod format_2;
 mod log_store;
 mod network;
 mod rpc;

@@ -2,6 +2,7 @@
 //!
 //! The file holds a SHA-256 checksum, a format version and JSON. A new field of the map needs only
 //! `#[serde(default)]`; any other change needs a new format version and a migration.
+//! An earlier format is converted in memory, and the next change replaces the file.
 
 use std::cell::{Ref, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,10 +17,10 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tokio::sync::Mutex;
 
-use super::{Entry, LogId, SnapshotData, SnapshotMeta, Vote, format_1};
+use super::{Entry, LogId, SnapshotData, SnapshotMeta, Vote, format_1, format_2};
 
 const FILE_NAME: &str = "raft-state";
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
 const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Debug, thiserror::Error)]
@@ -154,7 +155,8 @@ impl StateFile {
 fn decode_state(body: &[u8]) -> anyhow::Result<RaftState> {
     Ok(match body {
         [FORMAT_VERSION, json @ ..] => serde_json::from_slice(json)?,
-        [1, content @ ..] => serde_json::from_slice(&format_1::convert_to_json(content)?)?,
+        [2, json @ ..] => format_2::decode_state(json)?,
+        [1, content @ ..] => format_2::decode_state(&format_1::convert_to_json(content)?)?,
         _ => anyhow::bail!("this release reads format versions 1 to {FORMAT_VERSION}"),
     })
 }
@@ -162,6 +164,7 @@ fn decode_state(body: &[u8]) -> anyhow::Result<RaftState> {
 #[cfg(test)]
 mod tests {
     use nearfield_membership::ClusterMap;
+    use nearfield_membership::migration::released;
 
     use super::*;
 
@@ -178,8 +181,9 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let content = include_bytes!("../../../tests/data/raft-state-0.3.0");
         fs::write(directory.path().join(FILE_NAME), content).unwrap();
-        let expected: ClusterMap =
-            serde_json::from_str(include_str!("../../../tests/data/map-0.3.0.json")).unwrap();
+        let json = include_str!("../../../tests/data/map-0.3.0.json");
+        let expected =
+            ClusterMap::from(serde_json::from_str::<released::ClusterMap>(json).unwrap());
         assert_eq!(read_latest_map(directory.path()), expected);
 
         let file = StateFile::open(directory.path()).unwrap();

@@ -68,9 +68,7 @@ impl Deployment {
             None => (target.clone(), target),
         };
         if changes_settings {
-            version
-                .declaration
-                .insert(0, FunctionVersion::UNCONFIRMED_PREFIX);
+            version.mark_settings_unconfirmed();
         }
         version.state = VersionState::Staged;
         Self {

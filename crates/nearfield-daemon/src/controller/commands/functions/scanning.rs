@@ -108,7 +108,7 @@ pub(super) fn scan_package(
 
 #[cfg(test)]
 mod tests {
-    use nearfield_membership::{Function, FunctionChange};
+    use nearfield_membership::{Function, FunctionChange, NodeDescriptor};
     use serde_json::json;
     use tempfile::TempDir;
 
@@ -128,18 +128,27 @@ mod tests {
     }
 
     fn create_map(function: Function) -> ClusterMap {
-        let map = json!({
-            "cluster_id": 1, "version": 1, "lineage": [[0, 1]], "copyset_width": 1, "nodes": [],
-            "copysets": [], "shard_index": [], "active_versions": {}, "functions": {"/f": function},
+        let descriptors = ["a", "b"].map(|name| NodeDescriptor {
+            name: name.into(),
+            zone: name.into(),
+            address: name.into(),
         });
+        let mut map = json!(ClusterMap::new_running(descriptors.into(), 1).unwrap());
+        map["functions"] = json!({"/f": function});
         serde_json::from_value(map).unwrap()
+    }
+
+    fn clear_relocation(declaration: &str) -> String {
+        let mut config = FunctionConfig::from_declaration(declaration).unwrap();
+        config.relocates_embedded_paths = false;
+        config.to_declaration()
     }
 
     /// Returns a map in which `version` is retired. With `is_old`, release 0.5.0 had pinned it.
     fn retire_version(mut version: FunctionVersion, is_old: bool) -> ClusterMap {
         version.state = VersionState::Published;
         if is_old {
-            version.declaration = format!("{}\n", version.declaration.trim_end());
+            version.declaration = clear_relocation(&version.declaration);
         }
         let map = create_map(Function {
             versions: vec![version],
@@ -234,7 +243,7 @@ mod tests {
             .to_package_version()
             .unwrap();
         let old = FunctionVersion {
-            declaration: format!("{}\n", new.declaration.trim_end()),
+            declaration: clear_relocation(&new.declaration),
             ..new.clone()
         };
         for (saved, pinned) in [(&old, &new), (&new, &old), (&new, &new)] {
