@@ -84,6 +84,8 @@ pub struct Cluster {
     pub election_message_count: usize,
     pub claim_message_count: usize,
     pub executor_message_count: usize,
+    /// If set, it collects the frames for the router, each with its source, in place of the hosts.
+    pub router_frames: Option<Vec<(usize, Vec<u8>)>>,
     last_token: u64,
 }
 
@@ -112,7 +114,7 @@ pub fn create_plain_identity(number: u32) -> Identity {
     create_json_identity(PLAIN, &format!(r#"{{"number": {number}}}"#))
 }
 
-/// Creates a map in which every node is active and every function is pinned.
+/// Creates a map in which every node is active and every function is pinned under its bare label.
 fn create_map(descriptors: Vec<NodeDescriptor>) -> ClusterMap {
     let mut map = ClusterMap::new_running(descriptors, 2).unwrap();
     let mut delta = MapDelta {
@@ -122,6 +124,7 @@ fn create_map(descriptors: Vec<NodeDescriptor>) -> ClusterMap {
     for proposal in nearfield_executor::propose_versions(&crate::host::list_functions()) {
         (delta.active_versions).insert(proposal.function.clone(), proposal.version.version.clone());
         let function = Function {
+            bare_digests: [proposal.version.digest].into(),
             versions: vec![proposal.version],
             canary: None,
         };
@@ -226,6 +229,7 @@ impl Cluster {
             election_message_count: 0,
             claim_message_count: 0,
             executor_message_count: 0,
+            router_frames: None,
             last_token: 0,
         };
         cluster.advance_time(10);
@@ -402,6 +406,9 @@ impl Cluster {
     fn route_frame(&mut self, source: usize, face: FaceId, frame: Vec<u8>) {
         let target = self.network.get_peer(face);
         match (target, Packet::parse(&frame).unwrap()) {
+            (ROUTER, _) if let Some(frames) = &mut self.router_frames => {
+                frames.push((source, frame))
+            }
             (ROUTER, packet) => self.hosts[source].record_packet(packet),
             (CONTROLLER, Packet::Message(_, payload)) => {
                 if let ControlMessage::Heartbeat(heartbeat) =

@@ -1,10 +1,11 @@
 //! What each version of a function is. The map is the only authority on it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use nearfield_wire::Sha256Digest;
+use nearfield_wire::binding::{qualify_label, qualify_version};
 use serde::{Deserialize, Serialize};
 
 use super::ClusterMap;
@@ -16,6 +17,9 @@ pub struct Function {
     /// another meaning.
     pub versions: Vec<FunctionVersion>,
     pub canary: Option<Canary>,
+    /// The digests of the versions whose outcomes releases up to 0.6.0 saved under the bare label.
+    #[serde(default)]
+    pub bare_digests: BTreeSet<Sha256Digest>,
 }
 
 /// A version besides the active one that gets some of the requests.
@@ -79,6 +83,14 @@ impl Function {
             .filter(|found| found.state == VersionState::Published)
     }
 
+    /// Returns the form that `version` has in identities, and therefore in keys and caches.
+    pub fn qualify_version(&self, version: &FunctionVersion) -> String {
+        match self.bare_digests.contains(&version.digest) {
+            true => version.version.clone(),
+            false => qualify_label(&version.version, &version.digest),
+        }
+    }
+
     /// Returns the share, in parts per million, that `version` gets as the canary.
     pub fn get_canary_share(&self, version: &str) -> u32 {
         let canary = self
@@ -113,6 +125,14 @@ impl ClusterMap {
     /// Returns `version` of the function `name`, in any state.
     pub fn find_version(&self, name: &str, version: &str) -> Option<&FunctionVersion> {
         self.functions.get(name)?.find_version(version)
+    }
+
+    /// Qualifies each label in the bound `version` of the function `name` that this map has, in any state.
+    pub fn qualify_version(&self, name: &str, version: &str) -> String {
+        qualify_version(name, version, |name, label| {
+            let function = self.functions.get(name)?;
+            Some(function.qualify_version(function.find_version(label)?))
+        })
     }
 
     /// Returns `None` if the function's active version is retired, or is not pinned yet.

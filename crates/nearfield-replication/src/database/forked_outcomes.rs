@@ -115,7 +115,7 @@ mod tests {
             });
             Arc::new(Function {
                 versions: versions.collect(),
-                canary: None,
+                ..Default::default()
             })
         };
         let mut map = ClusterMap::clone(&create_initial_map());

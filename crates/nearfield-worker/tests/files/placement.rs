@@ -48,7 +48,8 @@ fn awaits_confirmation(confirmed: &str, known_nodes: &[&str], legacy_nodes: &[&s
     };
     version.mark_settings_unconfirmed();
     let mut fields = json!(ClusterMap::new_running(descriptors.into(), 3).unwrap());
-    fields["functions"] = json!({"/f": Function { versions: vec![version], canary: None }});
+    fields["functions"] =
+        json!({"/f": Function { versions: vec![version], ..Function::default() }});
     fields["confirmed_declarations"] = json!({"/f": {"1": confirmed}});
     let map = serde_json::from_value(fields).unwrap();
 

@@ -239,8 +239,12 @@ impl From<released::Deletion> for Deletion {
 
 impl From<released::Function> for Function {
     fn from(old: released::Function) -> Self {
+        let versions: Vec<FunctionVersion> = convert_list(old.versions);
+        let with_outcomes =
+            (versions.iter()).filter(|version| version.state != VersionState::Staged);
         Self {
-            versions: convert_list(old.versions),
+            bare_digests: with_outcomes.map(|version| version.digest).collect(),
+            versions,
             canary: old.canary.map(|canary| Canary {
                 version: canary.version,
                 share_ppm: canary.share_ppm,

@@ -234,7 +234,7 @@ impl Cluster {
         };
         let function = nearfield_membership::Function {
             versions: vec![version],
-            canary: None,
+            ..Default::default()
         };
         let position = self.get_map().get_position();
         let delta = MapDelta {
