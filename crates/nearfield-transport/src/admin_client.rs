@@ -13,6 +13,7 @@ use nearfield_wire::config::NodeConfig;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::http::release::{add_release_headers, check_node_release, depends_on_release};
 use crate::security::{
     CredentialsDirectory, RevokedNodes, SecurityError, create_operator_config, get_server_name,
 };
@@ -153,20 +154,43 @@ impl AdminClient {
                     Box::new(tls.connect(server_name, stream).await?)
                 }
             };
-            let request = Request::builder()
-                .method(method)
-                .uri(path)
-                .header(header::HOST, &node.http_address)
-                .header(header::CONTENT_TYPE, "application/json")
-                .body(Full::<Bytes>::from(body))?;
             let (mut sender, connection) =
                 hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
             spawn_task(connection);
-            let response = sender.send_request(request).await?;
-            anyhow::Ok((response.status(), response.collect().await?.to_bytes()))
+            let mut exchange_messages = async |method, path, body| {
+                let mut request = Request::builder()
+                    .method(method)
+                    .uri(path)
+                    .header(header::HOST, &node.http_address)
+                    .header(header::CONTENT_TYPE, "application/json")
+                    .body(Full::<Bytes>::from(body))?;
+                add_release_headers(request.headers_mut());
+                sender.ready().await?;
+                let (head, body) = sender.send_request(request).await?.into_parts();
+                anyhow::Ok((head, body.collect().await?.to_bytes()))
+            };
+            let check_release = |headers: &_| match depends_on_release(path) {
+                true => check_node_release(headers, &node.name),
+                false => Ok(()),
+            };
+            // A node of release 0.6.0 or earlier would act on the request.
+            if method != Method::GET && depends_on_release(path) {
+                let (head, _) = exchange_messages(Method::GET, "/healthz", Vec::new()).await?;
+                if let Err(failure) = check_release(&head.headers) {
+                    return Ok(Err(failure));
+                }
+            }
+            let (head, body) = exchange_messages(method, path, body).await?;
+            anyhow::Ok(check_release(&head.headers).map(|()| (head.status, body)))
         };
         let error = match tokio::time::timeout(self.timeout, exchange).await {
-            Ok(Ok(response)) => return Ok(response),
+            Ok(Ok(response)) => {
+                return response.map_err(|failure| AdminError::Refused {
+                    node: node.name.clone(),
+                    status: StatusCode::BAD_REQUEST,
+                    failure,
+                });
+            }
             Ok(Err(error)) => error,
             Err(_) => anyhow::anyhow!("timed out after {:?}", self.timeout),
         };

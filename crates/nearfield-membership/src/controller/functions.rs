@@ -27,8 +27,7 @@ pub enum FunctionChange {
         version: String,
         force: bool,
     },
-    /// Sends all requests to `version`. Like those below, it requires a leader with
-    /// [`CONDITIONAL_CHANGES`](nearfield_wire::Capabilities::CONDITIONAL_CHANGES).
+    /// Sends all requests to `version`.
     Activate {
         version: String,
     },

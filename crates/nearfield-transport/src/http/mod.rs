@@ -4,6 +4,7 @@ mod access;
 mod body;
 mod half_close;
 mod multipart;
+pub(crate) mod release;
 
 use std::cell::{OnceCell, RefCell};
 use std::convert::Infallible;
@@ -204,6 +205,7 @@ impl Connection {
                 return self.refuse_request(request, &Refusal::new_anonymous(self.ip, failure));
             }
         };
+        let is_from_command = release::has_release_headers(request.headers());
         let mut response = if cors_origin.is_some() && request.method() == Method::OPTIONS {
             access::create_preflight_response()
         } else {
@@ -219,6 +221,9 @@ impl Connection {
         };
         if let Some(origin) = cors_origin {
             access::allow_origin(&mut response, origin);
+        }
+        if is_from_command {
+            release::add_release_headers(response.headers_mut());
         }
         response
     }
@@ -251,6 +256,8 @@ impl Connection {
             (REVOCATIONS_PATH, _) if request.method() == Method::POST => {}
             _ => caller.confirm_credential().await?,
         }
+        release::check_command_release(request, &self.context.node.name)
+            .map_err(|failure| Refusal::new_anonymous(self.ip, failure))?;
         Ok(caller)
     }
 

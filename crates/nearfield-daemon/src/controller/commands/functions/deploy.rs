@@ -235,7 +235,6 @@ impl ControllerClient {
             !activate || name_count == configs.len(),
             "--activate needs a file with one version of each function"
         );
-        self.check_support_for_calls(&configs).await?;
         let (map, scanner) = (
             self.read_map().await?,
             FileScanner::new(self.config.credentials.as_deref()),

@@ -13,7 +13,6 @@ mod restore_history;
 mod retention;
 mod scanning;
 mod traffic;
-mod upgrade;
 mod upload;
 
 use std::path::PathBuf;
