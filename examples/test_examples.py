@@ -1,4 +1,4 @@
-"""Runs both examples through a cluster. `.ci/steps/30-examples.sh` sets up the environment."""
+"""Runs both examples through a cluster. `.ci/run examples` sets up the environment."""
 
 import hashlib
 import io

@@ -1,14 +1,13 @@
 #!/usr/bin/env bash
-# Usage: .ci/check-install.sh install|test DIRECTORY
-# `install` puts the binary and the Python package in DIRECTORY, which must be outside the checkout:
-# once from built packages, and once from a git URL that has HEAD. `test` runs the main job with each.
+# Installs the binary and the Python package from built packages and from a git URL, and tests each.
+# Needs: crates debian-packages
 set -euo pipefail
 
-usage="usage: $0 install|test DIRECTORY"
-repository=$(realpath "$(dirname "$0")/..")
-mkdir -p "${2:?$usage}"
-cd "$2"
-output_directory=$PWD
+repository=$PWD
+# Outside the checkout, so that nothing is found through the workspace.
+output_directory=$(mktemp -d)
+trap 'rm -rf "$output_directory"' EXIT
+cd "$output_directory"
 
 # These builds check packaging, not speed. They share only their third-party dependencies.
 export CARGO_TARGET_DIR=$repository/target/install CARGO_PROFILE_DEV_OPT_LEVEL=0 CARGO_INCREMENTAL=0
@@ -62,17 +61,10 @@ test_installation() (
         -p local_cluster -k "run_once or own_result or blobs"
 )
 
-case $1 in
-install)
+(
+    renice -n 5 "$BASHPID" > /dev/null
     install_from_packages
     install_from_git
-    ;;
-test)
-    test_installation from-package
-    test_installation from-git
-    ;;
-*)
-    echo "$usage" >&2
-    exit 2
-    ;;
-esac
+)
+test_installation from-package
+test_installation from-git

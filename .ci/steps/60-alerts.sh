@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
 # Checks the example Prometheus configuration, and that each example alert fires.
+# Needs: debian-packages
 set -euo pipefail
 
 # Installing the package would also start a Prometheus server, so it is only unpacked.
