@@ -7,7 +7,7 @@ use nearfield_membership::Step;
 use nearfield_wire::{BlobReference, Key, Priority, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::{MAX_ATTEMPTS, Outcome};
+use crate::{JobEvent, MAX_ATTEMPTS, Outcome};
 
 /// `Saved`, `NotFound`, `Failed`, `Released` and `Reset` end the operation on their key.
 #[derive(Clone, Debug, PartialEq)]
@@ -57,6 +57,8 @@ pub enum Event {
     Upload(Key, UploadEvent),
     /// It belongs to no operation, and may arrive after the read has been cancelled.
     Read(ReadId, ReadEvent),
+    /// It is independent of the operation on the job's outcome.
+    Job(JobEvent),
 }
 
 /// The result under `key`, provided that its content has this SHA-256 and length.
@@ -118,7 +120,7 @@ impl Event {
             | Self::Failed { key, .. }
             | Self::Released { key, .. }
             | Self::Reset { key, .. } => Some(*key),
-            Self::Step(_) | Self::Upload(..) | Self::Read(..) => None,
+            Self::Step(_) | Self::Upload(..) | Self::Read(..) | Self::Job(_) => None,
         }
     }
 }

@@ -15,6 +15,7 @@ mod cluster_time;
 mod database;
 mod engine;
 mod event;
+mod job;
 mod lifetimes;
 mod limits;
 mod listing;
@@ -44,13 +45,18 @@ pub use engine::{
 pub use event::{
     Event, FailureReason, Notice, ReadError, ReadEvent, ReadId, ResetResult, UploadEvent,
 };
+pub use job::{
+    CancellationRecord, JobDescription, JobEvent, JobInputs, JobRecord, JobRequest, JobState,
+    JobUpdate,
+};
 pub use limits::MAX_ATTEMPTS;
 pub use message::describe_message;
 #[cfg(feature = "simulation")]
 pub use message_kind::{MessageKind, classify_message};
 pub use outcome::{Outcome, OutcomeKind};
 #[cfg(feature = "simulation")]
-pub use rule::{REMOVED_RULE, Rule};
+pub use rule::REMOVED_RULE;
+pub use rule::Rule;
 pub use settings::Settings;
 pub use storage::{MemoryStorage, ScanVisitor, Storage, StorageError, SyncId, Table};
 

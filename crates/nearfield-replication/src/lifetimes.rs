@@ -113,6 +113,9 @@ impl Lifetimes {
 
     /// Returns the Unix second at which `record` expires under its version's current retention.
     pub fn get_expiry(&self, record: &OutcomeRecord) -> Option<u64> {
+        if record.is_permanent() {
+            return None;
+        }
         let stamp = self.get_stamp(record);
         // An outcome with an unconfirmed date needs no entry in the expiry index yet.
         self.get_stamp_expiry(record.identity.as_ref(), record.header.kind, stamp)

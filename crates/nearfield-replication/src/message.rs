@@ -240,6 +240,8 @@ pub(crate) enum Vote {
         dead_attempt: u8,
         /// The highest ballot of a dead holder.
         dead_ballot: Option<Ballot>,
+        /// In reply to a lookup: an unfinished round may have stored on another replica.
+        has_promise: bool,
     },
     /// The replica's synced outcome. In reply to a prepare it is also a promise.
     Outcome {

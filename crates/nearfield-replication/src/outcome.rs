@@ -6,9 +6,11 @@ use bytes::Bytes;
 use nearfield_membership::{ClockLag, Deletion, Incarnation, TimeMark};
 use nearfield_wire::{Identity, OutcomeClass};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::Ballot;
 use crate::ballot::HeldClaim;
+use crate::job::JobBody;
 use crate::limits::{EXPIRY_MARGIN, MAX_INLINE_BYTES, SEGMENT_BYTES};
 use crate::rule::Rule;
 
@@ -43,6 +45,8 @@ pub enum OutcomeKind {
     /// Written by a reset or after a worker's crash. It replaces older errors and attempts, and
     /// readers treat it as absent.
     Tombstone,
+    /// The register of a submitted job, which has a key of its own.
+    Job,
 }
 
 /// The prefix of an encoded [`OutcomeRecord`], which decodes without allocating.
@@ -51,7 +55,8 @@ pub enum OutcomeKind {
 pub(crate) struct OutcomeHeader {
     pub ballot: Ballot,
     pub kind: OutcomeKind,
-    /// The attempt that produced the outcome. For a tombstone, the number of crashed attempts.
+    /// The attempt that produced the outcome. For a tombstone, the number of crashed attempts. For a
+    /// job, 1 if it keeps an error.
     pub attempt: u8,
     pub stamp: Stamp,
     /// Set on a result that a coordinator has reported as saved. No other can replace it.
@@ -297,14 +302,7 @@ pub(crate) struct OutcomeRecord {
 
 impl OutcomeRecord {
     pub fn new(header: OutcomeHeader, identity: Identity, content: &Bytes) -> Self {
-        let body = if content.len() <= MAX_INLINE_BYTES {
-            Body::Inline(content.clone())
-        } else {
-            Body::Segmented(SegmentedBody {
-                origin: header.ballot,
-                length: content.len() as u32,
-            })
-        };
+        let body = Body::from_parts(header.ballot, std::slice::from_ref(content));
         Self {
             header,
             identity,
@@ -323,7 +321,8 @@ impl OutcomeRecord {
         let (identity, params_sha256) = (self.identity.as_ref(), std::cell::OnceCell::new());
         let class = Some(match self.header.kind {
             OutcomeKind::Result => OutcomeClass::Results,
-            OutcomeKind::Error | OutcomeKind::Tombstone => OutcomeClass::Failures,
+            _ if self.is_permanent() => return false,
+            _ => OutcomeClass::Failures,
         });
         deletions
             .iter()
@@ -335,17 +334,11 @@ impl OutcomeRecord {
     }
 
     pub fn get_segmented_body(&self) -> Option<SegmentedBody> {
-        match self.body {
-            Body::Inline(_) => None,
-            Body::Segmented(body) => Some(body),
-        }
+        self.body.get_segmented_body()
     }
 
     pub fn get_content_length(&self) -> usize {
-        match &self.body {
-            Body::Inline(content) => content.len(),
-            Body::Segmented(body) => body.length as usize,
-        }
+        self.body.get_content_length()
     }
 
     /// Estimates the bytes that the record and its segments occupy.
@@ -362,12 +355,63 @@ impl OutcomeRecord {
 pub(crate) enum Body {
     Inline(Bytes),
     Segmented(SegmentedBody),
+    Job(Box<JobBody>),
+}
+
+impl Body {
+    /// Returns the body whose content is the concatenation of `parts`.
+    pub fn from_parts(origin: Ballot, parts: &[Bytes]) -> Self {
+        let length = parts.iter().map(Bytes::len).sum();
+        match length <= MAX_INLINE_BYTES {
+            true => Self::Inline(slice_parts(parts, 0..length)),
+            false => Self::Segmented(SegmentedBody {
+                origin,
+                length: length as u32,
+            }),
+        }
+    }
+
+    pub fn get_inline_content(&self) -> Option<&Bytes> {
+        match self {
+            Self::Inline(content) => Some(content),
+            Self::Segmented(_) => None,
+            Self::Job(body) => body.inputs.get_inline_content(),
+        }
+    }
+
+    pub fn get_segmented_body(&self) -> Option<SegmentedBody> {
+        match self {
+            Self::Inline(_) => None,
+            Self::Segmented(body) => Some(*body),
+            Self::Job(body) => body.inputs.get_segmented_body(),
+        }
+    }
+
+    fn get_content_length(&self) -> usize {
+        (self.get_segmented_body().map(|body| body.length as usize))
+            .unwrap_or_else(|| self.get_inline_content().map_or(0, Bytes::len))
+    }
+}
+
+/// Returns `range` of the concatenation of `parts`. It copies only a range that spans several.
+pub(crate) fn slice_parts(parts: &[Bytes], range: Range<usize>) -> Bytes {
+    let (mut offset, mut slices) = (0, SmallVec::<[Bytes; 2]>::new());
+    for part in parts {
+        let [start, end] =
+            [range.start, range.end].map(|index| index.saturating_sub(offset).min(part.len()));
+        slices.extend((start < end).then(|| part.slice(start..end)));
+        offset += part.len();
+    }
+    match slices.len() {
+        1 => slices.remove(0),
+        _ => slices.concat().into(),
+    }
 }
 
 /// Refers to content that is stored apart from its record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct SegmentedBody {
-    /// The claim whose execution produced the content. Storing the record again under a higher
+    /// The claim or the submit that produced the content. Storing the record again under a higher
     /// ballot keeps it, so no segment is transferred twice.
     pub origin: Ballot,
     pub length: u32,

@@ -91,6 +91,16 @@ pub enum Rule {
     EndedStoreKeepsAttempts,
     /// The grant of a holder that has left after a drain is no attempt.
     LeaveReleasesGrants,
+    /// The completion or the cancel of a job ends only the generation that it has read.
+    EndOnlyNamedGeneration,
+    /// A submit that joins a pending job gives it a new generation.
+    SubmitRenewsGeneration,
+    /// A submit replaces an ended record only if it names that record's generation.
+    SubmitNamesEndedGeneration,
+    /// A read of a job that finds only a promise stores an ended record over it.
+    ReadSettlesPromise,
+    /// A run that only a submitted job needs starts only if a read after the grant finds it pending.
+    ReadJobAfterGrant,
 }
 
 #[cfg(any(test, feature = "simulation"))]

@@ -9,7 +9,7 @@ const TRACE_ID_BYTES: usize = 16;
 const FLAGS_OFFSET: usize = 24;
 
 /// A trace ID, the ID of the caller's span, and the trace flags. Neither ID is zero.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub struct Traceparent([u8; FLAGS_OFFSET + 1]);
 
 impl Traceparent {

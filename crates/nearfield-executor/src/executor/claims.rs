@@ -63,6 +63,7 @@ impl<S: Storage> Executor<S> {
             Event::Step(step) => self.report_step(now, step),
             Event::Upload(key, event) => self.handle_upload_event(now, key, event, out),
             Event::Read(id, event) => self.handle_read_event(now, id, event, out),
+            Event::Job(_) => {}
             Event::Granted { key, attempt } => self.handle_grant(now, key, attempt, out),
             Event::Attached { key } => self.attach_job(now, key, out),
             Event::Progress { key, fraction } => {

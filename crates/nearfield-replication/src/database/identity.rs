@@ -107,6 +107,7 @@ impl<S: Storage> Database<S> {
             header,
             next_sequence: 0,
             recent_writes: RecentWrites::default(),
+            job_events: Vec::new(),
             buffer: Vec::new(),
             has_uncovered_writes: false,
             needs_sync: false,

@@ -4,6 +4,7 @@ mod change_log;
 mod forked_outcomes;
 mod identity;
 mod indexes;
+mod jobs;
 mod outcomes;
 mod recent_writes;
 mod salvage;
@@ -21,7 +22,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 pub use stored_map::read_stored_map;
 
-use crate::{Storage, StorageError, SyncId, Table};
+use crate::{JobEvent, Storage, StorageError, SyncId, Table};
 
 pub(crate) type StorageResult<T = ()> = Result<T, StorageError>;
 
@@ -62,6 +63,8 @@ pub(crate) struct Database<S> {
     /// The sequence number of the next change log entry.
     next_sequence: u64,
     pub recent_writes: RecentWrites,
+    /// The changes of the pending jobs that the engine has yet to report.
+    pub job_events: Vec<JobEvent>,
     /// Reused for encoding values, and empty between calls.
     buffer: Vec<u8>,
     /// Whether there are writes that no requested sync covers.

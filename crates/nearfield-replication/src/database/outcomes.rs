@@ -76,19 +76,21 @@ impl<S: Storage> Database<S> {
         record: &OutcomeRecord,
         previous: Option<&OutcomeRecord>,
     ) -> StorageResult {
-        // Peers need not copy a commit, and no reply waits for its sync.
-        if previous.is_some_and(|previous| previous.header.ballot == record.header.ballot) {
-            return self.write(Table::Outcomes, &key.0, record);
-        }
-        let replaced_body = previous.and_then(OutcomeRecord::get_segmented_body);
+        let replaced_body = (previous.and_then(OutcomeRecord::get_segmented_body))
+            .filter(|body| Some(*body) != record.get_segmented_body());
         if let Some(body) = replaced_body {
             self.mark_body(key, body)?;
         }
-        self.append_change(key, record.header.ballot)?;
+        // Peers need not copy a commit or the end of a job's error, and no reply waits for its sync.
+        if previous.is_none_or(|previous| previous.header.ballot != record.header.ballot) {
+            self.append_change(key, record.header.ballot)?;
+        }
         if record.header.is_failure() {
             self.add_failure(key, None)?;
         }
+        self.prepare_job_write(key, record, previous)?;
         self.write(Table::Outcomes, &key.0, record)?;
+        self.complete_job_write(key, Some(record), previous)?;
         if !record.header.is_failure()
             && previous.is_some_and(|previous| previous.header.is_failure())
         {
@@ -103,7 +105,7 @@ impl<S: Storage> Database<S> {
         self.read(Table::Segments, &encode_replaced_reset_key(key))
     }
 
-    /// Like [`Self::delete_outcome`], but leaves `tombstone`, which has a lower ballot than `record`.
+    /// Like [`Self::delete_outcome`], but leaves `tombstone`, whose ballot is not above that of `record`.
     pub fn revert_outcome(
         &mut self,
         key: Key,
@@ -122,6 +124,7 @@ impl<S: Storage> Database<S> {
             self.mark_body(key, body)?;
         }
         self.delete(Table::Outcomes, &key.0)?;
+        self.complete_job_write(key, None, Some(record))?;
         self.recent_writes.mark_deleted(key);
         if record.header.is_failure() {
             self.remove_failure(key)?;

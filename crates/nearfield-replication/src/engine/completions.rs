@@ -5,10 +5,10 @@ use nearfield_wire::Key;
 
 use super::Engine;
 use super::downloads::{Consumer, Download, DownloadId};
+use super::jobs::create_job_event;
 use crate::database::StorageResult;
 use crate::message::{Message, Request};
 use crate::operation::{LocatedOutcome, Operation, OperationKind, OperationResult};
-use crate::outcome::Body;
 use crate::{Event, FailureReason, MAX_ATTEMPTS, Outcome, ResetResult, Storage};
 
 impl<S: Storage> Engine<S> {
@@ -18,7 +18,23 @@ impl<S: Storage> Engine<S> {
         operation_result: OperationResult,
     ) -> StorageResult {
         let replica = &mut self.acceptor.replica;
+        let job = (self.coordinator.get_operation(key)).and_then(Operation::get_job_operation);
+        let loads_inputs = job.is_some_and(|job| job.loads_inputs);
         let event = match operation_result {
+            OperationResult::Saved { outcome, .. } if job.is_some() => {
+                let content = outcome.record.body.get_inline_content();
+                if loads_inputs && content.is_none() {
+                    return self.start_download(key, outcome, Consumer::Operation);
+                }
+                let content = content.filter(|_| loads_inputs);
+                create_job_event(replica, key, Ok(Some(&outcome.record)), content)
+            }
+            OperationResult::NotFound if job.is_some() => {
+                create_job_event(replica, key, Ok(None), None)
+            }
+            OperationResult::Failed(reason) if job.is_some() => {
+                create_job_event(replica, key, Err(reason), None)
+            }
             OperationResult::NotFound => Event::NotFound { key },
             OperationResult::Failed(reason) => {
                 if reason == FailureReason::Exhausted
@@ -71,10 +87,8 @@ impl<S: Storage> Engine<S> {
                 if is_own && outcome.record.header.attempt == MAX_ATTEMPTS {
                     self.remove_exhaustion(key)?;
                 }
-                let content = match &outcome.record.body {
-                    Body::Inline(content) => Some(content),
-                    Body::Segmented(_) => self.coordinator.get_content(key).filter(|_| is_own),
-                };
+                let content = (outcome.record.body.get_inline_content())
+                    .or_else(|| self.coordinator.get_content(key).filter(|_| is_own));
                 let Some(content) = content.cloned() else {
                     return self.start_download(key, outcome, Consumer::Operation);
                 };
@@ -159,6 +173,12 @@ impl<S: Storage> Engine<S> {
         }
         for (consumer, record) in download.consumers {
             match consumer {
+                Consumer::Operation if is_complete && record.is_pending_job() => {
+                    let content = Bytes::from(std::mem::take(&mut download.content));
+                    let replica = &self.acceptor.replica;
+                    let event = create_job_event(replica, key, Ok(Some(&record)), Some(&content));
+                    self.end_operation(key, event);
+                }
                 Consumer::Operation
                     if is_complete && !self.acceptor.replica.lifetimes.is_deleted(&record) =>
                 {

@@ -21,7 +21,7 @@ use crate::limits::{
 };
 use crate::message::{Message, SegmentMessage};
 use crate::operation::LocatedOutcome;
-use crate::outcome::{OutcomeRecord, SegmentedBody};
+use crate::outcome::{OutcomeRecord, SegmentedBody, slice_parts};
 
 /// What waits for a download.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -292,7 +292,7 @@ pub(super) fn select_segments(body: SegmentedBody, indexes: &Range<u32>) -> Rang
 /// `content` if this node has it in memory, and from its disk otherwise.
 pub(super) fn read_segments(
     database: &Database<impl Storage>,
-    content: Option<&Bytes>,
+    content: Option<&[Bytes]>,
     key: Key,
     body: SegmentedBody,
     indexes: Range<u32>,
@@ -300,7 +300,7 @@ pub(super) fn read_segments(
     let mut messages = Vec::new();
     for index in select_segments(body, &indexes) {
         let segment = match content {
-            Some(content) => Some(content.slice(body.get_segment_range(index))),
+            Some(parts) => Some(slice_parts(parts, body.get_segment_range(index))),
             None => database.read_segment(key, body, index)?,
         };
         let Some(segment) = segment else {

@@ -12,6 +12,7 @@ mod departure;
 mod dispatch;
 mod downloads;
 mod gaps;
+mod jobs;
 mod links;
 mod membership;
 #[cfg(test)]
@@ -227,6 +228,8 @@ impl<S: Storage> Engine<S> {
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {
+        let job_events = self.acceptor.replica.database.job_events.drain(..);
+        self.shared.events.extend(job_events.map(Event::Job));
         self.shared.events.pop_front()
     }
 

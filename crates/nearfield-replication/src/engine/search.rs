@@ -16,7 +16,7 @@ use crate::{OutcomeKind, Storage, StorageError};
 pub struct Match {
     pub identity: Identity,
     pub has_time: bool,
-    /// Of the replicas that report an outcome, one counts it. A tombstone is not counted.
+    /// Of the replicas that report an outcome, one counts it. A tombstone or a job's error is not counted.
     pub is_counted: bool,
 }
 
@@ -184,6 +184,7 @@ impl<S: Storage> Engine<S> {
         let topology = &self.shared.topology;
         let saved_at = (record.header.stamp).get_selection_time(topology.map.get_deletions());
         if !selector.matches(record.identity.as_ref(), saved_at)
+            || record.is_permanent()
             || !topology.is_replica(key.get_shard())
             || self.acceptor.replica.lifetimes.has_ended(&record)
         {
@@ -191,7 +192,9 @@ impl<S: Storage> Engine<S> {
         }
         Some(Match {
             has_time: saved_at.is_some(),
-            is_counted: self.counts_shard(key.get_shard()) && !record.is_tombstone(),
+            is_counted: self.counts_shard(key.get_shard())
+                && !record.is_tombstone()
+                && record.get_job().is_none(),
             identity: record.identity,
         })
     }

@@ -8,6 +8,7 @@ use super::process::{Status, get_executor};
 use super::scenarios::{Budget, Step};
 use super::system::{State, System};
 use crate::MAX_ATTEMPTS;
+use crate::operation::OperationKind;
 
 /// The timeouts per coordinator within which a cluster without further faults must finish.
 const RECOVERY_TIMEOUTS: usize = 12;
@@ -22,10 +23,17 @@ pub enum Violation {
     TooFewCopies,
     ExhaustedWithoutRuns,
     BlockedForever,
+    /// An accepted job is not pending, although no completion or cancel has read its generation.
+    LostJob,
+    /// A job is pending after a coordinator was told that it is not.
+    EndedJobIsPending,
 }
 
 impl System {
     pub fn check_safety(&self, state: &State) -> Result<(), Violation> {
+        if matches!(self.scenario.goals[0].0, OperationKind::Job(_)) {
+            return self.check_job(state);
+        }
         let (mut run_count, mut live_run_count, mut is_running, mut is_exhausted) =
             (0, 0, false, false);
         let (mut attempt_count, mut reported_executor) = (0, None);

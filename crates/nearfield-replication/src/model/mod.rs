@@ -5,6 +5,7 @@
 //! may stay in the network for ever. A reply arrives at once or is lost, and syncs are instant.
 
 mod checks;
+mod jobs;
 mod maps;
 mod process;
 mod scenarios;

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use nearfield_membership::{ClusterMap, ConfigurationNumber, NodeId};
 
+use super::jobs::JobHistory;
 use super::maps::{IDENTITY, KEY, get_incarnation};
 use crate::ballot::BallotClock;
 use crate::claim_record::ClaimRecord;
@@ -47,6 +48,7 @@ pub struct Process {
     /// The lookups, claims and prepares that the operation has started.
     pub round_count: u8,
     pub outcome: Option<Arc<OutcomeRecord>>,
+    pub job_history: JobHistory,
     /// If set, replica 0 survives the others, so no gap of it is ever recorded.
     has_survivor: bool,
     /// The state as of the latest vote that waited for a sync, if the scenario loses later writes.
@@ -62,7 +64,7 @@ pub struct Process {
 pub fn get_executor(record: &OutcomeRecord) -> Option<u8> {
     match &record.body {
         Body::Inline(content) => content.first().copied(),
-        Body::Segmented(_) => unreachable!("the model's results have one byte"),
+        _ => unreachable!("the model's results have one byte"),
     }
 }
 
@@ -82,6 +84,7 @@ impl Process {
             has_awaited_third_replica: false,
             round_count: 0,
             outcome: None,
+            job_history: JobHistory::default(),
             has_survivor,
             synced_state: has_power_loss.then_some((None, None)),
             spare_node: None,
@@ -107,7 +110,12 @@ impl Process {
         )
     }
 
-    pub fn start_operation(&mut self, kind: OperationKind) -> Vec<Envelope> {
+    pub fn start_operation(&mut self, goal: OperationKind) -> Vec<Envelope> {
+        let kind = self.job_history.start_goal(goal);
+        self.start_first_round(kind)
+    }
+
+    fn start_first_round(&mut self, kind: OperationKind) -> Vec<Envelope> {
         self.operation = Some(Operation::new(KEY, IDENTITY.clone(), kind));
         self.drive_operation(Operation::start_round)
     }
@@ -301,6 +309,22 @@ impl Process {
                 Action::SetTimer(Timer::Backoff { .. }) => self.status = Status::BackingOff,
                 Action::SetTimer(_) => self.status = Status::Waiting,
                 Action::Run { .. } => (self.status, self.has_run) = (Status::Running, true),
+                Action::Conclude(operation_result)
+                    if let Some(job) =
+                        (self.operation.as_ref()).and_then(Operation::get_job_operation) =>
+                {
+                    let next_kind = match operation_result {
+                        OperationResult::Saved { outcome, .. } => {
+                            self.job_history.record_result(job, Some(&outcome.record))
+                        }
+                        OperationResult::NotFound => self.job_history.record_result(job, None),
+                        result => panic!("no fault of the model fails a job's request: {result:?}"),
+                    };
+                    match next_kind {
+                        Some(kind) => envelopes.extend(self.start_first_round(kind)),
+                        None => self.clear_operation(),
+                    }
+                }
                 Action::Conclude(operation_result) => {
                     self.clear_operation();
                     self.status = match operation_result {
@@ -341,7 +365,7 @@ impl Process {
             self.is_worker_dead,
             self.has_awaited_third_replica,
             self.round_count,
-            &self.outcome,
+            (&self.outcome, &self.job_history),
             &self.synced_state,
             &self.clock,
             &self.operation,

@@ -32,6 +32,17 @@ impl Operation {
             topology.local.node,
             |member| !topology.is_dead(member) && !(context.is_suspected)(member.node),
         );
+        let decision = match (decision, &self.kind) {
+            (Some(Decision::NotFound), OperationKind::Job(_))
+                if round.has_trace_of_store() && Rule::ReadSettlesPromise.is_enforced() =>
+            {
+                Some(Decision::Unconfirmed)
+            }
+            (Some(Decision::Failed(FailureReason::InDoubt)), OperationKind::Job(_)) => {
+                Some(Decision::Unconfirmed)
+            }
+            (decision, _) => decision,
+        };
         let decided_ballot = match &decision {
             Some(Decision::Saved(outcome)) if Rule::AwaitThirdReplica.is_enforced() => {
                 Some(outcome.record.header.ballot)
@@ -181,6 +192,9 @@ impl Operation {
         let highest_header = highest.as_ref().map(|outcome| outcome.record.header);
         let mut keeps_attempts = Rule::TombstoneKeepsAttempts.is_enforced();
         let proposal = match &mut self.kind {
+            OperationKind::Job(job) => {
+                Some(job.propose_record(ballot, &self.identity, local, highest))
+            }
             OperationKind::Reset {
                 store: Some(store), ..
             } if highest_header.is_some_and(|header| store.precedes(header))
@@ -290,6 +304,13 @@ impl Operation {
 
     pub fn handle_saved_outcome(&mut self, context: &mut Context, outcome: LocatedOutcome) {
         let operation_result = match (&self.kind, outcome.record.is_tombstone()) {
+            // The record of an ended job has no parameters.
+            (OperationKind::Job(_), _) if !outcome.record.is_pending_job() => {
+                OperationResult::Saved {
+                    outcome,
+                    is_own: false,
+                }
+            }
             _ if outcome.record.identity != self.identity => {
                 OperationResult::Failed(FailureReason::IdentityMismatch)
             }

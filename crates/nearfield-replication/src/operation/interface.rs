@@ -6,6 +6,7 @@ use nearfield_membership::{Incarnation, NodeId};
 
 use super::LocatedOutcome;
 use crate::ballot::BallotClock;
+use crate::job::JobOperation;
 use crate::message::ClaimMessage;
 use crate::outcome::{OutcomeHeader, OutcomeRecord, Stamp};
 use crate::topology::Topology;
@@ -30,6 +31,8 @@ pub(crate) enum OperationKind {
     /// Replaces the grants of crashed nodes with a tombstone that counts their attempts.
     /// Unlike a grant it has this stamp, so that deletions and retention apply to it.
     RecordAttempts(Box<Stamp>),
+    /// Reads or updates the register of a job. It keeps this kind when it concludes.
+    Job(Box<JobOperation>),
 }
 
 impl OperationKind {

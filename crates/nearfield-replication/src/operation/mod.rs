@@ -1,4 +1,4 @@
-//! The coordinator: one node's lookup, claim or reset of one identity.
+//! The coordinator: one node's lookup, claim or reset of one identity, or its request to a job's register.
 //!
 //! An operation knows no clock. It names the timer that it needs, and its driver reports expiry.
 
@@ -20,6 +20,7 @@ use round::{Holders, Round};
 use smallvec::SmallVec;
 
 use crate::ballot::{HeldClaim, Reassertion};
+use crate::job::JobOperation;
 use crate::message::{ClaimMessage, Reply, Request, Vote};
 use crate::outcome::{OutcomeHeader, OutcomeRecord, Stamp};
 use crate::rule::Rule;
@@ -87,6 +88,13 @@ impl Operation {
 
     pub fn get_held_claim(&self) -> Option<HeldClaim> {
         self.held_claim
+    }
+
+    pub fn get_job_operation(&self) -> Option<&JobOperation> {
+        match &self.kind {
+            OperationKind::Job(operation) => Some(operation),
+            _ => None,
+        }
     }
 
     pub fn create_reassertion(&self) -> Option<Reassertion> {
@@ -172,6 +180,7 @@ impl Operation {
         let ballot = self.create_ballot(context);
         let request = match self.kind {
             OperationKind::Lookup => Request::Lookup(ballot),
+            OperationKind::Job(ref job) if job.update.is_none() => Request::Lookup(ballot),
             // A second run may supersede a stored outcome, and no recovery may forget it.
             OperationKind::Claim { attempt, is_long } => Request::Claim {
                 ballot,
@@ -180,7 +189,8 @@ impl Operation {
             },
             OperationKind::Save(_)
             | OperationKind::Reset { .. }
-            | OperationKind::RecordAttempts(_) => self.create_prepare(ballot),
+            | OperationKind::RecordAttempts(_)
+            | OperationKind::Job(_) => self.create_prepare(ballot),
         };
         self.broadcast_request(context, request);
     }
@@ -306,7 +316,9 @@ impl Operation {
     fn end_operation(&mut self, context: &mut Context) {
         self.leave_round(context);
         self.detach_followers(context);
-        self.kind = OperationKind::Lookup;
+        if self.get_job_operation().is_none() {
+            self.kind = OperationKind::Lookup;
+        }
         self.phase = Phase::Concluded;
         self.held_claim = None;
         self.grantors.clear();
@@ -364,7 +376,14 @@ impl Operation {
         Request::Prepare {
             ballot,
             held_claim: self.held_claim.map(|claim| claim.ballot),
-            passes_doubt: matches!(&self.kind, OperationKind::Save(own) if !own.is_tombstone() || !Rule::TombstoneKeepsDoubt.is_enforced()),
+            passes_doubt: match &self.kind {
+                OperationKind::Save(own) => {
+                    !own.is_tombstone() || !Rule::TombstoneKeepsDoubt.is_enforced()
+                }
+                // No grant stands in for its store, so a survivor has every reported record.
+                OperationKind::Job(_) => true,
+                _ => false,
+            },
         }
     }
 

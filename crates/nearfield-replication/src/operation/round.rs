@@ -98,6 +98,21 @@ impl Round {
         self.members.iter().copied().zip(votes)
     }
 
+    /// Returns whether some replica has answered a lookup with a promise or an outcome.
+    pub fn has_trace_of_store(&self) -> bool {
+        self.iter_members().any(|(_, vote)| {
+            matches!(
+                vote,
+                Some(
+                    Vote::Empty {
+                        has_promise: true,
+                        ..
+                    } | Vote::Outcome { .. }
+                )
+            )
+        })
+    }
+
     /// Iterates over the members whose votes do not show that they know of the outcome or the claim
     /// under `ballot`. With each comes whether its first vote is still within the probe timeout.
     pub fn iter_uninformed_members(
@@ -309,6 +324,7 @@ fn decide_prepare(votes: &Votes, is_complete: bool) -> Option<Decision> {
         Vote::Empty {
             dead_attempt,
             dead_ballot,
+            ..
         }
         | Vote::Outcome {
             dead_attempt,

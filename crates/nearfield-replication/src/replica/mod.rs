@@ -85,7 +85,8 @@ pub(crate) struct Replica<S> {
 }
 
 impl<S: Storage> Replica<S> {
-    pub fn load(database: Database<S>) -> StorageResult<Self> {
+    pub fn load(mut database: Database<S>) -> StorageResult<Self> {
+        database.load_pending_jobs()?;
         let records = database.read_range(Table::Claims, &[0], &[u8::MAX], usize::MAX)?;
         let mut replica = Self {
             expirations: Expirations::load(&database)?,

@@ -117,11 +117,15 @@ impl<S: Storage> Replica<S> {
 
     /// Returns the tombstone that supersedes a failure before the result `ended`, if that failure may
     /// still be live on a disk that has missed the result. It lives as long as an error of its age.
+    /// Of a job, everything but the error remains.
     fn create_tombstone(
         &self,
         key: Key,
         ended: &OutcomeRecord,
     ) -> StorageResult<Option<OutcomeRecord>> {
+        if let Some(job) = ended.without_job_error() {
+            return Ok(Some(job));
+        }
         let (ballot, stamp) = (ended.header.ballot, ended.header.stamp);
         let header = OutcomeHeader::new(ballot, OutcomeKind::Tombstone, 0, stamp);
         let mut tombstone = OutcomeRecord::new(header, ended.identity.clone(), &Bytes::new());

@@ -92,6 +92,9 @@ impl<S: Storage> Replica<S> {
                 if progress.is_first && record.header.is_failure() {
                     self.database.add_failure(key, None)?;
                 }
+                if progress.is_first {
+                    self.database.index_job(key, &record)?;
+                }
             } else if self.delete_ended_outcome(key, &record)? {
                 next_key = Some(key);
                 break;

@@ -142,6 +142,7 @@ impl Entry {
             Request::Lookup(_) => Vote::Empty {
                 dead_attempt,
                 dead_ballot: self.record.find_dead_ballot(conditions.map),
+                has_promise: self.record.has_promise(),
             },
             Request::Claim { .. } if conditions.is_full => Vote::DiskFull,
             Request::Claim { attempt, .. }
@@ -170,6 +171,7 @@ impl Entry {
                 self.report_outcome(conditions.map).unwrap_or(Vote::Empty {
                     dead_attempt,
                     dead_ballot: self.record.find_dead_ballot(conditions.map),
+                    has_promise: false,
                 })
             }
             // The reserve below the free-space floor is for rounds that this replica has joined.
@@ -178,12 +180,22 @@ impl Entry {
             {
                 Vote::DiskFull
             }
-            Request::Store { record, .. } => {
-                let has_content = record.get_segmented_body().is_none()
-                    || self
+            // Nor is it for the inputs of a job.
+            Request::Store { record, .. }
+                if conditions.is_full
+                    && record.is_pending_job()
+                    && !self
                         .outcome
                         .as_ref()
-                        .is_some_and(|stored| stored.body == record.body);
+                        .is_some_and(|own| own.is_pending_job()) =>
+            {
+                Vote::DiskFull
+            }
+            Request::Store { record, .. } => {
+                let has_content = record.get_segmented_body().is_none_or(|body| {
+                    (self.outcome.as_ref())
+                        .is_some_and(|stored| stored.get_segmented_body() == Some(body))
+                });
                 // An outcome that has ended is deleted at its next read. Storing it would repeat its
                 // download for ever, or discard the attempts that have been made since it ended.
                 let has_attempts = || {

@@ -249,6 +249,7 @@ fn inspect_identity(
             OutcomeKind::Error => ErrorCode::FunctionError.as_str(),
             OutcomeKind::Tombstone if outcome.attempt > 0 => "worker-crash",
             OutcomeKind::Tombstone => "reset",
+            OutcomeKind::Job => "job",
         }
         .into(),
         ballot: format!("{:?}", outcome.ballot),

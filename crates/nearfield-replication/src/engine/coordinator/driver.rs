@@ -25,7 +25,7 @@ impl Coordinator {
         for (key, entry) in &mut self.operations {
             if entry.operation.get_omitted_node().is_some()
                 && entry.operation.get_held_claim().is_some()
-                && entry.content.is_none()
+                && entry.content.is_empty()
                 && shared
                     .wakeup
                     .check_deadline(shared.now, entry.hedge_deadline)

@@ -13,6 +13,7 @@ use nearfield_membership::{CopysetId, Incarnation, NodeId};
 use nearfield_wire::limits::PROGRESS_INTERVAL;
 use nearfield_wire::{Identity, Key, Shard, Time};
 use rand::rngs::SmallRng;
+use smallvec::SmallVec;
 
 use self::hedging::HedgeQueue;
 use self::latencies::Latencies;
@@ -27,8 +28,8 @@ use crate::{Ballot, Event, KeyMap, OutcomeKind, Settings};
 
 struct Entry {
     operation: Operation,
-    /// The content of this node's outcome, from which replicas fetch segments.
-    content: Option<Bytes>,
+    /// The parts of this node's outcome or of its job's inputs, from which replicas fetch segments.
+    content: SmallVec<[Bytes; 1]>,
     deadline: Time,
     timer_duration: Duration,
     /// The sum of the timers that have expired without a quorum. Unlike elapsed time, it does not
@@ -107,14 +108,24 @@ impl Coordinator {
 
     /// Returns the content of the outcome that this node's execution has produced.
     pub fn get_content(&self, key: Key) -> Option<&Bytes> {
-        self.operations.get(&key)?.content.as_ref()
+        self.operations.get(&key)?.content.first()
+    }
+
+    pub fn set_content(&mut self, key: Key, parts: Vec<Bytes>) {
+        self.operations[&key].content = parts.into();
     }
 
     /// Returns the content of `body` if this node is storing it.
-    pub fn find_stored_content(&self, key: Key, body: SegmentedBody) -> Option<&Bytes> {
-        let is_own = self.get_operation(key)?.get_held_claim()?.ballot == body.origin;
-        self.get_content(key)
-            .filter(|content| is_own && content.len() == body.length as usize)
+    pub fn find_stored_content(&self, key: Key, body: SegmentedBody) -> Option<&[Bytes]> {
+        let Entry {
+            operation, content, ..
+        } = self.operations.get(&key)?;
+        let origin = match operation.get_job_operation() {
+            Some(job) => job.get_segmented_inputs()?.origin,
+            None => operation.get_held_claim()?.ballot,
+        };
+        let length: usize = content.iter().map(Bytes::len).sum();
+        (origin == body.origin && length == body.length as usize).then_some(content)
     }
 
     pub fn list_reassertions(&self, shards: &Range<Shard>) -> Vec<(Key, Reassertion)> {
@@ -142,7 +153,7 @@ impl Coordinator {
         self.claiming_count += usize::from(operation.is_claiming());
         let entry = Entry {
             operation,
-            content: None,
+            content: SmallVec::new(),
             deadline: Time::MAX,
             timer_duration: Duration::ZERO,
             quorum_wait: Duration::ZERO,
@@ -186,7 +197,9 @@ impl Coordinator {
         let Some(entry) = self.operations.get_mut(&key) else {
             return;
         };
-        entry.content.get_or_insert_with(|| content.clone());
+        if entry.content.is_empty() {
+            entry.content.push(content.clone());
+        }
         let spare = match entry.operation.get_omitted_node() {
             Some(node) if content.len() <= MAX_INLINE_BYTES && !has_slow_replica => {
                 self.select_spare_replica(shared, key, Some(node))
@@ -364,6 +377,9 @@ impl Coordinator {
         {
             entry.next_transfer_report = shared.now + PROGRESS_INTERVAL;
             entry.quorum_wait = Duration::ZERO;
+            if entry.operation.get_job_operation().is_some() {
+                return;
+            }
             shared.events.push_back(Event::Progress {
                 key,
                 fraction: None,

@@ -9,7 +9,6 @@ use nearfield_wire::transfer::WINDOW_BYTES;
 use crate::database::StorageResult;
 use crate::limits::SEGMENT_BYTES;
 use crate::message::ReadMessage;
-use crate::outcome::Body;
 use crate::replica::Replica;
 use crate::{OutcomeKind, Storage};
 
@@ -54,9 +53,9 @@ pub fn read_range(
     let (range, indexes) = select_range(request, total_length);
     let mut messages = Vec::new();
     for index in indexes {
-        let stored = match &record.body {
-            Body::Inline(content) => Some(content.clone()),
-            Body::Segmented(body) => replica.database.read_segment(key, *body, index)?,
+        let stored = match record.get_segmented_body() {
+            Some(body) => replica.database.read_segment(key, body, index)?,
+            None => record.body.get_inline_content().cloned(),
         };
         let Some(stored) = stored else {
             return Ok(vec![ReadMessage::Missing { transfer }]);

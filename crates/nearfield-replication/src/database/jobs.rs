@@ -1,0 +1,138 @@
+//! The two indexes of job records in [`Table::Expiry`]: pending jobs by key, and cancellations by time.
+
+use std::ops::ControlFlow;
+
+use nearfield_wire::Key;
+
+use super::{Database, StorageResult};
+use crate::job::convert_job_key;
+use crate::outcome::OutcomeRecord;
+use crate::{CancellationRecord, JobEvent, JobState, Storage, Table};
+
+/// Both follow the index of failures.
+const PENDING_PREFIX: [u8; 2] = [0xff, 0];
+const CANCELLATION_PREFIX: [u8; 2] = [0xff, 1];
+const END_PREFIX: [u8; 2] = [0xff, 2];
+
+fn encode_pending_key(job_key: Key) -> Vec<u8> {
+    [&PENDING_PREFIX[..], &job_key.0].concat()
+}
+
+/// The latest cancellation has the lowest key.
+fn encode_cancellation_key(cancellation: &CancellationRecord) -> Vec<u8> {
+    let (time, id) = (!cancellation.logical_time, cancellation.id);
+    [
+        &CANCELLATION_PREFIX[..],
+        &time.to_be_bytes(),
+        &id.to_be_bytes(),
+    ]
+    .concat()
+}
+
+fn find_cancellation(job_key: Key, record: &OutcomeRecord) -> Option<CancellationRecord> {
+    let job = (record.get_job()).filter(|job| job.state == JobState::Cancelled)?;
+    Some(CancellationRecord {
+        key: convert_job_key(job_key),
+        id: job.id,
+        logical_time: record.header.stamp.saved_at.unwrap_or(0),
+    })
+}
+
+impl<S: Storage> Database<S> {
+    /// Must precede the write of the job's `record` in place of `previous`. After a crash, the index
+    /// then has every pending job, and no cancellation that a pending record has superseded.
+    pub(super) fn prepare_job_write(
+        &mut self,
+        job_key: Key,
+        record: &OutcomeRecord,
+        previous: Option<&OutcomeRecord>,
+    ) -> StorageResult {
+        // No quorum had that cancellation. One that a later job replaces stays, for older disks.
+        if let Some(cancellation) = previous.and_then(|record| find_cancellation(job_key, record))
+            && record
+                .get_job()
+                .is_some_and(|job| job.id == cancellation.id)
+        {
+            self.delete(Table::Expiry, &encode_cancellation_key(&cancellation))?;
+        }
+        if record.is_pending_job() {
+            self.write(Table::Expiry, &encode_pending_key(job_key), &())?;
+            self.report_pending_job(job_key, record);
+        }
+        Ok(())
+    }
+
+    /// Must follow that write, or with `None` for `record`, the deletion of `previous`.
+    pub(super) fn complete_job_write(
+        &mut self,
+        job_key: Key,
+        record: Option<&OutcomeRecord>,
+        previous: Option<&OutcomeRecord>,
+    ) -> StorageResult {
+        if previous.is_some_and(OutcomeRecord::is_pending_job)
+            && !record.is_some_and(OutcomeRecord::is_pending_job)
+        {
+            self.delete(Table::Expiry, &encode_pending_key(job_key))?;
+            let key = convert_job_key(job_key);
+            self.job_events.push(JobEvent::Removed { key });
+        }
+        match record.and_then(|record| find_cancellation(job_key, record)) {
+            Some(cancellation) => self.add_cancellation(&cancellation),
+            None => Ok(()),
+        }
+    }
+
+    /// Adds a stored `record` to the indexes, which a salvaged disk lacks.
+    pub fn index_job(&mut self, job_key: Key, record: &OutcomeRecord) -> StorageResult {
+        self.prepare_job_write(job_key, record, None)?;
+        self.complete_job_write(job_key, Some(record), None)
+    }
+
+    pub(super) fn add_cancellation(&mut self, cancellation: &CancellationRecord) -> StorageResult {
+        let key = encode_cancellation_key(cancellation);
+        self.write(Table::Expiry, &key, cancellation)
+    }
+
+    /// Reports each pending job on the disk.
+    pub fn load_pending_jobs(&mut self) -> StorageResult {
+        let (start, end) = (&PENDING_PREFIX, &CANCELLATION_PREFIX);
+        for (entry, ()) in self.read_range::<34, _>(Table::Expiry, start, end, usize::MAX)? {
+            let [_, _, job_key @ ..] = entry;
+            match (self.read_outcome(Key(job_key))?).filter(OutcomeRecord::is_pending_job) {
+                Some(record) => self.report_pending_job(Key(job_key), &record),
+                None => self.delete(Table::Expiry, &entry)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Lists the latest `limit` cancellations whose keys satisfy `is_selected`. It waits for the disk.
+    pub fn list_cancellations(
+        &self,
+        limit: usize,
+        is_selected: impl Fn(Key) -> bool,
+    ) -> StorageResult<Vec<CancellationRecord>> {
+        let mut cancellations = Vec::new();
+        let (start, end) = (&CANCELLATION_PREFIX, &END_PREFIX);
+        (self.storage).scan(Table::Expiry, start, end, &mut |_, value| {
+            let cancellation = postcard::from_bytes::<CancellationRecord>(value).ok();
+            cancellations.extend(cancellation.filter(|cancellation| is_selected(cancellation.key)));
+            match cancellations.len() < limit {
+                true => ControlFlow::Continue(()),
+                false => ControlFlow::Break(()),
+            }
+        })?;
+        Ok(cancellations)
+    }
+
+    fn report_pending_job(&mut self, job_key: Key, record: &OutcomeRecord) {
+        self.job_events.extend(record.get_job().and_then(|job| {
+            Some(JobEvent::Stored {
+                key: convert_job_key(job_key),
+                identity: record.identity.clone(),
+                id: job.id,
+                description: job.get_description()?.clone(),
+            })
+        }));
+    }
+}
