@@ -43,6 +43,8 @@ pub enum Rule {
     ConfirmBeyondStaleDisk,
     /// A shard that lacks two disks does not count a node with an empty or older one as returned.
     AwaitReplacedDisks,
+    /// A restored deletion ends at the first map version that did not precede its original.
+    EndDeletionsAtFork,
 }
 
 #[cfg(any(test, feature = "simulation"))]

@@ -14,10 +14,7 @@ fn delete_results(cluster: &mut Cluster) {
 fn apply_deletion(cluster: &mut Cluster, selector: Selector) {
     let delta = MapDelta {
         version: 3,
-        deletions: vec![Deletion {
-            number: 3,
-            selector,
-        }],
+        deletions: vec![Deletion::new(3, selector)],
         ..MapDelta::default()
     };
     let message = ControlMessage::Delta(delta.into());

@@ -30,14 +30,13 @@ pub enum Operation {
     },
     /// Gives up the disks that the node had before its latest one. The node stays a member.
     AcceptDisk { node: String },
-    /// Like `Delete`, but for a deletion that was confirmed before, which no limit may refuse. Requires
-    /// a leader with [`RESTORED_DELETIONS`](nearfield_wire::Capabilities::RESTORED_DELETIONS).
+    /// Repeats a deletion that was confirmed in another history, and which no limit may refuse.
     RestoreDeletion {
         selector: Selector,
-        map_version: u64,
+        restoration: Restoration,
     },
     /// Like `ChangeFunction`, but for a longer retention that the map has lost, so it deletes no result
-    /// that the outdated one has ended. Requires the same capability as `RestoreDeletion`.
+    /// that the outdated one has ended.
     RestoreRetention {
         function: String,
         change: FunctionChange,
@@ -119,13 +118,18 @@ impl Operation {
             Self::Delete {
                 selector,
                 map_version,
-            }
-            | Self::RestoreDeletion {
-                selector,
-                map_version,
             } => {
                 if draft.find_deletion(selector, *map_version).is_none() {
                     draft.add_deletion(selector.clone());
+                }
+                return;
+            }
+            Self::RestoreDeletion {
+                selector,
+                restoration,
+            } => {
+                if !draft.has_restored_deletion(selector, *restoration) {
+                    draft.add_restored_deletion(selector.clone(), *restoration);
                 }
                 return;
             }

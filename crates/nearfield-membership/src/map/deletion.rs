@@ -3,17 +3,50 @@
 use nearfield_wire::Selector;
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterMap, count_encoded_bytes};
+use super::{ClusterMap, MapPosition, count_encoded_bytes};
 
 /// The list's share of the map, which a node receives in one message. An entry has about 60 bytes.
 pub const MAX_DELETIONS_BYTES: usize = 6 << 20;
 
-/// Deletes the selected outcomes whose executors had a map version below `number`.
+/// Deletes the selected outcomes whose executors had a map version below [`Self::get_end_version`].
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Deletion {
     /// The map version that added the entry.
     pub number: u64,
     pub selector: Selector,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restoration: Option<Restoration>,
+}
+
+/// Marks a deletion that repeats one from another history of the map.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Restoration {
+    /// The first version of this map that did not precede the original.
+    pub end_version: u64,
+    /// Identifies the original even after the map has forgotten the terms that determined `end_version`.
+    pub original: MapPosition,
+}
+
+impl Deletion {
+    pub fn new(number: u64, selector: Selector) -> Self {
+        Self {
+            number,
+            selector,
+            restoration: None,
+        }
+    }
+
+    /// Returns the first map version whose outcomes this entry spares. It is at most `number`.
+    pub fn get_end_version(&self) -> u64 {
+        (self.restoration).map_or(self.number, |restoration| {
+            restoration.end_version.min(self.number)
+        })
+    }
+
+    /// Returns whether this entry deletes all that `selector` selects below `end_version`.
+    fn covers(&self, selector: &Selector, end_version: u64) -> bool {
+        self.get_end_version() >= end_version && self.selector.covers(selector)
+    }
 }
 
 impl ClusterMap {
@@ -22,29 +55,30 @@ impl ClusterMap {
         &self.deletions
     }
 
-    /// Returns a deletion of all that `selector` selects, added after `map_version`.
+    /// Returns a deletion of all that `selector` selects up to and including `map_version`.
     pub fn find_deletion(&self, selector: &Selector, map_version: u64) -> Option<&Deletion> {
-        let mut deletions = self.deletions.iter();
-        deletions
-            .find(|deletion| deletion.number > map_version && deletion.selector.covers(selector))
+        (self.deletions.iter()).find(|deletion| deletion.covers(selector, map_version + 1))
     }
 
-    /// A restored deletion cannot replace the entries that its original did, so entries of that form
-    /// count separately.
+    /// Returns whether this map has the effect of the deletion of `selector` with `restoration`.
+    pub fn has_restored_deletion(&self, selector: &Selector, restoration: Restoration) -> bool {
+        self.deletions.iter().any(|deletion| {
+            let has_same_original =
+                (deletion.restoration).is_some_and(|own| own.original == restoration.original);
+            deletion.covers(selector, restoration.end_version)
+                || has_same_original && deletion.selector.covers(selector)
+        })
+    }
+
     pub(crate) fn has_capacity_for_deletion(&self, selector: &Selector) -> bool {
-        let has_restored_form =
-            |selector: &Selector| selector.saved_before.is_some() && selector.includes_undated;
-        let remaining = self
-            .deletions
-            .iter()
-            .filter(|deletion| has_restored_form(&deletion.selector) == has_restored_form(selector))
-            .filter(|deletion| !selector.covers(&deletion.selector));
+        let remaining =
+            (self.deletions.iter()).filter(|deletion| !selector.covers(&deletion.selector));
         count_encoded_bytes(&Vec::from_iter(remaining)) < MAX_DELETIONS_BYTES
     }
 
     pub(super) fn append_deletion(&mut self, deletion: Deletion) {
         self.deletions
-            .retain(|earlier| !deletion.selector.covers(&earlier.selector));
+            .retain(|earlier| !deletion.covers(&earlier.selector, earlier.get_end_version()));
         self.deletions.push(deletion);
     }
 }
@@ -63,7 +97,7 @@ mod tests {
             params_sha256: Some(compute_sha256(&number.to_be_bytes())),
             ..Selector::new("/ocr".parse().unwrap())
         };
-        Deletion { number, selector }
+        Deletion::new(number, selector)
     }
 
     fn create_map(deletion_count: u64) -> ClusterMap {
@@ -82,17 +116,9 @@ mod tests {
     fn only_the_size_of_the_map_limits_deletions() {
         let selector = create_deletion(u64::MAX).selector;
         assert!(create_map(100_000).has_capacity_for_deletion(&selector));
-        let mut full_map = create_map(200_000);
+        let full_map = create_map(200_000);
         assert!(!full_map.has_capacity_for_deletion(&selector));
         assert!(full_map.has_capacity_for_deletion(&Selector::new(selector.function.clone())));
-
-        for deletion in &mut full_map.deletions {
-            deletion.selector = deletion.selector.restrict_to_saved_before(1);
-        }
-        assert!(
-            full_map.has_capacity_for_deletion(&selector),
-            "restored deletions count separately"
-        );
     }
 
     #[test]

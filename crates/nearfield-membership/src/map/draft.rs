@@ -112,7 +112,14 @@ impl<'a> Draft<'a> {
 
     pub fn add_deletion(&mut self, selector: Selector) {
         let number = self.map.version;
-        self.map.append_deletion(Deletion { number, selector });
+        self.map.append_deletion(Deletion::new(number, selector));
+    }
+
+    pub fn add_restored_deletion(&mut self, selector: Selector, restoration: Restoration) {
+        self.map.append_deletion(Deletion {
+            restoration: Some(restoration),
+            ..Deletion::new(self.map.version, selector)
+        });
     }
 
     pub fn set_function(&mut self, name: &str, function: Function) {

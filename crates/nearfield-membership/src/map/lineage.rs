@@ -7,7 +7,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::ClusterId;
+use super::history::Term;
+use super::{ClusterId, ClusterMap};
 
 /// The number of latest terms that a map remembers.
 const MAX_BRANCH_COUNT: usize = 256;
@@ -66,6 +67,13 @@ impl Lineage {
         }
     }
 
+    /// Iterates over the terms of the map that has this lineage and `last_version`.
+    pub fn iter_terms(&self, last_version: u64) -> impl Iterator<Item = Term> {
+        let last_versions = (self.0.iter().skip(1)).map(|(start, _)| start - 1);
+        (self.0.iter().zip(last_versions.chain([last_version])))
+            .map(|(&(first, branch), last)| (first, last, branch))
+    }
+
     pub fn append_version(&mut self, version: u64, branch: BranchId) {
         if self.find_branch(version) != Some(branch) {
             self.0.push((version, branch));
@@ -79,4 +87,12 @@ impl Lineage {
 pub(super) fn precedes_any_map(position: MapPosition, maps: &[(u64, Lineage)]) -> bool {
     (maps.iter())
         .any(|(version, lineage)| position.version <= *version && lineage.covers_position(position))
+}
+
+impl ClusterMap {
+    /// Iterates over the last version and the lineage of each recovery's base, and then of this map.
+    pub(super) fn iter_lineages(&self) -> impl Iterator<Item = (u64, &Lineage)> {
+        let bases = (self.recovery_bases.iter()).map(|(version, lineage)| (*version, lineage));
+        bases.chain([(self.version, &self.lineage)])
+    }
 }

@@ -3,9 +3,11 @@
 mod controllers;
 mod copyset;
 mod deletion;
+mod deletion_record;
 mod draft;
 mod former_members;
 mod function;
+mod history;
 mod lineage;
 pub mod migration;
 mod node;
@@ -25,10 +27,12 @@ use std::sync::Arc;
 
 pub use controllers::ControllerSet;
 pub use copyset::*;
-pub use deletion::{Deletion, MAX_DELETIONS_BYTES};
+pub use deletion::{Deletion, MAX_DELETIONS_BYTES, Restoration};
+pub use deletion_record::DeletionRecord;
 pub(crate) use draft::Draft;
 pub use former_members::FormerMembers;
 pub use function::*;
+pub use history::History;
 pub use lineage::{BranchId, MapPosition};
 use lineage::{Lineage, precedes_any_map};
 pub use nearfield_wire::limits::SHARD_COUNT;

@@ -77,7 +77,6 @@ pub(crate) fn rebuild_map(
         }
     }
     map.lineage = Lineage::starting_at(map.version, branch);
-    renumber_deletions(&mut map, base, &forks);
     lengthen_retentions(&mut map, base, &forks);
     reserve_forked_versions(&mut map, &forks);
     // The nodes of a fork have seen other shard holders, whatever their counts are.
@@ -160,17 +159,6 @@ pub(crate) fn merge_trivial_fork(
     })
 }
 
-impl ClusterMap {
-    /// Returns whether a recovery may have merged a fork that had reached `version`. Those of releases up to
-    /// 0.5.0 have left no record, and any version before them counts.
-    pub fn may_have_merged_fork_since(&self, version: u64) -> bool {
-        let first_lineage =
-            (self.recovery_bases.first()).map_or(&self.lineage, |(_, lineage)| lineage);
-        version < first_lineage.get_first_version()
-            || (self.merged_forks.iter()).any(|(fork_version, _)| *fork_version >= version)
-    }
-}
-
 /// Returns whether `base` lacks the changes that `fork` made in its `version`.
 fn is_forked_version(base: &ClusterMap, fork: &ClusterMap, version: u64) -> bool {
     let earlier_branch = (fork.recovery_bases.iter())
@@ -183,22 +171,6 @@ fn is_forked_version(base: &ClusterMap, fork: &ClusterMap, version: u64) -> bool
             branch,
         })
     })
-}
-
-/// Applies each deletion that has a time bound to the outcomes of every branch, whose map versions
-/// may exceed its number. With a new number, any other deletion would erase later outcomes.
-fn renumber_deletions(map: &mut ClusterMap, base: &ClusterMap, forks: &[&ClusterMap]) {
-    let forked = forks.iter().flat_map(|fork| {
-        (fork.deletions.iter()).filter(|deletion| is_forked_version(base, fork, deletion.number))
-    });
-    for Deletion { selector, .. } in base.deletions.iter().chain(forked) {
-        if selector.saved_before.is_some() {
-            map.append_deletion(Deletion {
-                number: map.version,
-                selector: selector.clone(),
-            });
-        }
-    }
 }
 
 /// Keeps each retention that a fork has lengthened, since results were delivered under it.

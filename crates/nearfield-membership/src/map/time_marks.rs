@@ -125,10 +125,7 @@ mod tests {
                 version: Some(format!(",time-mark={lag_seconds}")),
                 ..TimeMark::create_selector(100, 0, &BTreeMap::new())
             };
-            let deletion = Deletion {
-                number: 1,
-                selector,
-            };
+            let deletion = Deletion::new(1, selector);
             let mark = TimeMark::from_deletion(&deletion).unwrap();
             let lag = mark.find_lag(Incarnation::new(NodeId(7), 1));
             assert_eq!(lag.map(|lag| lag.seconds), expected);

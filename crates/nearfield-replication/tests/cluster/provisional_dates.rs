@@ -196,7 +196,7 @@ fn deletion_by_age_uses_the_provisional_date_if_its_lag_is_unknown() {
     (0..3).for_each(|node| cluster.start_node(node));
     run_for_seconds(&mut cluster, 10);
     assert!(is_saved(&mut cluster, 0));
-    let operation = Operation::RestoreDeletion {
+    let operation = Operation::Delete {
         selector: Selector {
             saved_before,
             ..Selector::new("/ocr".parse().unwrap())

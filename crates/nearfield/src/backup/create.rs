@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::path::Path;
+use std::time::UNIX_EPOCH;
 
 use anstream::{eprintln, println};
 use anyhow::Context;
@@ -11,7 +12,7 @@ use nearfield_daemon::config::{ClusterArguments, ClusterConfig};
 use nearfield_daemon::controller::{
     Catalog, ControllerClient, DatedDeletion, LogEntry, PackageDownloader, RestoreLog,
 };
-use nearfield_membership::{ClusterMap, TimeMark};
+use nearfield_membership::{ClusterMap, Deletion, TimeMark};
 use nearfield_transport::security::{CredentialsDirectory, merge_recorded_revocations};
 
 use super::archive::{ArchiveWriter, Files, Index, is_inside_directory};
@@ -24,19 +25,9 @@ pub async fn create_backup(path: &Path, cluster: &ClusterArguments) -> anyhow::R
     let mut writer = ArchiveWriter::create(path)?;
     let client = ControllerClient::new(config.clone())?;
     let map = client.read_map().await?;
-    let clock = client.read_cluster_clock().await;
-    let unix_seconds = clock.get_deletion_seconds();
+    let unix_seconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
     let mut log_entries = RestoreLog::read_entries(&config)?;
-    let unlogged_deletions = list_unlogged_deletions(&map, &log_entries, unix_seconds);
-    // `restore` ends these deletions at `unix_seconds`, unless they have an earlier bound.
-    if (unlogged_deletions.iter().filter_map(LogEntry::as_deletion))
-        .any(|dated| (dated.deletion.selector.saved_before).is_none_or(|end| end > unix_seconds))
-    {
-        clock.require_precision(
-            "no backup was written: a deletion that is not in this machine's log",
-        )?;
-    }
-    log_entries.extend(unlogged_deletions);
+    log_entries.extend(list_unlogged_deletions(&map, &log_entries, unix_seconds));
     let mut credentials = Files::new();
     if let Some(directory) = config.credentials.as_ref().map(CredentialsDirectory::new) {
         credentials = directory.read_files()?;
@@ -92,18 +83,17 @@ fn list_unlogged_deletions(
     log_entries: &[LogEntry],
     unix_seconds: u64,
 ) -> Vec<LogEntry> {
-    let cluster_id = map.get_cluster_id();
-    let logged = Vec::from_iter(log_entries.iter().filter_map(LogEntry::as_deletion));
-    (map.get_deletions().iter())
-        .filter(|entry| TimeMark::from_deletion(entry).is_none())
-        .filter(|entry| !(logged.iter()).any(|logged| logged.matches_entry(cluster_id, entry)))
-        .map(|deletion| {
+    let logged = log_entries.iter().filter_map(LogEntry::as_deletion);
+    (map.list_unrecorded_deletions(logged.map(|dated| &dated.record)))
+        .into_iter()
+        .filter(|record| {
+            TimeMark::from_deletion(&Deletion::new(0, record.selector.clone())).is_none()
+        })
+        .map(|record| {
             LogEntry::Deletion(DatedDeletion {
-                cluster_id,
-                deletion: deletion.clone(),
+                record,
                 unix_seconds,
                 is_time_upper_bound: true,
-                has_offline_node: false,
             })
         })
         .collect()

@@ -54,7 +54,7 @@ pub async fn restore_backup(
         if pending.unix_seconds >= index.unix_seconds {
             println!(
                 "The interrupted `delete` in {} from {} counts as committed.",
-                pending.deletion.selector.function,
+                pending.record.selector.function,
                 format_time(pending.unix_seconds)
             );
             log_entries.push(LogEntry::Deletion(pending));
@@ -240,7 +240,7 @@ impl Restoration<'_> {
             None => println!("No deletion is known."),
             Some(last) => println!(
                 "The last known deletion, in {}, is from {}{}.",
-                last.deletion.selector.function,
+                last.record.selector.function,
                 if last.is_time_upper_bound {
                     "before "
                 } else {

@@ -226,7 +226,7 @@ fn restored_deletions_neither_meet_nor_use_up_the_limit() -> Result<()> {
     let mut entry: Value = decode_checksummed_line(&log)?;
     for index in 0..1000 {
         let digest = nearfield_wire::compute_sha256(index.to_string().as_bytes());
-        entry["deletion"]["deletion"]["selector"]["params_sha256"] = json!(digest);
+        entry["deletion"]["record"]["selector"]["params_sha256"] = json!(digest);
         log += &encode_checksummed_line(&entry);
     }
     fs::write(log_path, log)?;

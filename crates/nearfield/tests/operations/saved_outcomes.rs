@@ -367,9 +367,6 @@ fn commands_that_need_the_time_fail_if_the_only_two_clocks_have_never_agreed() -
         let path = cluster.get_directory().join("backup");
         for arguments in [
             &["delete", FUNCTION, "--older-than=1s", "--yes"][..],
-            // `restore` repeats any deletion as one by age.
-            &["delete", FUNCTION, "--function-version=1", "--yes"],
-            &["backup", path.to_str().unwrap()],
             &["reset", FUNCTION, "--since=1s"],
         ] {
             let result = cluster.run_command(arguments);
@@ -379,7 +376,8 @@ fn commands_that_need_the_time_fail_if_the_only_two_clocks_have_never_agreed() -
                 "{arguments:?} returned {result:?}"
             );
         }
-        ensure!(!path.exists(), "the failed backup has left a file");
+        cluster.run_command(&["backup", path.to_str().unwrap()])?;
+        cluster.run_command(&["delete", FUNCTION, "--function-version=1", "--yes"])?;
         Ok(())
     })
 }

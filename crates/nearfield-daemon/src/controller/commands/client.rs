@@ -6,10 +6,10 @@ use std::time::Duration;
 use anstream::eprintln;
 use anyhow::{bail, ensure};
 use futures_util::future::select_ok;
-use nearfield_membership::{ClusterMap, FunctionChange, Operation};
+use nearfield_membership::{ClusterMap, Operation};
 use nearfield_transport::{AdminClient, AdminError};
 use nearfield_wire::config::NodeConfig;
-use nearfield_wire::{Capabilities, ErrorCode, Role};
+use nearfield_wire::{ErrorCode, Role};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -18,7 +18,6 @@ use crate::controller::activation_order::{ACTIVATION_ORDER_PATH, ActivationReque
 use crate::controller::api::{
     BOOTSTRAP_PATH, BootstrapResponse, MAP_PATH, OPERATIONS_PATH, RECOVER_PATH, VOTERS_PATH,
 };
-use crate::monitor::status::{NodeStatus, STATUS_PATH};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// Covers a restart of the controllers, their catch-up and an election.
@@ -120,10 +119,8 @@ impl ControllerClient {
     /// Submits `operation` once, and leaves it time to commit.
     pub(super) async fn submit_operation(&self, operation: &Operation) -> anyhow::Result<()> {
         self.query_leader::<()>(async |controller| {
-            let status: NodeStatus = self.admin.get_json(controller, STATUS_PATH).await?;
-            let operation = downgrade_operation(operation.clone(), status.capabilities);
             self.admin
-                .post_json(controller, OPERATIONS_PATH, &operation)
+                .post_json(controller, OPERATIONS_PATH, operation)
                 .await
         })
         .await?;
@@ -139,19 +136,10 @@ impl ControllerClient {
     ) -> anyhow::Result<bool> {
         let is_latest: Option<bool> = self
             .query_leader(async |controller| {
-                match self
+                (self
                     .admin
-                    .post_json(controller, ACTIVATION_ORDER_PATH, request)
-                    .await
-                {
-                    // Releases up to 0.5.0 keep no order.
-                    Err(AdminError::Refused { failure, .. })
-                        if failure.code == ErrorCode::UnknownFunction =>
-                    {
-                        Ok(None)
-                    }
-                    reply => reply,
-                }
+                    .post_json(controller, ACTIVATION_ORDER_PATH, request))
+                .await
             })
             .await?;
         ensure!(
@@ -226,78 +214,5 @@ impl ControllerClient {
             );
             sleep(POLL_INTERVAL).await;
         }
-    }
-}
-
-/// Returns the form of `operation` that a controller with `capabilities` can decode. Until the leader
-/// is upgraded, only the command checks a precondition, just before it submits the change.
-fn downgrade_operation(operation: Operation, capabilities: Capabilities) -> Operation {
-    match operation {
-        Operation::ChangeFunction {
-            function,
-            change: FunctionChange::Conditional { change, .. },
-        } if !capabilities.contains(Capabilities::CONDITIONAL_CHANGES) => match *change {
-            FunctionChange::Activate { version } => Operation::Activate { function, version },
-            change => Operation::ChangeFunction { function, change },
-        },
-        Operation::RestoreRetention { function, change }
-            if !capabilities.contains(Capabilities::RESTORED_DELETIONS) =>
-        {
-            downgrade_operation(Operation::ChangeFunction { function, change }, capabilities)
-        }
-        Operation::RestoreDeletion {
-            selector,
-            map_version,
-        } if !capabilities.contains(Capabilities::RESTORED_DELETIONS) => Operation::Delete {
-            selector,
-            map_version,
-        },
-        operation => operation,
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::io::{BufRead, BufReader, Write};
-    use std::net::TcpListener;
-
-    use super::*;
-
-    #[tokio::test]
-    async fn an_activation_proceeds_without_an_order_under_a_leader_of_0_5_0() {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let address = listener.local_addr().unwrap();
-        // The reply of release 0.5.0 to a path that it lacks.
-        let failure =
-            nearfield_wire::Failure::new(ErrorCode::UnknownFunction, "this node does not serve it");
-        let body = String::from_utf8(failure.to_json()).unwrap();
-        let reply = format!(
-            "HTTP/1.1 404 Not Found\r\nContent-Length: {}\r\n\r\n{body}",
-            body.len()
-        );
-        std::thread::spawn(move || {
-            for mut stream in listener.incoming().flatten() {
-                _ = BufReader::new(&stream).skip_until(b'}');
-                _ = stream.write_all(reply.as_bytes());
-            }
-        });
-        let config = format!(
-            "[[node]]\nname = 'controller-0'\nrole = 'controller'\nzone = 'quay'\n\
-             ndn_address = '{address}'\nhttp_address = '{address}'"
-        );
-        let client = ControllerClient::new(toml::from_str(&config).unwrap()).unwrap();
-        let request = ActivationRequest {
-            function: "/f".into(),
-            version: "1".into(),
-            share_ppm: 1,
-            is_start: true,
-        };
-        let tasks = tokio::task::LocalSet::new();
-        assert!(
-            !tasks
-                .run_until(client.order_activation(&request))
-                .await
-                .unwrap()
-        );
     }
 }

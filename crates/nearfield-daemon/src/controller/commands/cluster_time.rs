@@ -38,18 +38,6 @@ impl RemoteClock {
         self.get_bounds_at(Instant::now())
     }
 
-    /// Returns the Unix second to log for a deletion that has committed. Of two clocks that
-    /// disagree it takes the earlier, so that a restored deletion never covers later results.
-    pub fn get_deletion_seconds(self) -> u64 {
-        let bounds = self.get_bounds();
-        let unix_time = if bounds.is_precise() {
-            bounds.latest
-        } else {
-            bounds.earliest
-        };
-        unix_time.as_secs()
-    }
-
     /// Fails if the clocks leave the time open. The error begins with `subject`.
     pub fn require_precision(self, subject: &str) -> anyhow::Result<Self> {
         anyhow::ensure!(
@@ -89,7 +77,7 @@ impl ControllerClient {
         combine_clocks(&clocks, true).expect("the local clock is known")
     }
 
-    /// Fails if the clocks leave the time open. A deletion selects by it, and is logged with it.
+    /// Fails if the clocks leave the time open. A deletion by age selects by it.
     pub(super) async fn read_precise_clock(&self) -> anyhow::Result<RemoteClock> {
         (self.read_cluster_clock().await).require_precision("nothing was deleted: `delete`")
     }

@@ -1,14 +1,14 @@
 //! `delete`, which commits a deletion to the map and waits until no node serves the old outcomes.
 
 use std::io::{self, ErrorKind};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anstream::{eprint, eprintln};
 use anyhow::{Context, ensure};
 use futures_util::future::join_all;
 use hyper::StatusCode;
 use nearfield_membership::{
-    ClusterMap, Deletion, HEARTBEAT_INTERVAL, NodeState, Operation, TimeMark,
+    ClusterMap, DeletionRecord, HEARTBEAT_INTERVAL, NodeState, Operation, TimeMark,
 };
 use nearfield_replication::TimeBounds;
 use nearfield_transport::AdminError;
@@ -16,7 +16,7 @@ use nearfield_wire::binding::get_own_version;
 use nearfield_wire::config::NodeConfig;
 use nearfield_wire::{Role, Selector};
 use tokio::net::TcpStream;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, timeout};
 
 use super::functions::bindings::CallGraph;
 use super::pending_deletion::PendingDeletion;
@@ -131,45 +131,31 @@ impl ControllerClient {
         offline_nodes: &[String],
     ) -> anyhow::Result<()> {
         let log = RestoreLog::open(&self.config).context("nothing was deleted")?;
-        let clock = self.read_precise_clock().await?;
-        let probes = self.config.list_nodes(Role::Compute).map(is_stopped);
-        let has_offline_node = !offline_nodes.is_empty() || join_all(probes).await.contains(&true);
         let map = self.read_map().await?;
         let intent = DatedDeletion {
-            cluster_id: map.get_cluster_id(),
-            deletion: Deletion {
-                number: map.get_version() + 1,
-                selector: selector.clone(),
-            },
-            unix_seconds: clock.get_deletion_seconds(),
+            record: DeletionRecord::new(
+                selector.clone(),
+                map.get_version() + 1,
+                &map.get_history(),
+            ),
+            unix_seconds: UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(),
             is_time_upper_bound: false,
-            has_offline_node,
         };
         let pending =
             PendingDeletion::create_file(&self.config, &intent).context("nothing was deleted")?;
-        let deletion = match self.commit_deletion(selector, map.get_version()).await {
-            Ok(Ok(deletion)) => deletion,
+        let record = match self.commit_deletion(selector, map.get_version()).await {
+            Ok(Ok(record)) => record,
             Ok(Err(refusal)) => return pending.remove_file().and(Err(refusal)),
             Err(error) => {
                 return Err(error.context("the deletion may have committed; repeat the command"));
             }
         };
-        let unix_seconds = clock.get_deletion_seconds();
-        let entry = LogEntry::Deletion(DatedDeletion {
-            deletion,
-            unix_seconds,
-            ..intent
-        });
-        let second_end = Instant::now()
-            + Duration::from_secs(unix_seconds + 1).saturating_sub(clock.get_bounds().earliest);
+        let entry = LogEntry::Deletion(DatedDeletion { record, ..intent });
         (log.append_entries(&[entry]))
             .context("the deletion is committed, but not logged; repeat the command")?;
         pending.remove_file()?;
         self.confirm_deletion(&selector.function.to_string(), offline_nodes)
-            .await?;
-        // A restored deletion covers its whole second, which no later result may therefore have.
-        sleep_until(second_end).await;
-        Ok(())
+            .await
     }
 
     /// Waits until the running compute nodes have any time mark that is due, since it changes what a
@@ -208,20 +194,27 @@ impl ControllerClient {
             .is_ok_and(|version: u64| version < map.get_version())
     }
 
-    /// Returns the map's entry for the deletion, or the leader's refusal. Fails if neither is known.
+    /// Returns the record of the map's entry for the deletion, or the leader's refusal. Fails if neither is known.
     async fn commit_deletion(
         &self,
         selector: &Selector,
         map_version: u64,
-    ) -> anyhow::Result<anyhow::Result<Deletion>> {
+    ) -> anyhow::Result<anyhow::Result<DeletionRecord>> {
         let operation = Operation::Delete {
             selector: selector.clone(),
             map_version,
         };
         loop {
             let submission = self.submit_operation(&operation).await;
-            if let Some(deletion) = self.read_map().await?.find_deletion(selector, map_version) {
-                return Ok(Ok(deletion.clone()));
+            let map = self.read_map().await?;
+            if let Some(deletion) = map.find_deletion(selector, map_version) {
+                let (selector, end_version) =
+                    (deletion.selector.clone(), deletion.get_end_version());
+                return Ok(Ok(DeletionRecord::new(
+                    selector,
+                    end_version,
+                    &map.get_history(),
+                )));
             }
             if let Err(refusal) = submission {
                 return Ok(Err(refusal));

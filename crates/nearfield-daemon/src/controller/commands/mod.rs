@@ -9,6 +9,7 @@ mod pending_deletion;
 mod reset;
 mod restore_deletions;
 mod restore_log;
+mod restore_log_migration;
 
 use anyhow::Context;
 use std::process::ExitCode;

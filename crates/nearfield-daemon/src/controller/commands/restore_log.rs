@@ -6,11 +6,12 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use nearfield_membership::{ClusterId, ClusterMap, Deletion};
-use nearfield_wire::{Selector, compute_sha256};
+use nearfield_membership::DeletionRecord;
+use nearfield_wire::compute_sha256;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::restore_log_migration::StoredDeletion;
 use crate::config::ClusterConfig;
 
 const FILE_NAME: &str = "restore-log-v1.txt";
@@ -26,17 +27,13 @@ pub enum LogEntry {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "StoredDeletion")]
 pub struct DatedDeletion {
-    pub cluster_id: ClusterId,
-    pub deletion: Deletion,
-    /// The second in which the deletion had committed.
+    pub record: DeletionRecord,
+    /// When the command ran, by the operator's clock. It selects no outcome.
     pub unix_seconds: u64,
     /// If set, `unix_seconds` is only the time of a backup that found the deletion in the map.
     pub is_time_upper_bound: bool,
-    /// A compute node was not running. Its disk may hold a fork of the map, with outcomes whose map
-    /// versions exceed the deletion's number.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub has_offline_node: bool,
 }
 
 impl LogEntry {
@@ -52,39 +49,6 @@ impl LogEntry {
             Self::Revocation(_) => None,
             Self::Deletion(deletion) => Some(deletion),
         }
-    }
-}
-
-impl DatedDeletion {
-    /// Returns the selector for a map that lacks the deletion. Such a map reuses version numbers, so
-    /// only time separates the deleted outcomes from later ones.
-    pub fn get_bounded_selector(&self) -> Selector {
-        let end = self.unix_seconds.saturating_add(1);
-        self.deletion.selector.restrict_to_saved_before(end)
-    }
-
-    /// Returns whether `map` has the deletion itself, or one with a time bound that covers it. An
-    /// entry spares a fork's outcomes if its number precedes the recovery that has merged the fork.
-    pub fn is_in_map(&self, map: &ClusterMap) -> bool {
-        let selector = self.get_bounded_selector();
-        map.get_deletions().iter().any(|entry| {
-            let follows_recovery = map.find_position(entry.number).is_some();
-            match entry.selector.saved_before {
-                Some(_) => follows_recovery && entry.selector.covers(&selector),
-                None => {
-                    (follows_recovery
-                        || !self.has_offline_node
-                        || !map.may_have_merged_fork_since(entry.number))
-                        && self.matches_entry(map.get_cluster_id(), entry)
-                }
-            }
-        })
-    }
-
-    /// Returns whether `entry` of the cluster `cluster_id` is this deletion, or its restoration.
-    pub fn matches_entry(&self, cluster_id: ClusterId, entry: &Deletion) -> bool {
-        (cluster_id == self.cluster_id && *entry == self.deletion)
-            || entry.selector == self.get_bounded_selector()
     }
 }
 

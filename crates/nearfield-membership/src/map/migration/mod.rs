@@ -233,7 +233,7 @@ impl From<released::Deletion> for Deletion {
             saved_before: selector.saved_before,
             includes_undated: selector.includes_undated,
         };
-        Self { number, selector }
+        Self::new(number, selector)
     }
 }
 
