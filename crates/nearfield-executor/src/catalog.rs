@@ -7,14 +7,18 @@ use nearfield_membership::function::{FunctionClass, FunctionConfig};
 use nearfield_membership::{
     ClusterMap, CodeSource, Function, FunctionVersion, VersionProposal, VersionState,
 };
-use nearfield_wire::binding::{list_callees, strip_binding};
+use nearfield_wire::binding::{get_own_version, list_qualified_callees, strip_callees};
 use nearfield_wire::link::{self, FunctionRoute, VersionRoute};
 use nearfield_wire::{FunctionName, IdentityRef, Sha256Digest, format_name};
+
+use crate::peer_message::VersionName;
 
 /// A version that the driver can run. Its index is never reused.
 struct Installed {
     config: FunctionConfig,
     digest: Sha256Digest,
+    /// Its form in identities. It is empty until a map has pinned `digest`.
+    qualified_version: String,
     is_offered: bool,
     /// Why its command cannot start.
     start_error: Option<String>,
@@ -73,26 +77,34 @@ impl Catalog {
         catalog
     }
 
-    /// Returns the index of the served function and version that `identity` names.
+    /// Returns the index of the served function and code that `identity` names.
     pub fn find_installed(&self, identity: IdentityRef<'_>) -> Option<usize> {
-        self.find_served(identity.function, strip_binding(identity.version))
+        self.find_served(identity.function, strip_callees(identity.version))
     }
 
-    /// Returns whether the map lets some node run the version that `identity` names.
+    /// Returns whether the map lets some node run the code that `identity` names.
     pub fn is_published(&self, identity: IdentityRef<'_>) -> bool {
-        let version = String::from_utf8_lossy(strip_binding(identity.version));
+        let version = String::from_utf8_lossy(strip_callees(identity.version));
         self.has_published_version(&format_name(identity.function), &version)
     }
 
     /// Returns whether `identity` is bound to a version of a callee that no node may run.
     pub fn has_retired_callee(&self, identity: IdentityRef<'_>) -> bool {
-        list_callees(&String::from_utf8_lossy(identity.version))
+        list_qualified_callees(&String::from_utf8_lossy(identity.version))
             .any(|(name, version)| !self.has_published_version(name, version))
     }
 
-    fn has_published_version(&self, name: &str, version: &str) -> bool {
-        (self.functions.get(name))
-            .is_some_and(|function| function.find_published(version).is_some())
+    fn has_published_version(&self, name: &str, qualified_version: &str) -> bool {
+        self.functions.get(name).is_some_and(|function| {
+            (function.find_published(get_own_version(qualified_version)))
+                .is_some_and(|pinned| function.qualify_version(pinned) == qualified_version)
+        })
+    }
+
+    /// Returns the name by which other nodes find the code of entry `index`.
+    pub fn get_version_name(&self, index: usize) -> VersionName<'_> {
+        let entry = &self.installed[index];
+        VersionName::new(&entry.config.name, &entry.qualified_version)
     }
 
     /// An index stays valid after its version is no longer offered.
@@ -138,6 +150,7 @@ impl Catalog {
         self.installed.push(Installed {
             config,
             digest,
+            qualified_version: String::new(),
             is_offered: false,
             start_error: None,
         });
@@ -177,38 +190,39 @@ impl Catalog {
             .collect()
     }
 
-    fn find_served(&self, name: &[u8], version: &[u8]) -> Option<usize> {
+    fn find_served(&self, name: &[u8], qualified_version: &[u8]) -> Option<usize> {
         self.served.iter().copied().find(|index| {
-            let config = self.get_installed(*index);
-            config.name.as_bytes() == name && config.version.as_bytes() == version
+            let entry = &self.installed[*index];
+            entry.config.name.as_bytes() == name
+                && entry.qualified_version.as_bytes() == qualified_version
         })
     }
 
     fn rebuild(&mut self) {
-        let is_served = |entry: &Installed| {
-            let function = self.functions.get(&entry.config.name.to_string());
-            let pinned = function.and_then(|function| function.find_version(&entry.config.version));
-            // A retired version has no route, but finishes the requests that are on their way.
-            entry.is_offered
-                && pinned.is_some_and(|pinned| {
-                    pinned.digest == entry.digest && pinned.state != VersionState::Staged
-                })
-        };
+        self.served.clear();
         // After a change of settings, a version has two entries for a moment. The newer one serves.
-        self.served = (0..self.installed.len())
-            .rev()
-            .filter(|index| is_served(&self.installed[*index]))
-            .collect();
+        for (index, entry) in self.installed.iter_mut().enumerate().rev() {
+            // A retired version has no route, but finishes the requests that are on their way.
+            if let Some(function) = self.functions.get(&entry.config.name.to_string())
+                && let Some(pinned) = function.find_version(&entry.config.version)
+                && pinned.digest == entry.digest
+                && pinned.state != VersionState::Staged
+            {
+                entry.qualified_version = function.qualify_version(pinned);
+                self.served.extend(entry.is_offered.then_some(index));
+            }
+        }
         self.routes = (self.active_versions.iter())
             .filter_map(|(name, version)| self.build_route(self.functions.get(name)?, version))
             .collect();
     }
 
     fn build_route(&self, function: &Function, active_version: &str) -> Option<FunctionRoute> {
-        let describe_version = |version: &str| {
-            let config =
-                FunctionConfig::from_declaration(&function.find_published(version)?.declaration)
-                    .ok()?;
+        let mut qualified_versions = BTreeMap::new();
+        let mut describe_version = |version: &str| {
+            let pinned = function.find_published(version)?;
+            let config = FunctionConfig::from_declaration(&pinned.declaration).ok()?;
+            let qualified_version = function.qualify_version(pinned);
             let route = VersionRoute {
                 version: version.into(),
                 class: match config.class {
@@ -216,10 +230,13 @@ impl Catalog {
                     FunctionClass::Long => link::FunctionClass::Long,
                 },
                 cost: self
-                    .find_served(config.name.as_bytes(), version.as_bytes())
+                    .find_served(config.name.as_bytes(), qualified_version.as_bytes())
                     .map(|_| 0),
                 share_ppm: function.get_canary_share(version),
             };
+            if qualified_version != version {
+                qualified_versions.insert(version.into(), qualified_version);
+            }
             Some((config, route))
         };
         let (config, active) = describe_version(active_version)?;
@@ -242,6 +259,7 @@ impl Catalog {
             .collect();
         Some(FunctionRoute {
             calls,
+            qualified_versions,
             deletion_number: self
                 .deletion_numbers
                 .get(&config.name)

@@ -5,16 +5,15 @@
 use std::time::Duration;
 
 use nearfield_membership::ConfigurationNumber;
-use nearfield_membership::function::FunctionConfig;
-use nearfield_wire::binding::strip_binding;
-use nearfield_wire::{Channel, FaceId, IdentityRef, Key, Outbox, Sha256Digest};
+use nearfield_wire::binding::strip_callees;
+use nearfield_wire::{Channel, FaceId, FunctionName, IdentityRef, Key, Outbox, Sha256Digest};
 use serde::{Deserialize, Serialize};
 
 use crate::cancellations::Fence;
 use crate::queries::{JobQuery, QueryResult};
 use crate::submission_message::SubmissionMessage;
 
-/// A function's version. Its index differs between nodes.
+/// A function's qualified version. Its index differs between nodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct VersionName<'a> {
     function: &'a [u8],
@@ -22,17 +21,17 @@ pub(crate) struct VersionName<'a> {
 }
 
 impl<'a> VersionName<'a> {
-    pub fn new(config: &'a FunctionConfig) -> Self {
+    pub fn new(function: &'a FunctionName, qualified_version: &'a str) -> Self {
         Self {
-            function: config.name.as_bytes(),
-            version: config.version.as_bytes(),
+            function: function.as_bytes(),
+            version: qualified_version.as_bytes(),
         }
     }
 
     pub fn from_identity(identity: IdentityRef<'a>) -> Self {
         Self {
             function: identity.function,
-            version: strip_binding(identity.version),
+            version: strip_callees(identity.version),
         }
     }
 

@@ -6,7 +6,7 @@ use nearfield_wire::binding::{
 };
 use nearfield_wire::limits::MAX_BOUND_VERSION_BYTES;
 use nearfield_wire::link::{Announcement, FunctionRoute, LinkMessage, VersionRoute};
-use nearfield_wire::{ErrorCode, Failure, FunctionName, Packet, decode_message};
+use nearfield_wire::{ErrorCode, Failure, FunctionName, Packet};
 
 const CANARY_DIGEST: [u8; 32] = [0; 32];
 const OTHER_DIGEST: [u8; 32] = [255; 32];
@@ -204,7 +204,7 @@ fn digests_do_not_count_against_the_size_of_a_binding() {
 }
 
 #[test]
-fn an_announcement_carries_calls_and_digests_in_bytes_that_devices_ignore() {
+fn an_announcement_carries_calls_and_digests() {
     let create_message = |functions: &[FunctionRoute]| {
         LinkMessage::Announcement(Announcement {
             functions: functions.to_vec(),
@@ -218,10 +218,4 @@ fn an_announcement_carries_calls_and_digests_in_bytes_that_devices_ignore() {
         panic!("the frame is not a message");
     };
     assert_eq!(LinkMessage::decode(payload), Ok(create_message(&routes)));
-    (routes[0].deletion_number, routes[0].is_unconfirmed) = (0, false);
-    for route in &mut routes {
-        route.calls.clear();
-        route.qualified_versions.clear();
-    }
-    assert_eq!(decode_message(payload), Ok(create_message(&routes)));
 }

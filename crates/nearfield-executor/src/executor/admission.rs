@@ -1,6 +1,7 @@
 //! Turns Interests into jobs, and decides whether a job queues, uploads, looks up or is refused.
 
 use nearfield_replication::Storage;
+use nearfield_wire::binding::strip_digests;
 use nearfield_wire::limits::MAX_REATTACHED_BYTES;
 use nearfield_wire::{
     Attachments, ErrorCode, FaceId, IdentityRef, Interest, InterestFlags, Key, Method, Outbox,
@@ -366,7 +367,7 @@ impl<S: Storage> Executor<S> {
                 let message = format!(
                     "{} does not run version {} of {}",
                     self.replier.node_name,
-                    identity.version.escape_ascii(),
+                    strip_digests(&String::from_utf8_lossy(identity.version)),
                     format_name(identity.function)
                 );
                 Reply::new_failure(ErrorCode::UnknownFunction, message)

@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use super::Executor;
 use super::admission::Preparation;
 use crate::job::{Phase, Running};
-use crate::peer_message::{PeerMessage, VersionName};
+use crate::peer_message::PeerMessage;
 use crate::queries::Answer;
 use crate::reply::{Refusal, Reply};
 use crate::scheduler::{RunId, Succession};
@@ -143,7 +143,7 @@ impl<S: Storage> Executor<S> {
             && !was_measured
             && runtime >= MIN_SHARED_RUNTIME
         {
-            let name = VersionName::new(self.catalog.get_installed(index));
+            let name = self.catalog.get_version_name(index);
             let message = PeerMessage::Runtime { name, runtime };
             (self.work_stealer.iter_peers()).for_each(|face| message.send(face, out));
         }

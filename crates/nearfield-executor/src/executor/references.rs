@@ -50,7 +50,7 @@ impl<S: Storage> Executor<S> {
     fn start_reads(&mut self, now: Time, key: Key) {
         let results = self.jobs.get_job_mut(key).referenced.as_mut();
         let results = results.expect("a reading job has references");
-        while let Some(id) = results.poll_read() {
+        while let Some(id) = results.poll_read(self.engine.get_map()) {
             self.reads.join_read(now, key, id, &mut self.engine);
         }
     }

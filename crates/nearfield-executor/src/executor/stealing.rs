@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use super::Executor;
 use super::admission::Preparation;
 use crate::job::{Phase, Work};
-use crate::peer_message::{PeerMessage, VersionName};
+use crate::peer_message::PeerMessage;
 use crate::work_stealer::Offer;
 
 /// A job that this node cannot admit waits this long for an offer, before it gets `busy`.
@@ -97,7 +97,7 @@ impl<S: Storage> Executor<S> {
             receivers.push(face);
         };
         let message = PeerMessage::Backlog {
-            name: VersionName::new(self.catalog.get_installed(index)),
+            name: self.catalog.get_version_name(index),
             has_jobs: true,
         };
         // These notifications share a write with the jobs.

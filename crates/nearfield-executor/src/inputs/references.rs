@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use nearfield_membership::ClusterMap;
 use nearfield_replication::{Engine, ReadError, ReadId, Storage};
 use nearfield_wire::transfer::WINDOW_BYTES;
 use nearfield_wire::{ErrorCode, Failure, Key, Reference, Sha256Digest, Time};
@@ -46,8 +47,9 @@ impl ReferencedResults {
             || (self.active_reads.is_empty() && self.started_count == self.references.len())
     }
 
-    /// Returns the next read that the job may start.
-    pub fn poll_read(&mut self) -> Option<ReadId> {
+    /// Returns the next read that the job may start. Clients build references from labels, which `map`
+    /// qualifies. The content's SHA-256 keeps a result of other code from being read.
+    pub fn poll_read(&mut self, map: &ClusterMap) -> Option<ReadId> {
         let reference = self.references.get(self.started_count)?;
         let windows = self
             .active_reads
@@ -56,8 +58,12 @@ impl ReferencedResults {
         if windows.sum::<u32>() >= MAX_REQUESTED_BYTES {
             return None;
         }
+        let qualified = Reference {
+            version: map.qualify_version(&reference.function.to_string(), &reference.version),
+            ..reference.clone()
+        };
         let id = ReadId {
-            key: reference.compute_key(),
+            key: qualified.compute_key(),
             content: reference.content,
         };
         self.active_reads.insert(id, self.started_count);

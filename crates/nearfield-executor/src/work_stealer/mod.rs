@@ -19,7 +19,7 @@ use crate::HashMap;
 use crate::catalog::Catalog;
 use crate::job_table::JobTable;
 use crate::load::LoadMonitor;
-use crate::peer_message::{PeerMessage, VersionName};
+use crate::peer_message::PeerMessage;
 use crate::scheduler::Scheduler;
 
 /// A job moves only if it would wait for this many round trips. A hand-off takes several, and its
@@ -110,7 +110,7 @@ impl WorkStealer {
             if !receiver.has_donors() || !catalog.is_runnable(index) {
                 continue;
             }
-            let name = VersionName::new(catalog.get_installed(index));
+            let name = catalog.get_version_name(index);
             let send_offer = |face, job_count| {
                 let job_count = job_count as u32;
                 let overhead = load.get_overhead(now);

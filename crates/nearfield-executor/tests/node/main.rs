@@ -7,6 +7,7 @@ mod cluster;
 mod cutoffs;
 mod deletion;
 mod execution_results;
+mod forked_code;
 mod handoffs;
 mod host;
 mod late_outcomes;

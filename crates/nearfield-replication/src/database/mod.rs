@@ -1,7 +1,6 @@
 //! The layout of a replica's data in [`Storage`], and the tracking of its syncs.
 
 mod change_log;
-mod forked_outcomes;
 mod identity;
 mod indexes;
 mod jobs;

@@ -1,17 +1,19 @@
 //! The devices' requests: bursts of identical calls, later repeats, and retries.
 
 use std::collections::BTreeMap;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use nearfield_checker::IdentityId;
 use nearfield_client::Request;
+use nearfield_wire::binding::qualify_label;
 use nearfield_wire::{Identity, IdentityRef, Key, Method, Priority, Role};
 use rand::Rng;
 
 use super::Simulation;
 use super::pipelines::Stage;
 use super::uploads::draw_unique_blob;
-use crate::function::{FUNCTION_VERSION, draw_request, draw_request_with_runtime};
+use crate::function::{FUNCTION_VERSION, draw_request, draw_request_with_runtime, list_functions};
 use crate::host::Input;
 use crate::scenario::choose_value;
 use crate::test_request::{Call, Cancellations, ExecutionHistory, LONG_DEADLINE, TestRequest};
@@ -36,10 +38,17 @@ impl Workload {
 }
 
 pub fn to_wire_identity(request: &Request) -> Identity {
+    // The simulated functions differ only in keys that their digest does not cover.
+    static VERSION: LazyLock<String> = LazyLock::new(|| {
+        qualify_label(
+            FUNCTION_VERSION,
+            &list_functions(None)[0].compute_digest(None),
+        )
+    });
     request.with_wire_params(|params| {
         IdentityRef {
             function: request.get_function().as_bytes(),
-            version: FUNCTION_VERSION.as_bytes(),
+            version: VERSION.as_bytes(),
             params,
         }
         .to_identity()

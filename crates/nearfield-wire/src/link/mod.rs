@@ -75,9 +75,6 @@ impl<'a> LinkMessage<'a> {
     pub fn decode(payload: &'a [u8]) -> Result<Self, PacketError> {
         let invalid = |_| PacketError::InvalidMessage;
         let (mut message, trailer) = postcard::take_from_bytes(payload).map_err(invalid)?;
-        if let Self::Announcement(announcement) = &mut message {
-            announcement.decode_trailer(trailer).map_err(invalid)?;
-        }
         if let Self::ConfirmWaiter(token) = message
             && !trailer.is_empty()
         {
@@ -88,11 +85,6 @@ impl<'a> LinkMessage<'a> {
 
     /// Appends the message to `buffer` as one frame.
     pub fn encode(&self, buffer: &mut Vec<u8>) {
-        if let Self::Announcement(announcement) = self
-            && let Some(trailer) = announcement.create_trailer()
-        {
-            return crate::encode_message(buffer, Channel::Link, &(self, trailer));
-        }
         if let Self::ConfirmCall(token, call) = self {
             let message = (Self::ConfirmWaiter(*token), call);
             return crate::encode_message(buffer, Channel::Link, &message);

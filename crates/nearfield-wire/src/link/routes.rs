@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::FunctionName;
@@ -15,7 +14,8 @@ pub const VERSION_TTL: Duration = Duration::from_secs(5);
 /// The functions that a compute node or router can reach.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Announcement {
-    /// Every function that the sender knows, including those that it cannot reach.
+    /// Every function that the sender knows, including those that it cannot reach. Empty for a device,
+    /// whose release may differ.
     pub functions: Vec<FunctionRoute>,
     /// The shards that a compute node replicates. Empty from a router.
     pub shards: Vec<u16>,
@@ -30,58 +30,6 @@ pub struct Announcement {
     pub address: String,
     /// From a zone router to its edge routers: the compute nodes of the zone.
     pub next_hops: Vec<NodeAddress>,
-}
-
-impl Announcement {
-    /// Returns the fields that follow the message, where devices ignore them, unless all
-    /// have their defaults.
-    pub(super) fn create_trailer(&self) -> Option<impl Serialize> {
-        let (calls, states): (Vec<_>, Vec<_>) = (self.functions.iter())
-            .map(|route| {
-                (
-                    &route.calls,
-                    (
-                        route.deletion_number,
-                        route.is_unconfirmed,
-                        route.was_confirmed,
-                    ),
-                )
-            })
-            .unzip();
-        let versions = Vec::from_iter(self.functions.iter().map(|route| &route.qualified_versions));
-        let is_default = calls.iter().all(|calls| calls.is_empty())
-            && versions.iter().all(|versions| versions.is_empty())
-            && states.iter().all(|state| *state == (0, false, false));
-        (!is_default).then_some((calls, states, versions))
-    }
-
-    pub(super) fn decode_trailer(&mut self, trailer: &[u8]) -> postcard::Result<()> {
-        let (calls, trailer) = take_list(trailer)?;
-        let (states, trailer) = take_list(trailer)?;
-        let (versions, _) = take_list(trailer)?;
-        for (route, versions) in self.functions.iter_mut().zip(versions) {
-            route.qualified_versions = versions;
-        }
-        for (route, calls) in self.functions.iter_mut().zip(calls) {
-            route.calls = calls;
-        }
-        for (route, state) in self.functions.iter_mut().zip(states) {
-            (
-                route.deletion_number,
-                route.is_unconfirmed,
-                route.was_confirmed,
-            ) = state;
-        }
-        Ok(())
-    }
-}
-
-/// Decodes a list that the sender may have omitted, and returns the bytes after it.
-fn take_list<T: DeserializeOwned>(bytes: &[u8]) -> postcard::Result<(Vec<T>, &[u8])> {
-    match bytes {
-        [] => Ok((Vec::new(), bytes)),
-        _ => postcard::take_from_bytes(bytes),
-    }
 }
 
 /// A node that the receiver of an [`Announcement`] may dial.
@@ -112,23 +60,17 @@ pub struct FunctionRoute {
     pub retention: Option<Duration>,
     /// The deployed versions other than `version`.
     pub other_versions: Vec<VersionRoute>,
-    /// It follows the announcement's other fields, where devices ignore it.
-    #[serde(skip)]
+    /// The functions that each version calls.
     pub calls: CallsByVersion,
-    /// The map version of the latest deletion of any of its outcomes, or 0. It is in the trailer too.
-    #[serde(skip)]
+    /// The map version of the latest deletion of any of its outcomes, or 0.
     pub deletion_number: u64,
     /// The sender has it only from compute nodes whose leases have expired, for which an activation
-    /// does not wait. It is in the trailer too.
-    #[serde(skip)]
+    /// does not wait.
     pub is_unconfirmed: bool,
     /// With `is_unconfirmed`: the sender is a zone router that has had a confirmed route for the
-    /// function since it started. It is in the trailer too.
-    #[serde(skip)]
+    /// function since it started.
     pub was_confirmed: bool,
     /// The [qualified version](crate::binding::qualify_label) of each deployed label that is not bare.
-    /// It is in the trailer too.
-    #[serde(skip)]
     pub qualified_versions: BTreeMap<String, String>,
 }
 

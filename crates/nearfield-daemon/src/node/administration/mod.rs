@@ -15,7 +15,7 @@ use nearfield_transport::http::{
     Request, Response, create_failure_response, create_json_response, create_not_found_response,
     read_json,
 };
-use nearfield_wire::binding::RouteTable;
+use nearfield_wire::binding::{RouteTable, is_within_size_limit, strip_digests};
 use nearfield_wire::limits::{MAX_BOUND_VERSION_BYTES, MAX_INLINE_PARAMS_BYTES};
 use nearfield_wire::{ErrorCode, Failure, FunctionName, Identity, IdentityRef};
 use tokio::sync::oneshot;
@@ -197,7 +197,7 @@ async fn read_identity(reactor: &Reactor<Driver>, request: Request) -> Result<Id
             format!("no function is named {function}"),
         )
     })?;
-    if params.len() > MAX_INLINE_PARAMS_BYTES || version.len() > MAX_BOUND_VERSION_BYTES {
+    if params.len() > MAX_INLINE_PARAMS_BYTES || !is_within_size_limit(&version) {
         return Err(refuse(format!(
             "params_hex may encode at most {MAX_INLINE_PARAMS_BYTES} bytes, and version may have at most {MAX_BOUND_VERSION_BYTES}"
         )));
@@ -205,11 +205,13 @@ async fn read_identity(reactor: &Reactor<Driver>, request: Request) -> Result<Id
     // A binding that cannot be served, such as one with a retired version, may still have an outcome.
     let bound_version = reactor.inspect(|driver| {
         let routes = driver.node.get_executor()?.get_routes();
-        (routes.bind_request(&function, &version, &params_sha256)).ok()
+        let map = driver.node.get_agent().get_map()?;
+        let bound_version = routes.bind_request(&function, &version, &params_sha256);
+        Some(bound_version.unwrap_or_else(|_| map.qualify_version(&function.to_string(), &version)))
     });
-    let version = bound_version.as_ref().unwrap_or(&version).as_bytes();
+    let version = bound_version.ok_or_else(create_unregistered_error)?;
     Ok(IdentityRef {
-        version,
+        version: version.as_bytes(),
         ..identity
     }
     .to_identity())
@@ -257,7 +259,7 @@ fn inspect_identity(
         message: outcome.message,
     });
     Ok(Inspection {
-        version: String::from_utf8_lossy(identity.as_ref().version).into(),
+        version: strip_digests(&String::from_utf8_lossy(identity.as_ref().version)).into(),
         shard: key.get_shard(),
         replicas: report.replicas.iter().map(get_name).collect(),
         record: report.is_replica.then(|| ReplicaRecord {

@@ -23,10 +23,11 @@ const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(30);
 /// After this time, an epoch that routers keep learning comes from a compute node that does not answer.
 const EPOCH_RESET_DURATION: Duration = Duration::from_secs(5);
 
-/// Lists the active version and then the others with their shares, as text that can be compared.
-fn describe_versions<'a>(
-    active: Option<&'a str>,
-    others: impl Iterator<Item = (&'a str, u32)>,
+/// Lists the qualified active version and then the others with their shares, as text that can be
+/// compared.
+fn describe_versions(
+    active: Option<String>,
+    others: impl Iterator<Item = (String, u32)>,
 ) -> String {
     active.map_or_else(String::new, |active| {
         format!("{active} {:?}", Vec::from_iter(others))
@@ -34,29 +35,31 @@ fn describe_versions<'a>(
 }
 
 fn describe_route(route: Option<&FunctionRoute>) -> String {
-    let others = route.iter().flat_map(|route| &route.other_versions);
-    describe_versions(
-        route.map(|route| route.version.as_str()),
-        others.map(|other| (other.version.as_str(), other.share_ppm)),
-    )
+    route.map_or_else(String::new, |route| {
+        let qualify = |label| route.get_qualified_version(label).to_owned();
+        let others = route.other_versions.iter();
+        describe_versions(
+            Some(qualify(&route.version)),
+            others.map(|other| (qualify(&other.version), other.share_ppm)),
+        )
+    })
 }
 
 fn describe_map(map: &ClusterMap, name: &str) -> String {
     let function = map.get_functions().get(name).cloned().unwrap_or_default();
-    let active = map
-        .find_active_version(name)
-        .map(|active| active.version.as_str());
+    let active = map.find_active_version(name);
     let others = (function.versions.iter())
-        .filter(|other| {
-            other.state == VersionState::Published && Some(other.version.as_str()) != active
-        })
+        .filter(|other| other.state == VersionState::Published && Some(*other) != active)
         .map(|other| {
             (
-                other.version.as_str(),
+                function.qualify_version(other),
                 function.get_canary_share(&other.version),
             )
         });
-    describe_versions(active, others)
+    describe_versions(
+        active.map(|active| function.qualify_version(active)),
+        others,
+    )
 }
 
 impl ControllerClient {
