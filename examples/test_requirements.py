@@ -1,9 +1,12 @@
 """Deploys functions with Python requirements. The tests need uv on PATH."""
 
+import hashlib
 import json
+import re
 import subprocess
 import sys
 import zipfile
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
@@ -15,19 +18,29 @@ from local_cluster import BINARY, LocalCluster, start_cluster
 PROGRAM = "import json, tare; print(json.dumps(tare.BUILD))"
 
 
+def write_distribution(
+    directory: Path, name: str, version: str, files: dict[str, str], *fields: str, build: str = ""
+) -> Path:
+    """Writes a wheel. `fields` are further lines of its metadata."""
+    directory.mkdir(parents=True, exist_ok=True)
+    path = directory / f"{name}-{version}{build}-py3-none-any.whl"
+    metadata = f"{name}-{version}.dist-info"
+    lines = ["Metadata-Version: 2.1", f"Name: {name}", f"Version: {version}", *fields, ""]
+    files = files | {
+        f"{metadata}/METADATA": "\n".join(lines),
+        f"{metadata}/WHEEL": "Wheel-Version: 1.0\nRoot-Is-Purelib: true\nTag: py3-none-any\n",
+    }
+    with zipfile.ZipFile(path, "w") as wheel:
+        for file_name, text in files.items():
+            wheel.writestr(file_name, text)
+        wheel.writestr(f"{metadata}/RECORD", "".join(f"{file_name},,\n" for file_name in files))
+    return path
+
+
 def write_wheel(directory: Path, version: str, build: str = "") -> None:
     """Writes the module `tare`, whose BUILD is `version` followed by the build tag."""
-    directory.mkdir(exist_ok=True)
-    metadata = f"tare-{version}.dist-info"
-    with zipfile.ZipFile(directory / f"tare-{version}{build}-py3-none-any.whl", "w") as wheel:
-        wheel.writestr("tare.py", f"BUILD = {version + build!r}")
-        wheel.writestr(
-            f"{metadata}/METADATA", f"Metadata-Version: 2.1\nName: tare\nVersion: {version}\n"
-        )
-        wheel.writestr(
-            f"{metadata}/WHEEL", "Wheel-Version: 1.0\nRoot-Is-Purelib: true\nTag: py3-none-any\n"
-        )
-        wheel.writestr(f"{metadata}/RECORD", "")
+    files = {"tare.py": f"BUILD = {version + build!r}"}
+    write_distribution(directory, "tare", version, files, build=build)
 
 
 def write_function(
@@ -146,3 +159,89 @@ def test_a_new_node_ignores_a_later_build_beside_several_pinned_ones(tmp_path: P
         write_wheel(index, "1.0", "-3")
         restart_node(cluster, "restart-empty")
         assert {call_function(cluster, "/tare", {"key": key}) for key in range(20)} == {"1.0-2"}
+
+
+@pytest.fixture(scope="module")
+def shared_cluster() -> Iterator[LocalCluster]:
+    with start_cluster() as cluster:
+        yield cluster
+
+
+def deploy_and_call(cluster: LocalCluster, path: Path) -> object:
+    deployment = run_function_command(cluster, "deploy", "--activate", path)
+    assert deployment.returncode == 0, deployment.stderr
+    return call_function(cluster, "/tare", {})
+
+
+@pytest.mark.parametrize("has_lock", [False, True])
+@pytest.mark.parametrize(
+    ("encoding", "newline"),
+    [("utf-8", "\r\n"), ("utf-16-le", "\r\n"), ("utf-16-be", "\n"), ("utf-8", "\r")],
+)
+def test_requirements_may_have_any_encoding_that_uv_reads(
+    shared_cluster: LocalCluster, tmp_path: Path, encoding: str, newline: str, has_lock: bool
+) -> None:
+    write_wheel(tmp_path / "wheels", "1.0")
+    index = tmp_path / "wheels" if has_lock else "wheels"
+    path = write_function(
+        tmp_path, index, "tare==1.0  # Für Kräne", [sys.executable, "-c", PROGRAM]
+    )
+    source = tmp_path / "requirements.txt"
+    source.write_text("\ufeff" + source.read_text(), encoding, newline=newline)
+    assert deploy_and_call(shared_cluster, path) == "1.0"
+    assert (tmp_path / "requirements.txt.lock").exists() == has_lock
+
+
+def test_a_range_is_locked_with_its_dependencies_includes_and_constraints(
+    shared_cluster: LocalCluster, tmp_path: Path
+) -> None:
+    for version in ("1.0", "2.0", "3.0"):
+        write_wheel(tmp_path / "wheels", version)
+    write_distribution(tmp_path / "wheels", "scale", "1.0", {"scale.py": ""}, "Requires-Dist: tare")
+    path = write_function(tmp_path, "wheels", "-r lists/base.txt", [sys.executable, "-c", PROGRAM])
+    (tmp_path / "lists").mkdir()
+    (tmp_path / "lists/base.txt").write_text("-r base.txt\n-c limits.txt\nscale>=1\n")
+    for limit, expected in (("<2", "1.0"), ("<3", "2.0")):
+        (tmp_path / "lists/limits.txt").write_text(f"tare{limit}")
+        assert deploy_and_call(shared_cluster, path) == expected
+    (tmp_path / "lists/base.txt").write_text("scale>=1\ntare==1.0\n")
+    assert deploy_and_call(shared_cluster, path) == "1.0"
+    (tmp_path / "lists/base.txt").write_text("-e .")
+    error = run_function_command(shared_cluster, "deploy", path).stderr
+    assert "lists/base.txt:1" in error
+    assert "uv build --wheel" in error
+
+
+def test_a_lock_file_keeps_the_lines_of_other_python_versions(
+    shared_cluster: LocalCluster, tmp_path: Path
+) -> None:
+    own_version = f"3.{sys.version_info.minor}"
+    write_wheel(tmp_path / "index", "1.0")
+    fields = f"Requires-Python: >={own_version}"
+    write_distribution(tmp_path / "index", "tare", "2.0", {"tare.py": "BUILD = '2.0'"}, fields)
+    lines = (
+        f"tare==1.0; python_version < '{own_version}'\ntare==2.0; python_version >= '{own_version}'"
+    )
+    path = write_function(tmp_path, tmp_path / "index", lines, [sys.executable, "-c", PROGRAM])
+    # Release 0.6.0 wrote only the line for its own Python.
+    lock_path, source = tmp_path / "requirements.txt.lock", tmp_path / "requirements.txt"
+    lock_path.write_text(
+        "# Nearfield generated this file from requirements with the SHA-256\n"
+        f"# {hashlib.sha256(source.read_bytes()).hexdigest()}\ntare===2.0 --hash=sha256:00\n"
+    )
+    assert deploy_and_call(shared_cluster, path) == "2.0"
+    for python, expected in ((f"3.{sys.version_info.minor - 1}", "1.0"), (own_version, "2.0")):
+        arguments = ["--dry-run", "--target", tmp_path / "site", "--python-version", python]
+        command = ["uv", "pip", "install", "--no-cache", "-p", sys.executable, *arguments]
+        output = subprocess.check_output([*command, "-r", lock_path], stderr=subprocess.STDOUT)
+        assert re.findall(r"tare-(.\.0)-py3", output.decode()) == [expected]
+
+
+def test_a_node_refuses_a_lock_file_for_a_later_python(
+    shared_cluster: LocalCluster, tmp_path: Path
+) -> None:
+    version = f"3.{sys.version_info.minor + 1}"
+    write_distribution(tmp_path / "index", "tare", "1.0", {}, f"Requires-Python: >={version}")
+    path = write_function(tmp_path, tmp_path / "index", "tare>=1.0", [sys.executable, "-c", ""])
+    error = run_function_command(shared_cluster, "deploy", path).stderr
+    assert f"need Python {version} or later" in error

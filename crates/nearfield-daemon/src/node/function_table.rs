@@ -137,7 +137,7 @@ impl FunctionTable {
                 let (workers, counters) = (runner.get_status(index), runner.get_counters(index));
                 status.ready_workers = workers.count_usable().min(status.expected_workers);
                 status.dead_workers = workers.dead;
-                status.error = workers.error.map(append_files_hint);
+                status.error = workers.error.map(append_files_hint).or(status.error);
                 status.worker_restarts = counters.worker_restarts;
                 status.dropped_log_lines = counters.dropped_log_lines;
                 let executions = self.executions.values();

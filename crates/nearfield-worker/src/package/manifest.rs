@@ -5,11 +5,9 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use nearfield_membership::function::FunctionConfig;
 use nearfield_wire::{Sha256Digest, compute_sha256};
 use serde::{Deserialize, Serialize};
 
-use crate::package::external_scripts::ExternalFiles;
 use crate::package::{PackageError, describe_io};
 
 /// Files are hashed, transferred and shared between versions in chunks of this size.
@@ -104,22 +102,10 @@ impl Manifest {
         self.files.values().map(|entry| entry.length).sum()
     }
 
-    /// Lists the chunks of a copy of the files in `directory`.
+    /// Lists the chunks of the files in `directory`.
     pub fn locate_chunks(&self, directory: &Path) -> Vec<ChunkLocation> {
-        self.list_chunks(|path| directory.join(path))
-    }
-
-    /// Lists the chunks of the original files, which `config` declares. It blocks.
-    pub fn locate_original_chunks(&self, config: &FunctionConfig) -> Vec<ChunkLocation> {
-        let sources = ExternalFiles::scan(config).sources;
-        self.list_chunks(|path| {
-            (sources.get(path).cloned()).unwrap_or_else(|| config.directory.join(path))
-        })
-    }
-
-    fn list_chunks(&self, locate_file: impl Fn(&str) -> PathBuf) -> Vec<ChunkLocation> {
         let chunks = self.files.iter().flat_map(|(path, entry)| {
-            let path = locate_file(path);
+            let path = directory.join(path);
             (0..)
                 .zip(&entry.chunks)
                 .map(move |(index, digest)| ChunkLocation {

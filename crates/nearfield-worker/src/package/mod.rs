@@ -36,12 +36,10 @@ pub use content::Package;
 pub use installations::{Installation, get_installation_link};
 pub use manifest::{CHUNK_BYTES, ChunkLocation, FileEntry, MAX_MANIFEST_BYTES, Manifest};
 pub use originals::{check_redeployment, check_unrecorded_directory};
-pub use pinning::{
-    Assignment, FunctionPlan, LocalDeclaration, Origin, completes_pinning, plan_functions,
-};
+pub use pinning::{Assignment, FunctionPlan, LocalDeclaration, Origin, plan_functions};
 pub use relay::{Relay, RelayEvent};
 pub use relocation::{align_directory, relocate_function};
-pub use requirements::{Requirements, find_interpreter, write_lock_file};
+pub use requirements::{Interpreter, Requirements, find_interpreter, write_lock_file};
 pub use scanner::FileScanner;
 pub use sources::{SourceTree, list_seed_nodes};
 pub use store::PackageStore;
@@ -61,6 +59,12 @@ pub enum PackageError {
         .0.display()
     )]
     Private(PathBuf),
+    #[error(
+        "`command` runs {}, which is outside the function's directory and so is not pinned; set `directory` to \
+         one that contains it, list the files that it needs in `files`, and give a deployed function a new `version`",
+        .0.display()
+    )]
+    ExternalScript(PathBuf),
     #[error(
         "the disk has {} MiB free, {} MiB are reserved for results, and the package needs {} MiB more; \
          retire versions, delete results or enlarge the disk",

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use nearfield_membership::function::FunctionConfig;
 
-use crate::package::external_scripts::{has_script_extension, is_external_copy};
+use crate::package::external_scripts::has_script_extension;
 use crate::package::path_references::{find_paths, is_delimiter, make_relative};
 use crate::package::relocation::{contains_path, is_in_virtual_environment, relocate_paths};
 use crate::package::requirements::is_interpreter;
@@ -34,7 +34,7 @@ pub(crate) fn check_original_references(
         .command
         .iter()
         .flat_map(|argument| argument.split(is_delimiter));
-    let has_code = manifest.files.keys().any(|path| !is_external_copy(path))
+    let has_code = !manifest.files.is_empty()
         || words.any(|word| {
             word == "-m" || (!word.starts_with('/') && is_code(&config.directory.join(word)))
         });

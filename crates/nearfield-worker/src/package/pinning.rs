@@ -1,8 +1,7 @@
 //! Compares a node's own declarations with the versions in the cluster map.
 
-use std::cell::LazyCell;
-use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
 
 use nearfield_membership::function::FunctionConfig;
 use nearfield_membership::{
@@ -16,8 +15,8 @@ use crate::package::external_scripts::is_external_copy;
 use crate::package::originals::check_original_references;
 use crate::package::relocation::{align_directory, refers_to_directory};
 use crate::package::requirements::check_search_path;
-use crate::package::selection::{CommandFiles, list_pinned_paths};
-use crate::package::{FileScanner, Manifest, Requirements, format_short_digest};
+use crate::package::selection::find_pinned_executable;
+use crate::package::{FileScanner, Manifest, PackageError, Requirements, format_short_digest};
 
 /// The most files of one version whose own digests are in the map.
 const MAX_LISTED_FILES: usize = 64;
@@ -31,7 +30,9 @@ pub struct LocalDeclaration {
     pub unpinned_requirement: Option<String>,
     /// Why no new version may have this declaration. One that an earlier release pinned keeps running.
     pub refusal: Option<String>,
-    command_files: CommandFiles,
+    /// Whether the refusal is for a script outside `directory`, which no node runs.
+    has_external_script: bool,
+    executable: Option<PathBuf>,
 }
 
 /// Where the files of an [`Assignment`] come from.
@@ -50,6 +51,8 @@ pub struct Assignment {
     pub config: FunctionConfig,
     pub digest: Sha256Digest,
     pub origin: Origin,
+    /// Why the node starts no process of the version, and only serves its saved outcomes.
+    pub refusal: Option<String>,
 }
 
 #[derive(Debug, Default)]
@@ -74,6 +77,7 @@ impl Assignment {
             config,
             digest: pinned.digest,
             origin,
+            refusal: None,
         }
     }
 
@@ -134,9 +138,10 @@ impl LocalDeclaration {
         };
         Self {
             manifest,
+            has_external_script: matches!(refusal, Some(PackageError::ExternalScript(_))),
             refusal: refusal.map(|error| error.to_string()),
             unpinned_requirement: requirements.and_then(|found| found.find_unpinned_line()),
-            command_files: CommandFiles::scan(&config),
+            executable: find_pinned_executable(&config),
             config,
         }
     }
@@ -148,7 +153,8 @@ impl LocalDeclaration {
             manifest: Err("the node does not run the function".into()),
             unpinned_requirement: None,
             refusal: None,
-            command_files: CommandFiles::default(),
+            has_external_script: false,
+            executable: None,
         }
     }
 
@@ -176,45 +182,9 @@ impl LocalDeclaration {
         })
     }
 
-    /// Returns whether nodes run the installed version `pinned` from this declaration.
+    /// Returns whether this declares the installed version `pinned`.
     pub fn is_installed_as(&self, pinned: &FunctionVersion) -> bool {
-        self.match_files(pinned).is_ok() || self.match_direct_files(pinned).is_ok()
-    }
-
-    /// Returns whether this declares the published or retired package `deployed`. If a release up to 0.5.0
-    /// pinned it without the files that `command` names through a link, through `..` or outside `directory`,
-    /// they leave the manifest.
-    pub fn adopt_package(&mut self, deployed: &FunctionVersion) -> bool {
-        let Ok(mut manifest) = self.manifest.clone() else {
-            return false;
-        };
-        let is_deployed = |manifest: &Manifest| {
-            deployed.is_package()
-                && deployed.state != VersionState::Staged
-                && deployed.digest == self.config.compute_digest(manifest.compute_digest())
-        };
-        if is_deployed(&manifest) {
-            return true;
-        }
-        let without_command = FunctionConfig {
-            command: Vec::new(),
-            ..self.config.clone()
-        };
-        let listed_paths =
-            LazyCell::new(|| list_pinned_paths(&without_command).unwrap_or_default());
-        manifest.files.retain(|path, _| {
-            !self.command_files.indirect_paths.contains(Path::new(path))
-                || listed_paths.contains(path)
-        });
-        // Without `version`, the complete manifest defines a new version.
-        let is_adopted = !self.config.version.is_empty() && is_deployed(&manifest);
-        if is_adopted {
-            self.manifest = Ok(manifest);
-            self.refusal.get_or_insert_with(|| {
-                "a file that `command` names through a link, through `..` or outside `directory` is not pinned; set a new `version`".into()
-            });
-        }
-        is_adopted
+        self.match_files(pinned).is_ok()
     }
 
     /// Returns the declaration as a package that `function deploy` stages.
@@ -270,21 +240,6 @@ impl LocalDeclaration {
         }
     }
 
-    /// Like `match_files`, for a version that a release up to 0.5.0 pinned without the files that
-    /// `command` names through a link, through `..` or outside `directory`.
-    fn match_direct_files(&self, pinned: &FunctionVersion) -> Result<Manifest, String> {
-        let mut direct = self.clone();
-        if let (Ok(manifest), CodeSource::Installed { file_digests }) =
-            (&mut direct.manifest, &pinned.source)
-        {
-            manifest.files.retain(|path, _| {
-                file_digests.contains_key(path)
-                    || !self.command_files.indirect_paths.contains(Path::new(path))
-            });
-        }
-        direct.match_files(pinned)
-    }
-
     /// Returns this node's files of `pinned`, or how the declaration or the files differ.
     fn match_files(&self, pinned: &FunctionVersion) -> Result<Manifest, String> {
         let CodeSource::Installed { file_digests } = &pinned.source else {
@@ -298,57 +253,25 @@ impl LocalDeclaration {
             return Err(format!("`{key}` differs"));
         }
         let mut manifest = self.manifest.clone()?;
+        // Release 0.6.0 copied external scripts. No node runs such a version, so its files do not matter.
+        if self.has_external_script && file_digests.keys().any(|path| is_external_copy(path)) {
+            return Ok(manifest);
+        }
         // A file that `command` names and that did not exist at first is an output, such as a log.
         if self.config.files.is_none() && (1..MAX_LISTED_FILES).contains(&file_digests.len()) {
-            let executable = &self.command_files.executable;
             manifest.files.retain(|path, _| {
                 file_digests.contains_key(path)
-                    || is_external_copy(path)
-                    || executable.as_deref() == Some(Path::new(path))
+                    || self.executable.as_deref() == Some(Path::new(path))
             });
         }
         match manifest.compute_digest() == pinned.files_digest {
             true => Ok(manifest),
-            false => Err(describe_file_difference(&manifest, file_digests)),
+            false => Err(format!(
+                "{}; other files need a new `version`",
+                describe_file_difference(&manifest, file_digests)
+            )),
         }
     }
-}
-
-/// Returns whether the installed version `current` is `earlier`, pinned again with the files that `command` names
-/// through a link, through `..` or outside `directory`. Releases up to 0.5.0 left those out.
-pub fn completes_pinning(current: &FunctionVersion, earlier: &FunctionVersion) -> bool {
-    let (
-        CodeSource::Installed { file_digests },
-        CodeSource::Installed {
-            file_digests: earlier_digests,
-        },
-        Ok(config),
-    ) = (
-        &current.source,
-        &earlier.source,
-        decode_declaration(current),
-    )
-    else {
-        return false;
-    };
-    if current.digest == earlier.digest
-        || config.compute_digest(earlier.files_digest) != earlier.digest
-    {
-        return false;
-    }
-    // A retired version has no list of its files.
-    if earlier.state == VersionState::Retired && earlier.files_digest.is_some() {
-        return file_digests.keys().any(|path| is_external_copy(path));
-    }
-    let is_command_file = |path: &String| {
-        let file_name = Path::new(path).file_name();
-        is_external_copy(path)
-            || (config.command.iter()).any(|argument| Path::new(argument).file_name() == file_name)
-    };
-    (earlier_digests.len() + 1..MAX_LISTED_FILES).contains(&file_digests.len())
-        && (earlier_digests.iter()).all(|(path, digest)| file_digests.get(path) == Some(digest))
-        && (file_digests.keys())
-            .all(|path| earlier_digests.contains_key(path) || is_command_file(path))
 }
 
 fn describe_file_difference(
@@ -431,13 +354,12 @@ pub fn plan_functions(
 
 impl FunctionPlan {
     /// Fills `unconfirmed_placements`. If no active node has a version's confirmed placement, this node
-    /// serves it instead, with the longer `max_runtime`. `legacy_nodes` do not count, since they drop a version
-    /// before the confirmation. `cluster_nodes` supplies labels and GPUs, and may lack nodes that joined later.
+    /// serves it instead, with the longer `max_runtime`. `cluster_nodes` supplies labels and GPUs, and
+    /// may lack nodes that joined later.
     pub fn restrict_unconfirmed_placements(
         &mut self,
         map: &ClusterMap,
         cluster_nodes: &[NodeConfig],
-        legacy_nodes: &BTreeSet<String>,
     ) {
         for assignment in &mut self.assignments {
             let name = assignment.config.name.to_string();
@@ -462,9 +384,11 @@ impl FunctionPlan {
                             && confirmed.gpus == 0
                     }
                 };
-            if map.get_nodes().iter().any(|node| {
-                node.is_active() && !legacy_nodes.contains(&node.name) && is_placed_on(&node.name)
-            }) {
+            if map
+                .get_nodes()
+                .iter()
+                .any(|node| node.is_active() && is_placed_on(&node.name))
+            {
                 self.unconfirmed_placements.push(assignment.clone());
             } else {
                 let max_runtime = &mut assignment.config.max_runtime;
@@ -484,22 +408,19 @@ impl FunctionPlan {
             .get_functions()
             .get(&name)
             .map_or(&[][..], |function| &function.versions);
-        let find_match =
-            |match_files: fn(&LocalDeclaration, &FunctionVersion) -> Result<Manifest, String>| {
-                versions.iter().find_map(|pinned| {
-                    Some((
-                        pinned,
-                        decode_declaration(pinned).ok()?,
-                        match_files(local, pinned).ok()?,
-                    ))
-                })
-            };
-        let matched = find_match(LocalDeclaration::match_files)
-            .or_else(|| find_match(LocalDeclaration::match_direct_files));
+        let matched = versions.iter().find_map(|pinned| {
+            Some((
+                pinned,
+                decode_declaration(pinned).ok()?,
+                local.match_files(pinned).ok()?,
+            ))
+        });
         if let Some((pinned, settings, manifest)) = matched {
             let config = local.config.with_cluster_settings(&settings);
-            let assignment = Assignment::new(config, pinned, Origin::Installed(manifest));
-            return self.assignments.push(assignment);
+            return self.assignments.push(Assignment {
+                refusal: local.refusal.clone().filter(|_| local.has_external_script),
+                ..Assignment::new(config, pinned, Origin::Installed(manifest))
+            });
         }
         let own = local.to_version();
         let own_name = own

@@ -4,17 +4,21 @@ use std::path::{Path, PathBuf};
 
 use nearfield_membership::function::FunctionConfig;
 
-use crate::package::external_scripts::find_script_copies;
+use crate::package::external_scripts::{check_external_scripts, find_script_copies};
 use crate::package::path_references::{
     find_directory_alias, find_paths, make_relative, strip_directory,
 };
+use crate::package::requirements::is_interpreter;
 use crate::package::selection::has_own_executable;
 use crate::package::{Manifest, PackageError};
 
 const SHELL_METACHARACTERS: &str = "\"'`\\$;|&<>()";
 
 /// Makes `config` run in `directory`, which holds the files of `manifest`. An absolute path to one of
-/// them, in `command` or `environment`, then names the copy.
+/// them, in `command` or `environment`, then names the copy. It blocks.
+///
+/// The error is [`PackageError::ExternalScript`] if the copy would run an original, as a version of release
+/// 0.5.0 or earlier can.
 pub fn relocate_function(
     config: &mut FunctionConfig,
     directory: PathBuf,
@@ -26,14 +30,29 @@ pub fn relocate_function(
         align_directory(config, manifest);
     }
     relocate_paths(config, &directory, manifest)?;
-    config.directory = directory;
+    let source = std::mem::replace(&mut config.directory, directory);
     if let Some(path) = host_executable {
+        let pins_files = config.files.as_ref().is_none_or(|globs| !globs.is_empty());
+        if pins_files
+            && !config.relocates_embedded_paths
+            && is_unpinned_link(config, &source, &path)
+        {
+            return Err(PackageError::ExternalScript(path));
+        }
         config.command[0] = path.to_string_lossy().into();
     }
-    Ok(())
+    // `check_original_references` has accepted the remaining paths in the directory of a later version.
+    check_external_scripts(config, config.relocates_embedded_paths.then_some(&source))
 }
 
-/// Replaces each path in `command` to a pinned script outside the function's directory with its copy's.
+/// Releases up to 0.5.0 did not pin an `executable` in `source` that is a link to another directory.
+fn is_unpinned_link(config: &FunctionConfig, source: &Path, executable: &Path) -> bool {
+    strip_directory(source, executable).is_some()
+        && !is_in_virtual_environment(executable)
+        && !is_interpreter(config, &executable.to_string_lossy())
+}
+
+/// Replaces each path in `command` to an external script that release 0.6.0 has copied with its copy's.
 fn relocate_external_scripts(
     config: &mut FunctionConfig,
     directory: &Path,

@@ -13,7 +13,7 @@ use nearfield_wire::{Sha256Digest, compute_sha256};
 use sha2::{Digest, Sha256};
 
 use crate::package::credential_search::CredentialSearch;
-use crate::package::external_scripts::ExternalFiles;
+use crate::package::external_scripts::check_external_scripts;
 use crate::package::manifest::HexDigest;
 use crate::package::selection::list_pinned_paths;
 use crate::package::{
@@ -75,20 +75,16 @@ impl FileScanner {
         refusal.map_or(Ok(manifest), Err)
     }
 
-    /// Returns the manifest, and the error for a script that it cannot include or a file that has a credential.
+    /// Returns the manifest, and the error for an external script or a file that has a credential.
     pub(crate) fn scan_files(
         &self,
         config: &FunctionConfig,
         searches_archives: bool,
     ) -> Result<(Manifest, Option<PackageError>), PackageError> {
-        let ExternalFiles {
-            mut sources,
-            mut refusal,
-        } = ExternalFiles::scan(config);
-        let paths = list_pinned_paths(config)?.into_iter();
-        sources.extend(paths.map(|path| (path.clone(), config.directory.join(path))));
+        let mut refusal = check_external_scripts(config, None).err();
         let mut manifest = Manifest::default();
-        for (path, full_path) in sources {
+        for path in list_pinned_paths(config)? {
+            let full_path = config.directory.join(&path);
             let file = self.scan_file(&full_path, searches_archives)?;
             if file.has_credential {
                 refusal.get_or_insert(PackageError::Private(full_path));

@@ -9,31 +9,13 @@ use glob::Pattern;
 use nearfield_membership::function::FunctionConfig;
 use walkdir::{DirEntry, WalkDir};
 
-use crate::package::external_scripts::ExternalFiles;
-use crate::package::path_references::{make_relative, strip_directory};
+use crate::package::path_references::make_relative;
 use crate::package::privacy::PrivatePaths;
 use crate::package::requirements::is_interpreter;
 use crate::package::{PackageError, Requirements};
 
 /// Python writes these directories, and their content differs between machines.
 pub(crate) const BYTECODE_DIRECTORY: &str = "__pycache__";
-
-/// The files that `command` names which matter when a declaration is compared with a pinned version.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub(crate) struct CommandFiles {
-    pub executable: Option<PathBuf>,
-    /// The files that it names through a link or `..`, and the copies of external scripts. Releases up to 0.5.0 did not pin them.
-    pub indirect_paths: BTreeSet<PathBuf>,
-}
-
-impl CommandFiles {
-    pub fn scan(config: &FunctionConfig) -> Self {
-        Self {
-            executable: find_pinned_executable(config),
-            indirect_paths: list_indirect_paths(config),
-        }
-    }
-}
 
 /// Returns paths relative to `config.directory`.
 pub(crate) fn list_pinned_paths(config: &FunctionConfig) -> Result<BTreeSet<String>, PackageError> {
@@ -86,7 +68,7 @@ pub(crate) fn has_own_executable(config: &FunctionConfig) -> bool {
 
 /// Returns the executable if it is in the function's directory, even as a link. A name on the search
 /// path is not, and neither is a link to the host's Python.
-fn find_pinned_executable(config: &FunctionConfig) -> Option<PathBuf> {
+pub(crate) fn find_pinned_executable(config: &FunctionConfig) -> Option<PathBuf> {
     let executable = config.command.first().filter(|text| text.contains('/'))?;
     make_relative(&config.directory, Path::new(executable))
         .filter(|_| has_own_executable(config) || !is_interpreter(config, executable))
@@ -94,38 +76,23 @@ fn find_pinned_executable(config: &FunctionConfig) -> Option<PathBuf> {
 
 /// Lists the files in the function's directory that are an argument, or the value of `--key=value`.
 fn list_command_paths(config: &FunctionConfig) -> impl Iterator<Item = PathBuf> {
-    list_argument_values(config, 1)
+    list_argument_values(config)
         .filter_map(|path| make_relative(&config.directory, path))
         .chain(find_pinned_executable(config))
         .filter(|path| config.directory.join(path).is_file())
 }
 
-fn list_indirect_paths(config: &FunctionConfig) -> BTreeSet<PathBuf> {
-    let direct_paths = list_argument_values(config, usize::from(!has_own_executable(config)))
-        .filter_map(|path| strip_directory(&config.directory, path));
-    let external_paths = ExternalFiles::scan(config).sources.into_keys();
-    let paths = list_command_paths(config).chain(external_paths.map(PathBuf::from));
-    &BTreeSet::from_iter(paths) - &BTreeSet::from_iter(direct_paths)
-}
-
-fn list_argument_values(
-    config: &FunctionConfig,
-    start_index: usize,
-) -> impl Iterator<Item = &Path> {
-    config
-        .command
-        .iter()
-        .skip(start_index)
-        .flat_map(|argument| {
-            let value = argument.split_once('=').map(|pair| pair.1);
-            [argument.as_str()].into_iter().chain(value).map(Path::new)
-        })
+fn list_argument_values(config: &FunctionConfig) -> impl Iterator<Item = &Path> {
+    (config.command.iter().skip(1)).flat_map(|argument| {
+        let value = argument.split_once('=').map(|pair| pair.1);
+        [argument.as_str()].into_iter().chain(value).map(Path::new)
+    })
 }
 
 /// A directory stands for the files below it. Only a literal name matches a hidden file.
 ///
 /// The `glob` crate's own traversal panics on a name that is not UTF-8, and cannot skip node data.
-pub(crate) fn expand_glob(
+fn expand_glob(
     directory: &Path,
     glob: &str,
     private_paths: &mut PrivatePaths,

@@ -1,5 +1,6 @@
 //! Scanning a declaration's files, and storing them as a package.
 
+mod external_scripts;
 mod placement;
 mod privacy;
 mod relocation;

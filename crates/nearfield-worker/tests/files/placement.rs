@@ -1,7 +1,5 @@
 //! When a node serves a version that only unconfirmed settings place on it.
 
-use std::collections::BTreeSet;
-
 use nearfield_membership::function::{FunctionConfig, FunctionKind};
 use nearfield_membership::{
     ClusterMap, CodeSource, Function, FunctionVersion, NodeDescriptor, VersionState,
@@ -30,7 +28,7 @@ fn create_declaration(nodes: &[&str], labels: &[&str]) -> String {
 
 /// Returns whether the node `added`, whose cluster file lists `known_nodes`, withholds a version that
 /// moves there from the placement of `confirmed`.
-fn awaits_confirmation(confirmed: &str, known_nodes: &[&str], legacy_nodes: &[&str]) -> bool {
+fn awaits_confirmation(confirmed: &str, known_nodes: &[&str]) -> bool {
     let descriptors = NODES.map(|name| NodeDescriptor {
         name: name.into(),
         zone: "a".into(),
@@ -58,26 +56,14 @@ fn awaits_confirmation(confirmed: &str, known_nodes: &[&str], legacy_nodes: &[&s
     plan.restrict_unconfirmed_placements(
         &map,
         &Vec::from_iter(known_nodes.iter().copied().map(create_node_config)),
-        &BTreeSet::from_iter(legacy_nodes.iter().map(ToString::to_string)),
     );
     !plan.unconfirmed_placements.is_empty()
 }
 
 #[test]
-fn added_node_serves_if_every_confirmed_node_runs_an_earlier_release() {
-    let confirmed = create_declaration(&["first", "second"], &[]);
-    assert!(awaits_confirmation(&confirmed, &NODES, &["first"]));
-    assert!(!awaits_confirmation(
-        &confirmed,
-        &NODES,
-        &["first", "second"]
-    ));
-}
-
-#[test]
 fn added_node_waits_for_a_confirmed_node_that_its_cluster_file_lacks() {
     let awaits =
-        |nodes, labels| awaits_confirmation(&create_declaration(nodes, labels), &["added"], &[]);
+        |nodes, labels| awaits_confirmation(&create_declaration(nodes, labels), &["added"]);
     assert!(awaits(&["first"], &[]));
     assert!(!awaits(&["absent"], &[]));
     // The map has no labels, so the other node may not run the version.

@@ -36,11 +36,32 @@ fn a_requirement_is_pinned_by_a_hash_or_by_being_in_the_package() {
             false,
         ),
         ("--no-index\n--requirement base.txt", false),
+        ("--no-index\n-r base.txt", false),
+        ("--no-index\n-c constraints.txt", false),
+        ("--no-index\n-e .", false),
+        ("--no-index\nc>=2", false),
+        ("--no-index\nc==2.*", false),
+        ("--no-index\nc; os_name == 'posix'", false),
+        ("a==1 --hash=sha256:00\rb==1\r", false),
     ] {
         fs::write(directory.path().join("r.txt"), text).unwrap();
         let local = LocalDeclaration::scan(config.clone(), &FileScanner::default());
         assert!(local.manifest.is_ok(), "{text}");
         assert_eq!(local.unpinned_requirement.is_none(), is_pinned, "{text}");
+    }
+}
+
+#[test]
+fn an_encoding_that_uv_cannot_read_is_named() {
+    let directory = create_directory(&[]);
+    let config = FunctionConfig {
+        requirements: Some("r.txt".into()),
+        ..declare_function(directory.path(), &[], None)
+    };
+    for content in [&b"a==1 # caf\xe9"[..], b"a\0=\0=\x001\0"] {
+        fs::write(directory.path().join("r.txt"), content).unwrap();
+        let error = scan_declaration(&config).manifest.unwrap_err();
+        assert!(error.contains("save it as UTF-8"), "{error}");
     }
 }
 

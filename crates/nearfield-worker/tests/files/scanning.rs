@@ -60,32 +60,6 @@ fn a_version_pins_the_files_of_its_command_and_its_globs() {
 }
 
 #[test]
-fn a_requirement_must_name_its_version() {
-    let directory = create_directory(&["r.txt"]);
-    let config = FunctionConfig {
-        requirements: Some("r.txt".into()),
-        ..declare_function(directory.path(), &[], None)
-    };
-    let pinned = "--find-links wheels\n# A comment.\na==1 \\\n  --hash=sha256:00\nwheels/b-1-py3-none-any.whl\n";
-    for (line, is_valid) in [
-        ("", true),
-        ("c>=2", false),
-        ("c==2.*", false),
-        ("c; os_name == 'posix'", false),
-        ("-r other.txt", false),
-    ] {
-        fs::write(directory.path().join("r.txt"), format!("{pinned}{line}")).unwrap();
-        match FileScanner::default().scan_function(&config) {
-            Ok(manifest) => assert!(is_valid && manifest.files.contains_key("r.txt"), "{line}"),
-            Err(error) => assert!(
-                !is_valid && error.to_string().contains("r.txt:6:"),
-                "{error}"
-            ),
-        }
-    }
-}
-
-#[test]
 fn an_edit_that_keeps_the_length_and_the_modification_time_is_detected() {
     let directory = create_directory(&["a"]);
     let (scanner, manifest, path) = (

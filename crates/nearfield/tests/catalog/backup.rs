@@ -6,8 +6,6 @@ use std::process::Command;
 
 use anyhow::Result;
 use nearfield_daemon::controller::{decode_checksummed_line, encode_checksummed_line};
-use nearfield_membership::function::{FunctionConfig, FunctionKind};
-use nearfield_membership::{CodeSource, FunctionVersion};
 use nearfield_testkit::local::FaultAction::{Kill, Restart, RestartEmpty};
 use nearfield_testkit::local::harness::{LocalCluster, OCR_FUNCTION, build_ocr_params, wait_until};
 use serde_json::{Value, json};
@@ -460,69 +458,6 @@ fn installed_code_that_a_new_cluster_has_activated_does_not_supersede_the_backup
     new_cluster.run_command(&["function", "activate", FUNCTION, &installed_version])?;
     new_cluster.run_command(&["restore", &backup])?;
     assert_answers(&new_cluster, 0..3, &installed_version, "old");
-    Ok(())
-}
-
-/// Removes the external script from version 1 of the backup at `path`, as release 0.5.0 pinned it.
-fn remove_pinned_script(path: &str, declaration: &str) -> Result<()> {
-    let text = String::from_utf8(fs::read(path)?)?;
-    let [header, line, chunks] = text.splitn(3, '\n').collect::<Vec<_>>()[..] else {
-        anyhow::bail!("the backup has no index");
-    };
-    let mut index: Value = decode_checksummed_line(&format!("{line}\n"))?;
-    let entry = &mut index["catalog"]["functions"][FUNCTION]["versions"][0];
-    let version = FunctionVersion {
-        digest: FunctionConfig::from_declaration(declaration)?.compute_digest(None),
-        files_digest: None,
-        source: CodeSource::Installed {
-            file_digests: Default::default(),
-        },
-        ..serde_json::from_value(entry.take())?
-    };
-    *entry = json!(version);
-    let line = encode_checksummed_line(&index);
-    Ok(fs::write(path, format!("{header}\n{line}{chunks}"))?)
-}
-
-#[test]
-fn restore_accepts_an_installed_version_whose_script_was_not_pinned() -> Result<()> {
-    let package = Project::new("")?;
-    package.write_file("program.sh", "printf installed")?;
-    let script_path = package.get_path("program.sh");
-    let keys = format!("version = '1'\nkind = 'program'\ncommand = ['sh', {script_path:?}]\n");
-    let project = Project::new(&keys)?;
-    let declaration = FunctionConfig {
-        command: vec!["sh".into(), script_path.to_string_lossy().into()],
-        ..FunctionConfig::new(FUNCTION.parse()?, "1", FunctionKind::Program)
-    }
-    .to_declaration();
-    let cluster = project.start_cluster()?;
-    package.deploy_model(&cluster, "2", "second")?;
-    let active_backup = create_backup(&project, &cluster)?;
-    cluster.run_command(&["function", "activate", FUNCTION, "2"])?;
-    cluster.run_command(&["function", "retire", FUNCTION, "1"])?;
-    let retired_backup = create_backup(&package, &cluster)?;
-
-    let path = project.get_path("functions.toml");
-    let arguments = ["--compute-nodes", "3", "--zone-routers", "1", "--functions"];
-    let new_cluster =
-        cluster.start_beside(&[&arguments[..], &[&path.to_string_lossy()]].concat())?;
-    for (backup, expected) in [
-        (
-            active_backup,
-            json!([["1", "active", 1_000_000], ["2", "standby", 0]]),
-        ),
-        (
-            retired_backup,
-            json!([["1", "retired", 0], ["2", "active", 1_000_000]]),
-        ),
-    ] {
-        remove_pinned_script(&backup, &declaration)?;
-        for _ in 0..2 {
-            new_cluster.run_command(&["restore", &backup])?;
-            assert_eq!(list_states(&new_cluster)?, expected);
-        }
-    }
     Ok(())
 }
 

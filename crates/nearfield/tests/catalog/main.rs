@@ -2,7 +2,6 @@
 
 mod backup;
 mod deployment;
-mod known_issues;
 mod pinning;
 mod removal;
 mod saved_results;

@@ -223,20 +223,20 @@ fn up_starts_with_a_broken_worker_and_status_shows_its_output() -> Result<()> {
     Ok(())
 }
 
-/// Returns a directory with a script and its module, and the keys of a function elsewhere that runs it.
-fn create_external_script() -> Result<(Project, String)> {
+#[test]
+fn a_script_outside_the_directory_is_refused_until_directory_and_files_cover_it() -> Result<()> {
     let external = Project::new("")?;
     external.write_file("main.py", "import answer\nprint(answer.TEXT, end='')")?;
     external.write_file("answer.py", "TEXT = 'old'")?;
     let script_path = external.get_path("main.py");
     let keys = format!("version = '1'\nkind = 'program'\ncommand = ['python3', {script_path:?}]");
-    Ok((external, keys))
-}
-
-#[test]
-fn deployed_script_outside_the_directory_is_pinned_with_its_modules() -> Result<()> {
-    let (external, keys) = create_external_script()?;
     let (project, cluster) = (Project::new(&keys)?, start_cluster(&[])?);
+    assert_fails_with(project.deploy(&cluster), "set `directory`");
+
+    let directory = external.get_path("");
+    project.write_declaration(&format!(
+        "{keys}\ndirectory = {directory:?}\nfiles = ['*.py']"
+    ))?;
     project.deploy(&cluster)?;
     external.write_file("answer.py", "TEXT = 'edited'")?;
     assert_eq!(wait_for_answer(&cluster, 0)?, "old");
@@ -245,16 +245,39 @@ fn deployed_script_outside_the_directory_is_pinned_with_its_modules() -> Result<
 }
 
 #[test]
-fn installed_script_outside_the_directory_is_pinned_with_its_modules() -> Result<()> {
-    let (external, keys) = create_external_script()?;
-    let project = Project::new(&keys)?;
-    let mut cluster = project.start_cluster()?;
-    assert_eq!(wait_for_answer(&cluster, 0)?, "old");
-    external.write_file("answer.py", "TEXT = 'edited'")?;
-    assert_eq!(wait_for_answer(&cluster, 1)?, "old");
-    cluster.stop()?;
-    cluster.resume(&[])?;
-    assert_eq!(wait_for_answer(&cluster, 0)?, "edited");
+fn a_version_that_was_pinned_without_its_external_script_serves_only_saved_results() -> Result<()> {
+    for is_installed in [false, true] {
+        let external = Project::new("")?;
+        let script_path = external.get_path("program");
+        // While the script is missing, the declaration gets the empty manifest that release 0.5.0 gave it.
+        let project = Project::new(&format!(
+            "version = '1'\nkind = 'program'\ncommand = ['sh', {script_path:?}]"
+        ))?;
+        let mut cluster = match is_installed {
+            true => project.start_cluster()?,
+            false => start_cluster(&[])?,
+        };
+        if !is_installed {
+            project.deploy(&cluster)?;
+        }
+        external.write_file("program", "printf old")?;
+        assert_answers(&cluster, 0..6, "1", "old");
+        cluster.stop()?;
+        external.write_file("program", "printf edited")?;
+        cluster.resume(&[])?;
+        for index in 0..6 {
+            assert_eq!(wait_for_answer(&cluster, index)?, "old");
+        }
+        let error = call_model(&cluster, 6).unwrap_err().to_string();
+        assert!(
+            error.contains("unavailable") && error.contains("set `directory`"),
+            "{error}"
+        );
+        assert_fails_with(
+            cluster.run_command(&["status", "--wait", "1s"]),
+            "set `directory`",
+        );
+    }
     Ok(())
 }
 

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use nearfield_membership::function::{FunctionConfig, FunctionKind};
 use nearfield_wire::limits::DEFAULT_DEADLINE;
-use nearfield_worker::package::{Assignment, Manifest, Origin, Package, relocate_function};
+use nearfield_worker::package::{
+    Assignment, Manifest, Origin, Package, PackageError, relocate_function,
+};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
@@ -29,7 +31,13 @@ impl FunctionHost {
     ) {
         let serve = async {
             let mut retry_interval = MIN_RETRY_INTERVAL;
+            if let Some(refusal) = &assignment.refusal {
+                self.serve_saved_outcomes(id, &assignment, refusal).await
+            }
             while let Err(error) = self.install_version(id, &assignment).await {
+                if let Some(PackageError::ExternalScript(_)) = error.downcast_ref() {
+                    (self.serve_saved_outcomes(id, &assignment, &error.to_string())).await
+                }
                 let FunctionConfig { name, version, .. } = &assignment.config;
                 tracing::error!(function = %name, version, "cannot install the function: {error:#}");
                 self.update_status(id, |status| status.error = Some(format!("{error:#}")));
@@ -54,11 +62,12 @@ impl FunctionHost {
         let mut config = assignment.config.clone();
         if matches!(config.kind, FunctionKind::Worker | FunctionKind::Program) {
             let package = self.prepare_package(assignment).await?;
-            relocate_function(
-                &mut config,
-                package.get_files_directory(),
-                &package.manifest,
-            )?;
+            let copy = package.clone();
+            config = run_blocking(move || {
+                relocate_function(&mut config, copy.get_files_directory(), &copy.manifest)
+                    .map(|()| config)
+            })
+            .await?;
             (self.reactor).with(|driver, _, _| {
                 driver.functions.edit_entry(id).package = Some(package.clone())
             });
@@ -76,7 +85,7 @@ impl FunctionHost {
             (driver.node).set_ready_workers(index, workers.count_usable(), workers.accepts_batches);
             let entry = driver.functions.edit_entry(id);
             (entry.function_index, entry.status.phase) = (Some(index), VersionPhase::Running);
-            entry.config = config;
+            (entry.config, entry.status.error) = (config, None);
             anyhow::Ok(index)
         })?;
         while !self.reactor.with(|driver, now, _| {
@@ -90,6 +99,28 @@ impl FunctionHost {
         Ok(())
     }
 
+    /// Offers a version without starting it. A request that has no saved outcome gets `unavailable` with `refusal`.
+    async fn serve_saved_outcomes(&self, id: u64, assignment: &Assignment, refusal: &str) -> ! {
+        let FunctionConfig { name, version, .. } = &assignment.config;
+        tracing::error!(function = %name, version, "cannot run the function: {refusal}");
+        let index = self.reactor.with(|driver, _, _| {
+            let index = (driver.node).install_version(assignment.config.clone(), assignment.digest);
+            driver.node.set_start_error(index, Some(refusal.into()));
+            driver.node.set_ready_workers(index, 0, false);
+            let entry = driver.functions.edit_entry(id);
+            (entry.function_index, entry.status.phase) = (Some(index), VersionPhase::Running);
+            entry.status.error = Some(refusal.into());
+            index
+        });
+        while !(self.reactor).inspect(|driver| driver.functions.may_offer(id, &driver.runner)) {
+            sleep(POLL_INTERVAL).await;
+        }
+        self.set_offered(id, index, true);
+        loop {
+            std::future::pending().await
+        }
+    }
+
     /// Returns the node's complete copy of the files that the version pins.
     async fn prepare_package(&self, assignment: &Assignment) -> anyhow::Result<Arc<Package>> {
         let encoded_manifest = match &assignment.origin {
@@ -98,9 +129,9 @@ impl FunctionHost {
             Origin::Installed(manifest) => manifest.encode(),
         };
         let package = self.open_package(encoded_manifest).await?;
-        let config = assignment.config.clone();
+        let directory = assignment.config.directory.clone();
         run_blocking(move || {
-            package.copy_chunks(&package.manifest.locate_original_chunks(&config))?;
+            package.copy_chunks(&package.manifest.locate_chunks(&directory))?;
             package.seal_files()?;
             Ok(package)
         })

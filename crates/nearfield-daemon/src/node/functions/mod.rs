@@ -135,7 +135,7 @@ impl FunctionHost {
         installations: &mut BTreeMap<u64, ActiveInstallation>,
     ) -> bool {
         let mut plan = plan_functions(map, &self.context.node, declarations);
-        plan.restrict_unconfirmed_placements(map, &self.context.config.nodes, &Default::default());
+        plan.restrict_unconfirmed_placements(map, &self.context.config.nodes);
         installations.retain(|id, ActiveInstallation { assignment, .. }| {
             let newest_offer =
                 (self.reactor).inspect(|driver| driver.functions.find_newest_offer(*id));

@@ -11,7 +11,7 @@ use nearfield_transport::spawn_task;
 use nearfield_wire::compute_sha256;
 use nearfield_worker::RunnerOptions;
 use nearfield_worker::package::{
-    Installation, Package, Requirements, find_interpreter, get_installation_link,
+    Installation, Interpreter, Package, Requirements, find_interpreter, get_installation_link,
 };
 use tokio::sync::{Mutex, oneshot};
 
@@ -21,31 +21,31 @@ use crate::node::function_host::create_runner_options;
 
 const MAX_INSTALLER_RUNTIME: Duration = Duration::from_secs(3600);
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_millis(50);
-/// Prints the interpreter's path, and then what decides which wheels and bytecode it can load.
-const INTERPRETER_QUERY: &str = "import sys, sysconfig; print(sys.executable); \
-    print(sys.implementation.cache_tag, sysconfig.get_config_var('SOABI'), sysconfig.get_platform())";
 
 /// Guards the staging directory.
 static INSTALLER_LOCK: Mutex<()> = Mutex::const_new(());
 
 impl FunctionHost {
     /// Installs the requirements of `config` unless the node has them intact, and puts them first on
-    /// `PYTHONPATH`.
+    /// its search paths.
     pub(super) async fn install_requirements(
         self: &Rc<Self>,
         config: &mut FunctionConfig,
         package: Arc<Package>,
     ) -> anyhow::Result<()> {
+        let interpreter = Arc::new(self.query_interpreter(config).await?);
         let directory = match find_unshared_installation(config) {
             Some(directory) => directory,
-            None => self.prepare_installation(config, package).await?,
+            None => {
+                (self.prepare_installation(config, package.clone(), interpreter.clone())).await?
+            }
         };
-        let inherited = (config.environment.get("PYTHONPATH").cloned())
-            .or_else(|| std::env::var("PYTHONPATH").ok());
-        let paths = [directory.to_string_lossy().into_owned()]
-            .into_iter()
-            .chain(inherited);
-        (config.environment).insert("PYTHONPATH".into(), Vec::from_iter(paths).join(":"));
+        let mut activated = config.clone();
+        *config = run_blocking(move || {
+            interpreter.activate_installation(&mut activated, &package, &directory)?;
+            anyhow::Ok(activated)
+        })
+        .await?;
         Ok(())
     }
 
@@ -53,15 +53,15 @@ impl FunctionHost {
         self: &Rc<Self>,
         config: &FunctionConfig,
         package: Arc<Package>,
+        interpreter: Arc<Interpreter>,
     ) -> anyhow::Result<PathBuf> {
-        let description = self.describe_interpreter(config).await?;
-        let interpreter = description.lines().next().unwrap_or_default().to_owned();
-        let loaded_config = config.clone();
+        let (loaded_config, interpreter_path) = (config.clone(), interpreter.path.clone());
         let (requirements, installation) = run_blocking(move || {
             let requirements = Requirements::load(&loaded_config)?
                 .context("the function has no `requirements`")?;
+            requirements.check_interpreter(&interpreter)?;
             let inputs = requirements.compute_digest(&package.manifest);
-            let key = compute_sha256(&[&inputs, description.as_bytes()].concat());
+            let key = compute_sha256(&[&inputs, interpreter.description.as_bytes()].concat());
             anyhow::Ok((requirements, Installation::link(&package, &key)?))
         })
         .await?;
@@ -78,7 +78,7 @@ impl FunctionHost {
                 .fill_installation(
                     &config,
                     &requirements,
-                    &interpreter,
+                    &interpreter_path,
                     installation,
                     sender.closed(),
                 )
@@ -90,13 +90,15 @@ impl FunctionHost {
     }
 
     /// Runs the function's interpreter as the function would, with its `PATH` and directory.
-    async fn describe_interpreter(&self, config: &FunctionConfig) -> anyhow::Result<String> {
+    async fn query_interpreter(&self, config: &FunctionConfig) -> anyhow::Result<Interpreter> {
         let searched_config = config.clone();
         let interpreter = run_blocking(move || find_interpreter(&searched_config)).await;
         let query = FunctionConfig {
-            command: [&interpreter, "-I", "-c", INTERPRETER_QUERY]
-                .map(String::from)
-                .into(),
+            command: ([interpreter.as_str()]
+                .into_iter()
+                .chain(Interpreter::QUERY_ARGUMENTS))
+            .map(String::from)
+            .collect(),
             directory: config.directory.clone(),
             environment: config.environment.clone(),
             ..FunctionConfig::new(config.name.clone(), &config.version, FunctionKind::Program)
@@ -105,7 +107,10 @@ impl FunctionHost {
             run_sandboxed_command(self.create_tool_options()?, query, std::future::pending()).await;
         let output = output
             .with_context(|| format!("`requirements` needs the interpreter {interpreter:?}"))?;
-        Ok(String::from_utf8(output.into())?)
+        let output = String::from_utf8_lossy(&output);
+        Interpreter::parse(&output).with_context(|| {
+            format!("the interpreter {interpreter:?} has described itself as {output:?}")
+        })
     }
 
     async fn fill_installation(

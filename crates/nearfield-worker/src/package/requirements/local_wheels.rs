@@ -21,11 +21,8 @@ struct WheelComparison {
 }
 
 impl Requirements {
-    /// Returns whether this is a lock file, and a local wheel that it pins has been replaced.
-    pub fn is_stale_lock(&self, config: &FunctionConfig) -> Result<bool, PackageError> {
-        if config.requirements.as_ref() == Some(&self.path) {
-            return Ok(false);
-        }
+    /// Returns whether a local wheel that this lock file pins has been replaced.
+    pub(super) fn has_replaced_wheel(&self, config: &FunctionConfig) -> Result<bool, PackageError> {
         // If a line has more hashes than local wheels, they came from an index.
         let uses_index = self
             .list_lines()

@@ -1,5 +1,7 @@
 //! A function's Python requirements: which wheels they pin, and for which interpreter.
 
+mod environment;
+mod includes;
 mod local_wheels;
 mod lock;
 mod search_path;
@@ -10,12 +12,22 @@ use std::path::{Component, Path};
 use nearfield_membership::function::FunctionConfig;
 use nearfield_wire::{Sha256Digest, compute_sha256};
 
+pub use self::environment::Interpreter;
 pub use self::lock::write_lock_file;
 pub(crate) use self::search_path::check_search_path;
 use crate::package::{Manifest, PackageError, describe_io};
 
 /// uv would otherwise look for settings in directories that functions can write.
 const SYSTEM_SETTINGS_PATH: &str = "/etc/uv/uv.toml";
+const SHORT_OPTIONS: [(&str, &str); 5] = [
+    ("-c", "--constraint "),
+    ("-e", "--editable "),
+    ("-f", "--find-links "),
+    ("-i", "--index-url "),
+    ("-r", "--requirement "),
+];
+/// These options refer to files that a version need not pin.
+const FILE_OPTIONS: [&str; 3] = ["--constraint", "--editable", "--requirement"];
 const MAX_SHEBANG_BYTES: u64 = 256;
 
 /// A pip requirements file, or the lock file that is current for it.
@@ -23,7 +35,8 @@ const MAX_SHEBANG_BYTES: u64 = 256;
 pub struct Requirements {
     /// Relative to the function's directory.
     pub path: String,
-    text: String,
+    /// The digests in lock files and in the keys of installations cover these bytes.
+    content: Vec<u8>,
 }
 
 impl Requirements {
@@ -32,9 +45,11 @@ impl Requirements {
         let Some(source) = Self::load_source(config)? else {
             return Ok(None);
         };
-        source.check_versions()?;
         let lock = Self::read_file(config, source.get_lock_path()).ok();
-        let lock = lock.filter(|lock| lock.text.starts_with(&source.format_lock_header()));
+        let lock = lock.filter(|lock| {
+            lock.content
+                .starts_with(source.format_lock_header().as_bytes())
+        });
         Ok(Some(lock.unwrap_or(source)))
     }
 
@@ -46,8 +61,21 @@ impl Requirements {
 
     fn read_file(config: &FunctionConfig, path: String) -> Result<Self, PackageError> {
         let full_path = config.directory.join(&path);
-        let text = std::fs::read_to_string(&full_path).map_err(describe_io(&full_path))?;
-        Ok(Self { path, text })
+        let content = std::fs::read(&full_path).map_err(describe_io(&full_path))?;
+        let requirements = Self { path, content };
+        match encoding_rs::UTF_8.decode(&requirements.content) {
+            (text, _, false) if !text.contains('\0') => Ok(requirements),
+            _ => Err(PackageError::Invalid(format!(
+                "{} is neither UTF-8 nor UTF-16 with a byte order mark; save it as UTF-8",
+                full_path.display()
+            ))),
+        }
+    }
+
+    /// Like uv, it reads UTF-16 after a byte order mark, and otherwise UTF-8.
+    fn decode_text(&self) -> String {
+        let (text, ..) = encoding_rs::UTF_8.decode(&self.content);
+        text.replace("\r\n", "\n").replace('\r', "\n")
     }
 
     /// Returns a line that could install other bytes on another node or on another day.
@@ -70,7 +98,7 @@ impl Requirements {
         if self.find_unpinned_line().is_none() {
             inputs.files.retain(|path, _| path.ends_with(".whl"));
         }
-        compute_sha256(&[inputs.encode(), self.text.clone().into()].concat())
+        compute_sha256(&[inputs.encode(), self.content.clone()].concat())
     }
 
     /// Returns the option with which uv reads only the machine's own settings, or none at all.
@@ -86,7 +114,7 @@ impl Requirements {
     }
 
     fn format_lock_header(&self) -> String {
-        let digest = hex::encode(compute_sha256(self.text.as_bytes()));
+        let digest = hex::encode(compute_sha256(&self.content));
         format!("# Nearfield generated this file from requirements with the SHA-256\n# {digest}\n")
     }
 
@@ -95,7 +123,7 @@ impl Requirements {
     fn list_lines(&self) -> Vec<(usize, String)> {
         let mut lines = Vec::<(usize, String)>::new();
         let mut is_continued = false;
-        for (number, line) in (1..).zip(self.text.trim_start_matches('\u{feff}').lines()) {
+        for (number, line) in (1..).zip(self.decode_text().lines()) {
             let words = line.split_whitespace();
             let line = Vec::from_iter(words.take_while(|word| !word.starts_with('#'))).join(" ");
             let content = line.trim_end_matches('\\');
@@ -107,9 +135,9 @@ impl Requirements {
         }
         lines.retain(|(_, line)| !line.is_empty());
         for (_, line) in &mut lines {
-            for (short_name, long_name) in [("-i", "--index-url "), ("-f", "--find-links ")] {
+            for (short_name, long_name) in SHORT_OPTIONS {
                 if let Some(value) = line.strip_prefix(short_name) {
-                    *line = format!("{long_name}{}", value.trim_start());
+                    *line = format!("{long_name}{}", value.trim_start_matches([' ', '=']));
                 }
             }
         }
@@ -122,24 +150,10 @@ impl Requirements {
         locations.collect()
     }
 
-    fn check_versions(&self) -> Result<(), PackageError> {
-        for (number, line) in self.list_lines() {
-            let requirement = remove_marker(&line);
-            let is_exact = requirement.contains("==") && !requirement.contains('*');
-            if !(is_exact || requirement.starts_with("--") || requirement.contains(".whl")) {
-                return Err(PackageError::Invalid(format!(
-                    "{}:{number}: {requirement:?} must be NAME==VERSION or a wheel; `uv pip compile` writes such a file",
-                    self.path
-                )));
-            }
-        }
-        Ok(())
-    }
-
     fn is_pinned(&self, line: &str) -> bool {
         let requirement = remove_marker(line);
         if line.starts_with("--") {
-            !(line.starts_with("--requirement") || line.starts_with("--editable"))
+            !FILE_OPTIONS.iter().any(|option| line.starts_with(option))
         } else if line.contains("--hash") {
             true
         } else if requirement.contains(".whl") {
@@ -149,16 +163,26 @@ impl Requirements {
                     .map_or(requirement, |pair| pair.1.trim()),
             )
         } else {
-            !requirement.contains('@') && self.is_self_contained()
+            is_exact(line) && !requirement.contains('@') && self.is_self_contained()
         }
     }
 }
 
-fn parse_wheel_location(line: &str) -> Option<&str> {
+fn parse_option<'a>(line: &'a str, option: &str) -> Option<&'a str> {
     Some(
-        line.strip_prefix("--find-links")?
+        line.strip_prefix(option)?
             .trim_matches([' ', '=', '"', '\'']),
     )
+}
+
+fn parse_wheel_location(line: &str) -> Option<&str> {
+    parse_option(line, "--find-links")
+}
+
+/// Returns whether the requirement in `line` allows one version only.
+fn is_exact(line: &str) -> bool {
+    let requirement = remove_marker(line);
+    (requirement.contains("==") && !requirement.contains('*')) || requirement.contains(".whl")
 }
 
 fn remove_marker(line: &str) -> &str {

@@ -11,7 +11,7 @@ use nearfield_membership::{
     VersionState,
 };
 use nearfield_wire::{FunctionName, Sha256Digest};
-use nearfield_worker::package::{ChunkLocation, Manifest, completes_pinning};
+use nearfield_worker::package::{ChunkLocation, Manifest};
 use serde::{Deserialize, Serialize};
 
 use super::restore_history::{BackupPosition, RestoreRecord};
@@ -150,14 +150,6 @@ impl FunctionRestoration<'_> {
         !is_default || self.saved_active_version.is_none()
     }
 
-    /// Returns whether the nodes of a new cluster have pinned the installed version `saved` with more files.
-    /// Once an earlier `restore` has retired `current`, its files are unknown.
-    fn is_pinned_again(&self, current: &FunctionVersion, saved: &FunctionVersion) -> bool {
-        self.map.get_cluster_id() != self.backup.map_position.cluster_id
-            && (completes_pinning(current, saved)
-                || !current.is_package() && !saved.is_package() && self.is_map_newer(saved))
-    }
-
     async fn restore_function(&self) -> anyhow::Result<()> {
         let mut results = Vec::new();
         for saved in &self.saved.versions {
@@ -228,9 +220,6 @@ impl FunctionRestoration<'_> {
         let previous = self.lengthen_retentions(saved).await?;
         let previous = previous.as_ref();
         let current = previous.filter(|current| current.state != VersionState::Staged);
-        if current.is_some_and(|current| self.is_pinned_again(current, saved)) {
-            return Ok(());
-        }
         ensure!(
             current.is_none_or(|current| current.digest == saved.digest),
             "the cluster has given this version another declaration or other files"
@@ -358,8 +347,7 @@ impl FunctionRestoration<'_> {
             let result = client
                 .commit_traffic(self.name, change, Some(traffic.clone()))
                 .await;
-            *traffic = result
-                .context("cannot deactivate it, which requires controllers of release 0.6.0")?;
+            *traffic = result.context("cannot deactivate it")?;
             client.wait_for_propagation(name).await?;
             println!(
                 "{description} is no longer active, because the backup has removed the function"

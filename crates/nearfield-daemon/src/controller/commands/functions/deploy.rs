@@ -97,7 +97,7 @@ impl Deployment {
             version.declaration = local.config.to_redeclaration(&published.declaration);
         }
         let previous = map.find_version(&name, &version.version);
-        let chunks = manifest.locate_original_chunks(&local.config);
+        let chunks = manifest.locate_chunks(&local.config.directory);
         Ok(Self::new(name, previous, version, manifest, chunks))
     }
 

@@ -11,7 +11,7 @@ use nearfield_worker::package::{
 
 /// Returns a declaration whose manifest is `Ok`. If a requirement lacks a hash, this first writes a
 /// lock file, unless `map` has the version already, whose digest must not change. It also rewrites a
-/// lock file whose local wheels have been rebuilt.
+/// lock file whose local wheels or included files have changed.
 fn scan_and_lock(
     config: FunctionConfig,
     scanner: &FileScanner,
@@ -27,12 +27,15 @@ fn scan_and_lock(
         anyhow::Ok((local, version.digest))
     };
     let (mut local, digest) = scan(config)?;
+    let is_new = versions.iter().all(|pinned| pinned.digest != digest);
     let needs_lock = match Requirements::load(&local.config)? {
-        Some(requirements) if requirements.is_stale_lock(&local.config)? => true,
-        _ => {
-            local.unpinned_requirement.is_some()
-                && versions.iter().all(|pinned| pinned.digest != digest)
+        Some(requirements) => {
+            requirements.is_stale_lock(&local.config)?
+                || is_new
+                    && (local.unpinned_requirement.is_some()
+                        || requirements.may_lack_markers(&local.config)?)
         }
+        None => false,
     };
     if needs_lock && let Some(source) = Requirements::load_source(&local.config)? {
         let path = write_lock_file(&local.config, &source).with_context(|| name.clone())?;
@@ -81,10 +84,13 @@ pub(super) fn scan_package(
 ) -> anyhow::Result<LocalDeclaration> {
     let name = config.name.to_string();
     let mut local = scan_and_lock(config, scanner, map)?;
-    let is_deployed =
-        (list_versions(map, &name).iter()).any(|deployed| local.adopt_package(deployed));
-    check_refusal(&local, is_deployed)?;
     let version = local.to_version().map_err(anyhow::Error::msg)?;
+    let is_deployed = list_versions(map, &name).iter().any(|deployed| {
+        deployed.is_package()
+            && deployed.state != VersionState::Staged
+            && deployed.digest == version.digest
+    });
+    check_refusal(&local, is_deployed)?;
     let manifest = local.manifest.as_ref().expect("the scan has succeeded");
     let directory = local.config.directory.clone();
     align_directory(&mut local.config, manifest);

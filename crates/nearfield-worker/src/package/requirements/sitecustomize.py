@@ -1,0 +1,158 @@
+"""Makes Python behave as if a function's requirements had been installed over the host's packages.
+
+A node puts this module's directory on PYTHONPATH, followed by the installed requirements. Their
+position suffices for a regular package. It does not for a namespace package, for a module that only
+the host's release of a distribution has, or after the host's `.pth` files have run.
+
+Every process of a function imports this, so it loads little, and runs on Python 3.6.
+"""
+
+import os
+import site
+import sys
+from importlib import machinery
+
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Sequence
+    from types import ModuleType
+
+LOADERS = (
+    (machinery.ExtensionFileLoader, machinery.EXTENSION_SUFFIXES),
+    (machinery.SourceFileLoader, machinery.SOURCE_SUFFIXES),
+    (machinery.SourcelessFileLoader, machinery.BYTECODE_SUFFIXES),
+)
+
+# The entries of sys.path. The standard library and the function's own directories are in neither.
+pinned_roots: "list[str]" = []
+host_roots: "set[str]" = set()
+pinned_names: "set[str]" = set()
+replaced_files_by_root: "dict[str, set[str]]" = {}
+
+
+class PinnedFinder:
+    """Precedes the finders that the host's `.pth` files have added, as for an editable install."""
+
+    def find_spec(
+        self, name: str, path: "Sequence[str] | None" = None, target: "ModuleType | None" = None
+    ) -> "machinery.ModuleSpec | None":
+        if name.partition(".")[0] not in pinned_names:
+            return None
+        return machinery.PathFinder.find_spec(name, path, target)
+
+
+class HostFinder(machinery.FileFinder):
+    """Searches one of the host's directories, without the modules that the requirements replace."""
+
+    def find_spec(
+        self, fullname: str, target: "ModuleType | None" = None
+    ) -> "machinery.ModuleSpec | None":
+        spec = super().find_spec(fullname, target)
+        root = self.path.rsplit("/", fullname.count("."))[0]
+        if spec is None or spec.loader is None or root not in host_roots:
+            return spec
+        is_replaced = str(spec.origin)[len(root) + 1 :] in list_replaced_files(root)
+        pinned = find_pinned_spec(fullname)
+        if pinned is None:
+            return None if is_replaced else spec
+        if spec.submodule_search_locations is None:
+            return None
+        if pinned.loader is None and not is_replaced:
+            # The requirements only add modules to a package of another distribution.
+            spec.submodule_search_locations[:0] = pinned.submodule_search_locations or []
+            return spec
+        # As a namespace portion, the directory still supplies the modules of other distributions.
+        portion = machinery.ModuleSpec(fullname, None)
+        portion.submodule_search_locations = spec.submodule_search_locations
+        return portion
+
+
+def find_pinned_spec(name: str) -> "machinery.ModuleSpec | None":
+    parts = name.split(".")
+    for root in pinned_roots if parts[0] in pinned_names else []:
+        spec = machinery.FileFinder(os.path.join(root, *parts[:-1]), *LOADERS).find_spec(name)
+        if spec:
+            return spec
+    return None
+
+
+def list_distributions(root: str) -> "dict[str, str]":
+    """Returns the `.dist-info` directories of `root`, by their normalized distribution name."""
+    names = [name for name in os.listdir(root) if name.endswith(".dist-info")]
+    return {name.partition("-")[0].lower().replace(".", "_"): name for name in names}
+
+
+def list_replaced_files(root: str) -> "set[str]":
+    """Returns the files below `root` that belong to the host's releases of pinned distributions."""
+    if root not in replaced_files_by_root:
+        distributions, paths = list_distributions(root), set()
+        for name in distributions.keys() & list_distributions(pinned_roots[0]).keys():
+            record_path = os.path.join(root, distributions[name], "RECORD")
+            if os.path.exists(record_path):
+                with open(record_path, encoding="utf-8") as record:
+                    paths |= {line.partition(",")[0] for line in record}
+        replaced_files_by_root[root] = paths
+    return replaced_files_by_root[root]
+
+
+def is_host_path(path: str) -> bool:
+    return any(f"{path}/".startswith(f"{root}/") for root in host_roots)
+
+
+def create_host_finder(path: str) -> HostFinder:
+    if not (is_host_path(path) and os.path.isdir(path)):
+        raise ImportError("not a directory of the host's packages", path=path)
+    return HostFinder(path, *LOADERS)
+
+
+def add_pinned_roots(roots: "list[str]") -> None:
+    """Also unloads the packages that a `.pth` file has taken from the host, or from one portion."""
+    for root in filter(os.path.isdir, roots):
+        pinned_roots.append(root)
+        pinned_names.update(name.partition(".")[0] for name in os.listdir(root))
+    pinned_names.discard(__name__)
+    modules = {name: name.partition(".")[0] for name in sys.modules}
+    stale_names = {
+        package
+        for name, package in modules.items()
+        if package in pinned_names and is_stale(sys.modules[name])
+    }
+    for name, package in modules.items():
+        if package in stale_names:
+            del sys.modules[name]
+
+
+def is_stale(module: object) -> bool:
+    path = getattr(module, "__file__", None)
+    return is_host_path(path) if path else hasattr(module, "__path__")
+
+
+def configure_imports() -> None:
+    entries = [os.path.abspath(path) for path in os.environ["PYTHONPATH"].split(os.pathsep)]
+    index = entries.index(os.path.abspath(os.path.dirname(__file__)))
+    own_roots, installation = entries[: index + 2], entries[index + 1]
+    # An `easy-install.pth` puts its entries first.
+    sys.path.sort(key=lambda path: path not in own_roots)
+    standard_library = os.path.dirname(os.__file__)
+    host_roots.update(set(sys.path) - {*own_roots, standard_library})
+    host_roots.difference_update(path for path in sys.path if path.endswith("/lib-dynload"))
+    sys.meta_path.insert(0, PinnedFinder())
+    sys.path_hooks.insert(0, create_host_finder)
+    sys.path_importer_cache.clear()
+    add_pinned_roots([installation])
+    known_paths = set(sys.path)
+    site.addsitedir(installation)
+    add_pinned_roots([path for path in sys.path if path not in known_paths])
+
+    # This module hides the `sitecustomize` of the requirements or of the host.
+    spec = machinery.PathFinder.find_spec(
+        __name__, [path for path in sys.path if path not in entries[: index + 1]]
+    )
+    if spec and spec.loader:
+        from importlib.util import module_from_spec
+
+        module = sys.modules[__name__] = module_from_spec(spec)
+        spec.loader.exec_module(module)
+
+
+configure_imports()
