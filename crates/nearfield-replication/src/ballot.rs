@@ -26,6 +26,12 @@ impl Ballot {
         owner: Incarnation::new(NodeId(0), 0),
     };
 
+    /// Returns the highest ballot below this one, which a coordinator has created.
+    pub(crate) fn get_predecessor(mut self) -> Self {
+        self.owner.generation = self.owner.generation.saturating_sub(1);
+        self
+    }
+
     /// Returns the lowest ballot above this one.
     pub(crate) fn get_successor(mut self) -> Self {
         self.owner.generation = self.owner.generation.saturating_add(1);

@@ -15,12 +15,13 @@ use crate::{OutcomeKind, TimeBounds};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Retention {
-    results: Option<Duration>,
-    failures: Option<Duration>,
+    pub results: Option<Duration>,
+    pub errors: Option<Duration>,
+    pub attempts: Option<Duration>,
 }
 
 /// By encoded function name, and then by version.
-pub(crate) type Retentions = BTreeMap<Vec<u8>, BTreeMap<Vec<u8>, Retention>>;
+pub(crate) type Retentions<R = Retention> = BTreeMap<Vec<u8>, BTreeMap<Vec<u8>, R>>;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Lifetimes {
@@ -59,7 +60,8 @@ impl Lifetimes {
                     version.version.clone().into_bytes(),
                     Retention {
                         results: version.retention,
-                        failures: version.error_retention,
+                        errors: version.error_retention,
+                        attempts: version.error_retention,
                     },
                 )
             });
@@ -137,7 +139,8 @@ impl Lifetimes {
         };
         let retention = match kind {
             OutcomeKind::Result => retention.results,
-            _ => retention.failures,
+            OutcomeKind::Error => retention.errors,
+            _ => retention.attempts,
         };
         Some(compute_expiry(saved_at, retention?))
     }

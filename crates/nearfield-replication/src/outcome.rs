@@ -41,12 +41,14 @@ impl Outcome {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum OutcomeKind {
     Result,
-    Error,
+    /// An error that a release up to 0.6.0 saved. It lives as long as a tombstone.
+    LegacyError,
     /// Written by a reset or after a worker's crash. It replaces older errors and attempts, and
     /// readers treat it as absent.
     Tombstone,
     /// The register of a submitted job, which has a key of its own.
     Job,
+    Error,
 }
 
 /// The prefix of an encoded [`OutcomeRecord`], which decodes without allocating.
@@ -61,8 +63,8 @@ pub(crate) struct OutcomeHeader {
     pub stamp: Stamp,
     /// Set on a result that a coordinator has reported as saved. No other can replace it.
     pub is_committed: bool,
-    /// Set on a result that has replaced an error or a tombstone. A tombstone under this ballot
-    /// supersedes that outcome, and no copy of the result.
+    /// Set on a result or an error that has replaced a failure or a tombstone. A tombstone under this
+    /// ballot supersedes that one, and no copy of this outcome.
     pub tombstone_ballot: Option<Ballot>,
 }
 
@@ -183,6 +185,8 @@ enum StoredFields {
         Option<Ballot>,
         ProvisionalDate,
     ),
+    /// With `tombstone_ballot`.
+    ErrorAfterFailure(u8, Stamp, Ballot),
 }
 
 impl From<OutcomeHeader> for StoredHeader {
@@ -196,6 +200,8 @@ impl From<OutcomeHeader> for StoredHeader {
                 header.tombstone_ballot,
                 provisional_date,
             )
+        } else if let (OutcomeKind::Error, Some(ballot)) = (header.kind, header.tombstone_ballot) {
+            StoredFields::ErrorAfterFailure(header.attempt, header.stamp, ballot)
         } else if let Some(ballot) = header.tombstone_ballot {
             StoredFields::ResultAfterFailure(
                 header.attempt,
@@ -220,6 +226,7 @@ impl From<StoredHeader> for OutcomeHeader {
                 (is_committed, Some(ballot))
             }
             StoredFields::Provisional(.., is_committed, ballot, _) => (is_committed, ballot),
+            StoredFields::ErrorAfterFailure(.., ballot) => (false, Some(ballot)),
             _ => (false, None),
         };
         let create_stamp = |expires_at| Stamp {
@@ -231,12 +238,15 @@ impl From<StoredHeader> for OutcomeHeader {
                 (OutcomeKind::Result, attempt, create_stamp(expiry))
             }
             StoredFields::Error(attempt, expiry) => {
-                (OutcomeKind::Error, attempt, create_stamp(expiry))
+                (OutcomeKind::LegacyError, attempt, create_stamp(expiry))
             }
             StoredFields::Tombstone(attempt, expiry) => {
                 (OutcomeKind::Tombstone, attempt, create_stamp(expiry))
             }
             StoredFields::Stamped(kind, attempt, stamp) => (kind, attempt, stamp),
+            StoredFields::ErrorAfterFailure(attempt, stamp, _) => {
+                (OutcomeKind::Error, attempt, stamp)
+            }
             StoredFields::Provisional(kind, attempt, mut stamp, .., provisional_date) => {
                 stamp.provisional_date = Some(provisional_date);
                 (kind, attempt, stamp)
@@ -269,12 +279,23 @@ impl OutcomeHeader {
         }
     }
 
-    /// Returns the `tombstone_ballot` of a result that replaces this outcome.
-    pub fn get_superseding_ballot(self) -> Option<Ballot> {
-        match self.kind {
-            OutcomeKind::Result => self.tombstone_ballot,
+    /// Returns the lowest `tombstone_ballot` of an outcome of `kind` that replaces this one.
+    pub fn get_superseding_ballot(self, kind: OutcomeKind) -> Option<Ballot> {
+        match (self.kind, kind) {
+            // The earlier of two errors expires first, and may be another copy of the same one.
+            (OutcomeKind::Result, _) | (OutcomeKind::Error, OutcomeKind::Error) => {
+                self.tombstone_ballot
+            }
             _ if self.is_failure() => Some(self.ballot.get_successor()),
             _ => Some(self.ballot),
+        }
+    }
+
+    /// Returns the number of crashed attempts that still count when this outcome has expired.
+    pub fn count_remaining_attempts(self) -> u8 {
+        match self.kind == OutcomeKind::Error && Rule::ExpiredErrorKeepsAttempts.is_enforced() {
+            true => self.attempt.saturating_sub(1),
+            false => 0,
         }
     }
 
@@ -322,12 +343,14 @@ impl OutcomeRecord {
         let class = Some(match self.header.kind {
             OutcomeKind::Result => OutcomeClass::Results,
             _ if self.is_permanent() => return false,
-            _ => OutcomeClass::Failures,
+            OutcomeKind::Error => OutcomeClass::Errors,
+            _ => OutcomeClass::Attempts,
         });
         deletions
             .iter()
             .rev()
             .take_while(|deletion| deletion.number > stamp.map_version)
+            .filter(|deletion| deletion.get_end_version() > stamp.map_version)
             .any(|deletion| {
                 (deletion.selector).matches_with_digest(identity, class, saved_at, &params_sha256)
             })

@@ -89,6 +89,10 @@ pub enum Rule {
     DeletedStoreKeepsAttempts,
     /// A replica keeps its count of attempts when it is sent an outcome whose lifetime has ended.
     EndedStoreKeepsAttempts,
+    /// An error that expires leaves a tombstone with the attempts that crashed before it.
+    ExpiredErrorKeepsAttempts,
+    /// An error that expires leaves a tombstone that supersedes the failures before it.
+    ExpiredErrorSupersedesFailures,
     /// The grant of a holder that has left after a drain is no attempt.
     LeaveReleasesGrants,
     /// The completion or the cancel of a job ends only the generation that it has read.

@@ -13,17 +13,18 @@ use crate::{FunctionName, IdentityRef, Sha256Digest, Shard};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OutcomeClass {
     Results,
-    /// Errors and crashed attempts.
-    Failures,
+    Errors,
+    /// Crashed attempts, and the errors that live as long.
+    Attempts,
 }
 
 impl OutcomeClass {
-    /// Returns the encoding of this class in [`Selector::version`]. Releases up to 0.5.0 read it as a
-    /// callee that no version binds, and so select nothing.
+    /// Returns the encoding of this class in [`Selector::version`].
     fn get_version_suffix(self) -> &'static str {
         match self {
             Self::Results => ",results",
-            Self::Failures => ",failures",
+            Self::Errors => ",errors",
+            Self::Attempts => ",failures",
         }
     }
 }

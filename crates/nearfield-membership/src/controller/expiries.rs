@@ -6,7 +6,6 @@
 //!
 //! It also adds the [`TimeMark`]s that correct provisional dates.
 
-use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -149,17 +148,16 @@ impl Expiries {
         }
     }
 
-    /// Selects what both retentions of `version` have ended, which nodes of any release apply, and
-    /// then what only the shorter one has.
+    /// Selects what each retention of `version` has ended.
     fn select_expired_outcomes(&self, name: &str, version: &FunctionVersion) -> Vec<Selector> {
         let latest_expiry = self.latest_expiries.values().copied().max();
+        let classes = [
+            OutcomeClass::Results,
+            OutcomeClass::Errors,
+            OutcomeClass::Attempts,
+        ];
         let [results, errors] = version.get_retentions();
-        let shorter = match results.cmp(&errors) {
-            Ordering::Less => Some((Some(OutcomeClass::Results), results)),
-            Ordering::Greater => Some((Some(OutcomeClass::Failures), errors)),
-            Ordering::Equal => None,
-        };
-        let retentions = std::iter::once((None, results.max(errors))).chain(shorter);
+        let retentions = classes.map(Some).into_iter().zip([results, errors, errors]);
         Vec::from_iter(retentions.filter_map(|(class, retention)| {
             let cutoff = Duration::from_secs(latest_expiry?).checked_sub(retention)?;
             Some(Selector {

@@ -234,7 +234,7 @@ impl<S: Storage> Engine<S> {
                 attempt: outcome.header.attempt,
                 size_bytes: outcome.get_content_length() as u64,
                 message: match (outcome.header.kind, &outcome.body) {
-                    (OutcomeKind::Error, Body::Inline(content)) => {
+                    (OutcomeKind::Error | OutcomeKind::LegacyError, Body::Inline(content)) => {
                         Some(String::from_utf8_lossy(content).into_owned())
                     }
                     _ => None,

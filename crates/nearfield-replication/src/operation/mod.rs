@@ -218,7 +218,11 @@ impl Operation {
             map_version: stamp.map_version.max(self.deletion_number),
             ..stamp
         };
-        let header = OutcomeHeader::new(ballot, kind, attempt, stamp);
+        let mut header = OutcomeHeader::new(ballot, kind, attempt, stamp);
+        // Storing the error discards the grants and the tombstone that count the crashed attempts.
+        if header.count_remaining_attempts() > 0 {
+            header.tombstone_ballot = Some(ballot.get_predecessor());
+        }
         let record = Arc::new(OutcomeRecord::new(header, self.identity.clone(), content));
         self.kind = OperationKind::Save(Arc::clone(&record));
         if self.is_current(context, ballot) {

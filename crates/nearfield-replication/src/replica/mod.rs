@@ -50,11 +50,19 @@ impl Entry {
             || !Rule::KeepHighestOutcome.is_enforced()
         {
             let mut outcome = Arc::clone(outcome);
+            let header = outcome.header;
             let ballot = (self.outcome.as_ref())
-                .and_then(|previous| previous.header.get_superseding_ballot());
-            if outcome.header.kind == OutcomeKind::Result
-                && ballot > outcome.header.tombstone_ballot
-            {
+                .and_then(|previous| previous.header.get_superseding_ballot(header.kind));
+            let is_needed = match header.kind {
+                OutcomeKind::Result => true,
+                // The ballot that its executor has set is the highest possible.
+                OutcomeKind::Error => {
+                    header.tombstone_ballot.is_none()
+                        && Rule::ExpiredErrorSupersedesFailures.is_enforced()
+                }
+                _ => false,
+            };
+            if is_needed && ballot > header.tombstone_ballot {
                 Arc::make_mut(&mut outcome).header.tombstone_ballot = ballot;
             }
             self.outcome = Some(outcome);

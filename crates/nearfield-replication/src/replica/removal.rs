@@ -115,8 +115,8 @@ impl<S: Storage> Replica<S> {
         }
     }
 
-    /// Returns the tombstone that supersedes a failure before the result `ended`, if that failure may
-    /// still be live on a disk that has missed the result. It lives as long as an error of its age.
+    /// Returns the tombstone that supersedes a failure before the outcome `ended`, if that failure may
+    /// still be live on a disk that has missed the outcome. It lives as long as an attempt of its age.
     /// Of a job, everything but the error remains.
     fn create_tombstone(
         &self,
@@ -127,7 +127,8 @@ impl<S: Storage> Replica<S> {
             return Ok(Some(job));
         }
         let (ballot, stamp) = (ended.header.ballot, ended.header.stamp);
-        let header = OutcomeHeader::new(ballot, OutcomeKind::Tombstone, 0, stamp);
+        let attempt = ended.header.count_remaining_attempts();
+        let header = OutcomeHeader::new(ballot, OutcomeKind::Tombstone, attempt, stamp);
         let mut tombstone = OutcomeRecord::new(header, ended.identity.clone(), &Bytes::new());
         tombstone.header.stamp.expires_at =
             (self.lifetimes).get_stamp_expiry(ended.identity.as_ref(), header.kind, stamp);
@@ -138,7 +139,7 @@ impl<S: Storage> Replica<S> {
             None => (self.database.read_replaced_reset(key)?).map(|header| header.ballot),
             known => known,
         };
-        // A replica that has expired the result early must not supersede the other copies.
+        // A replica that has expired the outcome early must not supersede the other copies.
         Ok(
             (tombstone_ballot.filter(|lower| *lower < ballot)).map(|ballot| {
                 tombstone.header.ballot = ballot;

@@ -4,6 +4,7 @@
 //! The first one builds those indexes for a disk that is salvaged or from release 0.3.0.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use nearfield_membership::SHARD_COUNT;
 use nearfield_wire::{Key, Shard};
@@ -11,12 +12,14 @@ use serde::{Deserialize, Serialize};
 
 use super::Replica;
 use crate::database::{MetadataTag, StorageResult, get_first_key, get_next_key};
-use crate::lifetimes::Retentions;
+use crate::lifetimes::{Retention, Retentions};
 use crate::limits::{SCAN_BATCH_SIZE, SWEEP_READ_AHEAD_COUNT};
 use crate::{Storage, Table};
 
-const RULES_KEY: [u8; 2] = [MetadataTag::Sweep as u8, 0];
+/// Releases up to 0.6.0 stored two retentions of each version here.
+const RELEASED_RULES_KEY: [u8; 2] = [MetadataTag::Sweep as u8, 0];
 const PROGRESS_KEY: [u8; 2] = [MetadataTag::Sweep as u8, 1];
+const RULES_KEY: [u8; 2] = [MetadataTag::Sweep as u8, 2];
 const ALL_SHARDS: Range<Shard> = 0..SHARD_COUNT as Shard;
 
 /// The rules that the sweeps so far, with the one in progress, apply.
@@ -36,12 +39,16 @@ struct Progress {
 impl<S: Storage> Replica<S> {
     /// Starts or extends a sweep if `lifetimes` has rules that the disk has not seen.
     pub fn plan_sweep(&mut self) -> StorageResult {
+        let previous = match self.database.read(Table::Metadata, &RULES_KEY)? {
+            None => self.migrate_rules()?,
+            stored => stored,
+        };
         let deletions = &self.lifetimes.deletions;
         let rules = Rules {
             retentions: self.lifetimes.retentions.clone(),
             deletion_number: deletions.last().map_or(0, |deletion| deletion.number),
         };
-        let previous: Option<Rules> = self.database.read(Table::Metadata, &RULES_KEY)?;
+
         let ranges = match &previous {
             Some(previous) if *previous == rules => return Ok(()),
             Some(previous) if !has_changed(&previous.retentions, &rules.retentions) => deletions
@@ -66,6 +73,39 @@ impl<S: Storage> Replica<S> {
                 .write(Table::Metadata, &PROGRESS_KEY, &progress)?;
         }
         self.database.write(Table::Metadata, &RULES_KEY, &rules)
+    }
+
+    /// Converts the rules of a release up to 0.6.0. That disk has no outcome to which the retention of
+    /// errors applies, so it takes the current one, and needs no sweep for it.
+    fn migrate_rules(&mut self) -> StorageResult<Option<Rules>> {
+        let released: Option<(Retentions<[Option<Duration>; 2]>, u64)> =
+            self.database.read(Table::Metadata, &RELEASED_RULES_KEY)?;
+        let Some((released, deletion_number)) = released else {
+            return Ok(None);
+        };
+        let mut retentions = Retentions::new();
+        for (function, versions) in released {
+            let current = self.lifetimes.retentions.get(&function);
+            let versions = versions.into_iter().map(|(version, [results, attempts])| {
+                let errors = current.and_then(|current| current.get(&version)?.errors);
+                (
+                    version,
+                    Retention {
+                        results,
+                        errors,
+                        attempts,
+                    },
+                )
+            });
+            retentions.insert(function, versions.collect());
+        }
+        let rules = Rules {
+            retentions,
+            deletion_number,
+        };
+        self.database.write(Table::Metadata, &RULES_KEY, &rules)?;
+        self.database.delete(Table::Metadata, &RELEASED_RULES_KEY)?;
+        Ok(Some(rules))
     }
 
     /// Sweeps one batch of outcomes, and returns whether more remain.
@@ -243,6 +283,31 @@ mod tests {
             states.push(replica.database.storage.is_sweeping);
         }
         states
+    }
+
+    #[test]
+    fn upgrade_sweeps_nothing_for_the_default_retention_of_errors() {
+        let hour = Some(Duration::from_secs(3600));
+        for (attempts, expects_sweep) in [(None, false), (hour, true)] {
+            let (map, incarnation) = (create_initial_map(), Incarnation::new(NodeId(0), 1));
+            let mut database = Database::open(MemoryStorage::new(), &map, incarnation).unwrap();
+            // One function with one version that has no retentions, and deletion number 0.
+            let released = [1u8, 1, b'f', 1, 1, b'1', 0, 0, 0];
+            (database.write(Table::Metadata, &RELEASED_RULES_KEY, &released)).unwrap();
+            let mut replica = Replica::load(database).unwrap();
+            let errors = Some(Duration::from_secs(60));
+            let retention = Retention {
+                results: None,
+                errors,
+                attempts,
+            };
+            replica.lifetimes.retentions =
+                [(b"f".into(), [(b"1".into(), retention)].into())].into();
+            for _ in 0..2 {
+                replica.plan_sweep().unwrap();
+                assert_eq!(replica.read_progress().unwrap().is_some(), expects_sweep);
+            }
+        }
     }
 
     #[test]

@@ -248,7 +248,7 @@ fn inspect_identity(
     let outcome = report.outcome.map(|outcome| OutcomeSummary {
         kind: match outcome.kind {
             OutcomeKind::Result => "result",
-            OutcomeKind::Error => ErrorCode::FunctionError.as_str(),
+            OutcomeKind::Error | OutcomeKind::LegacyError => ErrorCode::FunctionError.as_str(),
             OutcomeKind::Tombstone if outcome.attempt > 0 => "worker-crash",
             OutcomeKind::Tombstone => "reset",
             OutcomeKind::Job => "job",
