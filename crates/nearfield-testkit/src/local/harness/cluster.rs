@@ -47,35 +47,39 @@ impl LocalCluster {
     /// machine. A test that needs two at once starts the second with
     /// [`start_beside`](Self::start_beside).
     pub fn start(binary: impl AsRef<Path>, arguments: &[&str]) -> Result<Self> {
+        let mut cluster = Self::prepare(binary)?;
+        cluster.resume(arguments)?;
+        Ok(cluster)
+    }
+
+    /// Returns a stopped cluster with an empty directory, which a test fills before
+    /// [`resume`](Self::resume).
+    pub fn prepare(binary: impl AsRef<Path>) -> Result<Self> {
         let binary = binary.as_ref();
         let needs_permit = std::env::var_os(NEXTEST_VARIABLE).is_none();
         let permit = needs_permit.then(|| Arc::new(acquire_permit(binary)));
-        Self::start_with_permit(binary, arguments, permit)
+        Self::prepare_with_permit(binary, permit)
     }
 
     /// Starts another, independent cluster without waiting for this one to end.
     pub fn start_beside(&self, arguments: &[&str]) -> Result<Self> {
-        Self::start_with_permit(&self.binary, arguments, self.permit.clone())
+        let mut cluster = Self::prepare_with_permit(&self.binary, self.permit.clone())?;
+        cluster.resume(arguments)?;
+        Ok(cluster)
     }
 
-    fn start_with_permit(
-        binary: &Path,
-        arguments: &[&str],
-        permit: Option<Arc<UnixDatagram>>,
-    ) -> Result<Self> {
+    fn prepare_with_permit(binary: &Path, permit: Option<Arc<UnixDatagram>>) -> Result<Self> {
         let mut directory = TempDir::with_prefix("nearfield-")?;
         if std::env::var_os(KEEP_VARIABLE).is_some() {
             directory.disable_cleanup(true);
             eprintln!("keeping {}", directory.path().display());
         }
-        let mut cluster = Self {
+        Ok(Self {
             binary: binary.into(),
             up: None,
             directory,
             permit,
-        };
-        cluster.resume(arguments)?;
-        Ok(cluster)
+        })
     }
 
     /// Sends SIGTERM to `up`, which kills every node at once. The data stays.
