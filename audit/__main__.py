@@ -20,7 +20,6 @@ from audit.probes import run_probes
 from audit.records import Phase, Recorder
 from audit.replay import run_replay
 from audit.report import report_history
-from audit.rolling_upgrade import ROLLING_UPGRADE_CHECKS, RollingUpgradeAudit
 from audit.scenarios import SCENARIOS, run_scenario
 from audit.scenarios.scenario import ScenarioOptions
 from audit.transport import Target, parse_tokens
@@ -49,12 +48,10 @@ def build_parser() -> ArgumentParser:
     faults = [*FAULTS, *OPERATIONS, "none"]
     local.add_argument("--faults", nargs="+", choices=faults, default=(), help="run only these")
     local.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=(), help="likewise")
-    upgrade = add_command("upgrade", "Audit an upgrade from release 0.3.0 on this machine", binary)
-    rolling = add_command("rolling-upgrade", "Audit an upgrade from 0.4.0, node by node", binary)
-    for command in (upgrade, rolling):
-        command.add_argument("--old-binary", required=True, help="the old release's executable")
-        command.add_argument("--old-python", type=Path, required=True, help="its python/ directory")
-    for command in (local, upgrade, rolling):
+    upgrade = add_command("upgrade", "Audit an upgrade from an earlier release", binary)
+    upgrade.add_argument("--old-binary", required=True, help="the old release's executable")
+    upgrade.add_argument("--old-python", type=Path, required=True, help="its python/ directory")
+    for command in (local, upgrade):
         command.add_argument("output_directory", type=Path, help="new directory for all files")
     add_command("functions", "Print the functions file of the audit's worker", history)
     load = add_command("load", "Send load and record it", history, target, processes)
@@ -110,13 +107,6 @@ def run_command(arguments: Namespace) -> bool:
         upgrade.record_history(arguments.binary)
         history = load_history(upgrade.cluster.history_directory, is_shared_host=True)
         return report_history(history, UPGRADE_CHECKS)
-    if arguments.command == "rolling-upgrade":
-        rolling = RollingUpgradeAudit(
-            arguments.old_binary, arguments.old_python, arguments.output_directory
-        )
-        rolling.record_history(arguments.binary)
-        history = load_history(rolling.cluster.history_directory, is_shared_host=True)
-        return report_history(history, ROLLING_UPGRADE_CHECKS)
     directory = arguments.history
     match arguments.command:
         case "functions":

@@ -124,6 +124,10 @@ class LocalCluster:
         self.inject_fault({"pause": "resume", "isolate": "heal", "kill": "restart"}[action], *nodes)
 
     def restart_gracefully(self, name: str) -> None:
+        self.stop_gracefully(name)
+        self.inject_fault("restart", name)
+
+    def stop_gracefully(self, name: str) -> None:
         [pid] = [node["pid"] for node in self.list_nodes(*ROLES) if node["name"] == name]
         supervisor = Process(pid)
         os.kill(pid, signal.SIGTERM)
@@ -132,7 +136,6 @@ class LocalCluster:
             if time.monotonic() > deadline:
                 raise TimeoutError(f"{name} did not exit within {RECOVERY_TIMEOUT} s of SIGTERM")
             time.sleep(0.05)
-        self.inject_fault("restart", name)
 
     def back_up_store(self, node: str) -> None:
         shutil.copytree(self._get_store_directory(node), self.data_directory / "store-backup")
