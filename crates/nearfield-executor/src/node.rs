@@ -55,6 +55,7 @@ impl<S: Storage> ComputeNode<S> {
             is_salvaged: disk_label.is_none() && is_salvaged(&storage)?,
             left_generation: read_left_generation(&storage).map_err(convert_open_error)?,
             disk_label,
+            stored_age: None,
             stored_map: read_stored_map(&storage).map_err(convert_open_error)?,
         };
         Ok(Self {

@@ -18,7 +18,7 @@ mod rules;
 mod settings;
 
 pub use activation::{ActivationStatus, ActivationTracker, VersionReport};
-pub use agent::{Agent, AgentAction, AgentConfig, ExitReason};
+pub use agent::{AgeBounds, Agent, AgentAction, AgentConfig, ExitReason};
 #[cfg(feature = "simulation")]
 pub use controller::Planner;
 pub use controller::{

@@ -9,8 +9,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::map::{
-    ClusterId, ClusterMap, ControllerSet, FunctionVersion, HostLockId, Incarnation, Launch,
-    MapDelta, MapPosition, NodeDescriptor, Step,
+    AgeCounter, ClusterId, ClusterMap, ControllerSet, FunctionVersion, HostLockId, Incarnation,
+    Launch, MapDelta, MapPosition, NodeDescriptor, Step,
 };
 
 /// Says which incarnations wrote to a disk. It is stored with the replica's data, so that it is
@@ -37,12 +37,28 @@ pub struct Registration {
     /// The disk's last incarnation, if it has exited after a drain. No controller may have heard of
     /// that.
     pub left_generation: Option<u32>,
+    /// What the disk has stored.
+    pub age_report: Option<AgeReport>,
 }
 
 impl Registration {
     pub(crate) fn has_empty_disk(&self) -> bool {
         self.disk_label.is_none() && !self.is_salvaged
     }
+}
+
+/// What a node contributes to the value from which a new leader resumes the age counter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum AgeReport {
+    /// A value that the counter has reached.
+    Counter(AgeCounter),
+    /// The last time at which a release up to 0.6.0 used the disk.
+    WallClock {
+        cluster_id: ClusterId,
+        unix_seconds: u64,
+        /// A second host's clock agreed.
+        is_confirmed: bool,
+    },
 }
 
 /// A node's contribution to `bootstrap --recover`.
@@ -103,6 +119,7 @@ pub struct Heartbeat {
     pub steps: Vec<Step>,
     /// The sender's disk is too full or too slow to receive shards.
     pub is_copy_stalled: bool,
+    pub age_report: Option<AgeReport>,
     /// The Unix second up to which the sender has applied expiries, or 0.
     pub latest_expiry: u64,
     pub time_report: TimeReport,
@@ -159,7 +176,11 @@ pub enum ControlMessage {
     Renewal {
         request: LeaseRequest,
         map_version: u64,
+        /// The leader's reading of the age counter, which it may not have committed yet.
+        age_reading: Option<Duration>,
     },
+    /// A committed value. It follows the deltas that precede it in the log.
+    Age(AgeCounter),
     Evicted(Incarnation),
     Refused {
         launch: Launch,

@@ -43,6 +43,14 @@ pub enum Rule {
     ConfirmBeyondStaleDisk,
     /// A shard that lacks two disks does not count a node with an empty or older one as returned.
     AwaitReplacedDisks,
+    /// A node assumes that the age counter advances while it hears nothing.
+    ExtrapolateAge,
+    /// A new leader resumes the age counter from the highest value that a node reports.
+    ResumeAgeFromNodes,
+    /// It ignores the values of epochs other than its map's.
+    IgnoreOtherAgeEpochs,
+    /// The map version that lengthens a retention begins an epoch of the age counter.
+    LengtheningEndsAgeEpoch,
     /// A restored deletion ends at the first map version that did not precede its original.
     EndDeletionsAtFork,
 }

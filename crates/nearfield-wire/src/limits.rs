@@ -65,3 +65,6 @@ pub fn is_stale(lifetime: Duration, input_delay: Duration) -> bool {
 const _: () = assert!(1500 + 4 * PROGRESS_INTERVAL.as_millis() < PROGRESS_TIMEOUT.as_millis());
 const _: () = assert!(MAX_PARAMS_BYTES <= MAX_BLOB_BYTES);
 const _: () = assert!(SHARD_COUNT.is_power_of_two() && SHARD_COUNT <= 1 << 16);
+
+/// The most by which one host's monotonic clock may run faster than another's.
+pub const MAX_CLOCK_RATIO: f64 = 1.1;

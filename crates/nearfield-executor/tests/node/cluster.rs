@@ -420,6 +420,7 @@ impl Cluster {
                     self.hosts[source].push_control_message(&ControlMessage::Renewal {
                         request: heartbeat.request,
                         map_version: heartbeat.map_position.version,
+                        age_reading: None,
                     });
                 }
             }

@@ -44,7 +44,7 @@ impl Agent {
         }
         self.needs_snapshot = false;
         self.connect_to_witnesses();
-        self.handle_map_change();
+        self.handle_map_change(now);
     }
 
     pub(super) fn handle_delta(&mut self, now: Time, delta: &MapDelta) {
@@ -60,7 +60,7 @@ impl Agent {
         if delta.nodes.iter().any(|node| node.id == incarnation.node) {
             self.connect_to_witnesses();
         }
-        self.handle_map_change();
+        self.handle_map_change(now);
     }
 
     pub(super) fn request_snapshot(&mut self, now: Time) {
@@ -108,10 +108,13 @@ impl Agent {
         }
     }
 
-    fn handle_map_change(&mut self) {
+    fn handle_map_change(&mut self, now: Time) {
         let Some((incarnation, map)) = &self.membership else {
             return;
         };
+        if let Some(counter) = map.get_age() {
+            self.age.record_commit(now, counter);
+        }
         let liveness = match map.get_record(*incarnation) {
             Some(record) if record.liveness != Liveness::Evicting => record.liveness,
             _ => return self.handle_eviction(),

@@ -49,6 +49,7 @@ impl Agent {
             refusals: self.witness.list_refusals(now, holder, &map),
             steps: self.steps.iter().copied().collect(),
             is_copy_stalled: self.is_copy_stalled,
+            age_report: self.age.create_report(now),
             latest_expiry: self.latest_expiry,
             time_report: self.time_report.clone(),
         })));
@@ -77,6 +78,7 @@ impl Agent {
                 .map(|map| map.get_position()),
             is_salvaged: self.config.is_salvaged,
             left_generation: self.config.left_generation,
+            age_report: self.config.stored_age,
         })));
     }
 
@@ -92,7 +94,13 @@ impl Agent {
         }
     }
 
-    pub(super) fn handle_renewal(&mut self, now: Time, request: LeaseRequest, map_version: u64) {
+    pub(super) fn handle_renewal(
+        &mut self,
+        now: Time,
+        request: LeaseRequest,
+        map_version: u64,
+        age_reading: Option<Duration>,
+    ) {
         let Some((_, map)) = self
             .membership
             .as_ref()
@@ -106,6 +114,9 @@ impl Agent {
         self.cancel_retry();
         if is_map_behind {
             self.request_snapshot(now);
+        } else if let Some(reading) = age_reading {
+            // An outcome's map version then shows that its date is of this epoch or an earlier one.
+            (self.age).record_reading(Time::from_nanos(request.sent_at_nanos), reading);
         }
     }
 

@@ -1,6 +1,7 @@
 //! A compute node's side of membership: it registers an incarnation, follows the map, renews the
 //! lease, acts as a witness and reports reconfiguration steps.
 
+mod age;
 mod follower;
 mod heartbeat;
 
@@ -10,6 +11,8 @@ use std::sync::Arc;
 
 use nearfield_wire::Time;
 
+pub use self::age::AgeBounds;
+use self::age::AgeTracker;
 use crate::lease::{Holder, Witness};
 use crate::map::*;
 use crate::message::*;
@@ -29,6 +32,8 @@ pub struct AgentConfig {
     pub is_salvaged: bool,
     /// The disk's last incarnation, if it has stored that it exits after a drain.
     pub left_generation: Option<u32>,
+    /// What the disk has stored of the age counter.
+    pub stored_age: Option<AgeReport>,
     /// The last map that the node stored. The driver stores each one before it acts on it.
     pub stored_map: Option<Arc<ClusterMap>>,
 }
@@ -76,6 +81,7 @@ pub struct Agent {
     published_controllers: ControllerSet,
     connected_controllers: BTreeSet<String>,
     lease: Holder,
+    age: AgeTracker,
     witness: Witness,
     intent: Intent,
     has_work: bool,
@@ -112,6 +118,7 @@ impl Agent {
             published_controllers: ControllerSet::default(),
             connected_controllers: BTreeSet::new(),
             lease: Holder::default(),
+            age: AgeTracker::new(now),
             witness: Witness::default(),
             intent: Intent::Serve,
             has_work: false,
@@ -162,6 +169,11 @@ impl Agent {
 
     pub fn get_map(&self) -> Option<&Arc<ClusterMap>> {
         self.membership.as_ref().map(|(_, map)| map)
+    }
+
+    /// Returns `None` before the registration. The committed value is of the epoch of the node's map.
+    pub fn get_age_bounds(&self) -> Option<AgeBounds> {
+        self.age.get_bounds()
     }
 
     /// Returns why the leading controller does not answer, if it has said so.
@@ -320,7 +332,15 @@ impl Agent {
             ControlMessage::Renewal {
                 request,
                 map_version,
-            } => self.handle_renewal(now, request, map_version),
+                age_reading,
+            } => self.handle_renewal(now, request, map_version, age_reading),
+            ControlMessage::Age(counter) => {
+                let age = self.get_map().and_then(|map| map.get_age());
+                if age.is_some_and(|age| age.epoch == counter.epoch) {
+                    self.age.record_commit(now, counter);
+                }
+                return;
+            }
             ControlMessage::Evicted(incarnation) if Some(incarnation) == self.get_incarnation() => {
                 self.handle_eviction();
             }

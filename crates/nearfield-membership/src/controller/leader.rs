@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use nearfield_wire::Time;
 
+use super::age_clock::{AgeClock, AgeReports};
 use super::expiries::{Expiries, deletes_by_age, lengthens_retention};
 use super::observations::Observations;
 use super::proposals::Proposals;
@@ -36,6 +37,13 @@ const LOG_TIMEOUT: Duration = Duration::from_secs(2);
 /// The shortest election timeout of the log. No other leader is elected this soon after a confirmation.
 const MIN_ELECTION_DELAY: Duration = Duration::from_millis(600);
 
+/// What the process has heard from its peers, also before this term.
+pub(super) struct PeerReports<'a> {
+    pub verification: &'a Verification,
+    pub protocol_versions: &'a ProtocolVersions,
+    pub ages: &'a AgeReports,
+}
+
 #[derive(Clone, Debug)]
 pub(super) struct Leader {
     branch: BranchId,
@@ -48,6 +56,7 @@ pub(super) struct Leader {
     operations: Vec<Operation>,
     proposals: Proposals,
     expiries: Expiries,
+    age_clock: AgeClock,
     unpublished_controllers: Option<BTreeMap<String, String>>,
     /// The start of the latest successful quorum confirmation.
     confirmed_at: Option<Time>,
@@ -72,6 +81,7 @@ impl Leader {
             operations: Vec::new(),
             proposals: Proposals::default(),
             expiries: Expiries::default(),
+            age_clock: AgeClock::new(branch),
             unpublished_controllers: None,
             confirmed_at: None,
             confirming_since: None,
@@ -196,16 +206,23 @@ impl Leader {
                 self.registrations
                     .send_refusals(Time::from_nanos(id), map, out);
             }
-            self.end_confirmation(is_map_verified, map, out);
+            self.end_confirmation(now, is_map_verified, map, out);
         }
     }
 
-    fn end_confirmation(&mut self, is_confirmed: bool, map: &ClusterMap, out: &mut Actions) {
+    fn end_confirmation(
+        &mut self,
+        now: Time,
+        is_confirmed: bool,
+        map: &ClusterMap,
+        out: &mut Actions,
+    ) {
         self.confirming_since = None;
         for request in self.grantor.end_confirmation(is_confirmed, map) {
             let renewal = ControlMessage::Renewal {
                 request,
                 map_version: map.get_version(),
+                age_reading: self.age_clock.read_clock(now, map),
             };
             out.send(&map[request.holder.node].name, renewal);
         }
@@ -234,10 +251,18 @@ impl Leader {
         self.subscribers
             .extend(self.registrations.handle_commit(map, out));
         self.proposed_at = None;
+        self.age_clock.handle_commit();
         let interval = TICK_INTERVAL.min(VERSION_INTERVAL_PER_NODE * map.get_nodes().len() as u32);
         self.next_version_at =
             (self.next_version_at).max(now - interval * VERSION_BURST_COUNT) + interval;
         self.schedule_plan(now);
+    }
+
+    pub fn handle_age_commit(&mut self, counter: AgeCounter, out: &mut Actions) {
+        self.age_clock.handle_commit();
+        for name in &self.subscribers {
+            out.send(name, ControlMessage::Age(counter));
+        }
     }
 
     pub fn handle_timeout(
@@ -245,28 +270,40 @@ impl Leader {
         now: Time,
         map: &ClusterMap,
         settings: &ControlSettings,
-        verification: &Verification,
-        protocol_versions: &ProtocolVersions,
+        reports: PeerReports,
         out: &mut Actions,
     ) {
+        let verification = reports.verification;
         if now >= self.get_confirmation_deadline() {
-            self.end_confirmation(false, map, out);
+            self.end_confirmation(now, false, map, out);
             self.grantor.begin_confirmation();
             self.confirming_since = Some(now);
             self.next_confirmation_at = now + TICK_INTERVAL;
             out.0
                 .push_back(ControllerAction::ConfirmQuorum(now.as_nanos()));
         }
+        let may_advance_age = || {
+            self.confirmed_at
+                .is_some_and(|time| now < time + LOG_TIMEOUT)
+                && verification.find_problem(Some(map)).is_none()
+        };
+        let command = self.age_clock.handle_timeout(now, map, may_advance_age);
+        out.0.extend(command.map(ControllerAction::Propose));
         if now >= self.get_plan_deadline() {
             self.next_plan_at = now + TICK_INTERVAL;
             let mut draft = Draft::new(map);
             match verification.find_problem(Some(map)) {
                 None => {
                     self.plan_changes(now, settings, verification, &mut draft);
-                    protocol_versions.plan_version(&mut draft);
+                    reports.protocol_versions.plan_version(&mut draft);
+                    self.age_clock.plan_age(now, reports.ages, &mut draft);
                 }
                 // The nodes may not know this controller's address yet, or be lost for good.
-                Some(MapProblem::Unconfirmed { .. }) => self.apply_operations(&mut draft),
+                Some(MapProblem::Unconfirmed { .. }) => {
+                    (self.operations)
+                        .retain(|operation| matches!(operation, Operation::Remove { .. }));
+                    self.apply_operations(&mut draft)
+                }
                 Some(_) => self.operations.clear(),
             }
             let delta = draft.into_delta(self.branch);
@@ -280,6 +317,7 @@ impl Leader {
     pub fn poll_timeout(&self) -> Time {
         self.get_confirmation_deadline()
             .min(self.get_plan_deadline())
+            .min(self.age_clock.poll_timeout())
     }
 
     fn get_confirmation_deadline(&self) -> Time {

@@ -4,6 +4,7 @@
 //! heartbeats rebuild, computes the next map from it, and proposes the difference. One proposal is
 //! in flight at a time, so changes batch by themselves under load.
 
+mod age_clock;
 mod balancer;
 mod command;
 mod drain;
@@ -33,10 +34,11 @@ use std::time::Duration;
 
 use nearfield_wire::Time;
 
+use self::age_clock::AgeReports;
 pub use self::command::Command;
 pub use self::endpoint::{ControllerEndpoint, ReplicatedLog};
 pub use self::functions::FunctionChange;
-use self::leader::Leader;
+use self::leader::{Leader, PeerReports};
 use self::map_recovery::MapRecovery;
 pub use self::map_recovery::RecoveryError;
 pub use self::operation::{Operation, OperationError};
@@ -86,6 +88,7 @@ pub struct Controller {
     branch: BranchId,
     verification: Verification,
     recovery: MapRecovery,
+    age_reports: AgeReports,
     protocol_versions: ProtocolVersions,
     /// The names of the connected compute nodes.
     peers: BTreeSet<String>,
@@ -104,6 +107,7 @@ impl Controller {
             branch: BranchId(seed),
             verification: Verification::default(),
             recovery: MapRecovery::default(),
+            age_reports: AgeReports::default(),
             protocol_versions: ProtocolVersions::default(),
             peers: BTreeSet::new(),
             unix_time: None,
@@ -153,6 +157,11 @@ impl Controller {
         ) {
             (Command::Update(delta), Some(leader), Some((previous_map, map))) => {
                 leader.handle_commit(now, delta, previous_map, map, &mut self.actions);
+            }
+            (&Command::AdvanceAge { counter, .. }, leader, _) => {
+                if let Some(leader) = leader {
+                    leader.handle_age_commit(counter, &mut self.actions);
+                }
             }
             (Command::Recover { map, .. }, ..) => {
                 // The merge of a trivial fork continues the lineage, and names no node as offline.
@@ -239,8 +248,15 @@ impl Controller {
             ControlMessage::ClockQuery { sent_at_nanos } => {
                 return self.send_clock_reading(now, from, sent_at_nanos);
             }
-            ControlMessage::Register(ref registration) => Some(registration.map_position),
-            ControlMessage::Heartbeat(ref heartbeat) => Some(Some(heartbeat.map_position)),
+            ControlMessage::Register(ref registration) => {
+                self.age_reports
+                    .record_report(from, registration.age_report);
+                Some(registration.map_position)
+            }
+            ControlMessage::Heartbeat(ref heartbeat) => {
+                self.age_reports.record_report(from, heartbeat.age_report);
+                Some(Some(heartbeat.map_position))
+            }
             _ => None,
         };
         if let Some(position) = position {
@@ -388,8 +404,11 @@ impl Controller {
                 now,
                 map,
                 &self.settings,
-                &self.verification,
-                &self.protocol_versions,
+                PeerReports {
+                    verification: &self.verification,
+                    protocol_versions: &self.protocol_versions,
+                    ages: &self.age_reports,
+                },
                 &mut self.actions,
             );
         }

@@ -129,6 +129,7 @@ impl Planner {
             refusals: Vec::new(),
             steps: Vec::new(),
             is_copy_stalled,
+            age_report: None,
             latest_expiry: 0,
             time_report: Default::default(),
         }

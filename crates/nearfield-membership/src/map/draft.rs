@@ -104,6 +104,10 @@ impl<'a> Draft<'a> {
         self.map.protocol_version = self.map.protocol_version.max(version);
     }
 
+    pub fn set_age(&mut self, counter: AgeCounter) {
+        self.map.set_age(counter);
+    }
+
     pub fn set_active_version(&mut self, function: &str, version: &str) {
         self.map
             .active_versions
@@ -141,7 +145,7 @@ impl<'a> Draft<'a> {
         self.map.list_members() != self.base.list_members()
     }
 
-    /// Returns the edits, or `None` if they changed nothing.
+    /// Returns the edits, or `None` if they changed nothing but the seconds of the age counter.
     pub fn into_delta(mut self, branch: BranchId) -> Option<MapDelta> {
         if self.has_changed_members() {
             self.map.former_members.push(FormerMembers {
@@ -170,6 +174,7 @@ impl<'a> Draft<'a> {
             branch,
             protocol_version: Some(self.map.protocol_version)
                 .filter(|version| *version != self.base.protocol_version),
+            age: self.map.age,
             controllers: Some(self.map.controllers).filter(|set| *set != self.base.controllers),
             nodes: select_changed(&self.base.nodes, self.map.nodes),
             copysets: select_changed(&self.base.copysets, self.map.copysets),
@@ -178,6 +183,7 @@ impl<'a> Draft<'a> {
             deletions: self.map.deletions,
         };
         let is_empty = delta.protocol_version.is_none()
+            && delta.age.map(|age| age.epoch) == self.base.age.map(|age| age.epoch)
             && delta.controllers.is_none()
             && delta.former_members.is_none()
             && delta.nodes.is_empty()

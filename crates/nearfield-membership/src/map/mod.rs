@@ -1,5 +1,6 @@
 //! The cluster map, which the controllers own and every compute node follows.
 
+mod age;
 mod controllers;
 mod copyset;
 mod deletion;
@@ -25,6 +26,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+pub use age::{AgeCounter, AgeOrigin};
 pub use controllers::ControllerSet;
 pub use copyset::*;
 pub use deletion::{Deletion, MAX_DELETIONS_BYTES, Restoration};
@@ -89,6 +91,7 @@ pub struct MapDelta {
     pub parent_branch: BranchId,
     pub branch: BranchId,
     pub protocol_version: Option<u32>,
+    pub age: Option<AgeCounter>,
     pub controllers: Option<ControllerSet>,
     pub nodes: Vec<Arc<Node>>,
     pub copysets: Vec<Arc<Copyset>>,
@@ -110,6 +113,9 @@ pub struct ClusterMap {
     version: u64,
     #[serde(default = "get_first_protocol_version")]
     protocol_version: u32,
+    /// The only field that also changes between versions.
+    age: Option<AgeCounter>,
+    age_origin: Option<AgeOrigin>,
     #[serde(default)]
     lineage: Lineage,
     #[serde(default)]
@@ -166,6 +172,8 @@ impl ClusterMap {
             protocol_version: get_first_protocol_version(),
             lineage: Lineage::default(),
             controllers: ControllerSet::default(),
+            age: None,
+            age_origin: None,
             copyset_width,
             nodes,
             copysets,
@@ -464,6 +472,9 @@ impl ClusterMap {
         self.holder_change_count += u64::from(delta.changes_shard_holders);
         self.lineage.append_version(delta.version, delta.branch);
         self.protocol_version = delta.protocol_version.unwrap_or(self.protocol_version);
+        if let Some(counter) = delta.age {
+            self.set_age(counter);
+        }
         if let Some(controllers) = &delta.controllers {
             self.controllers = controllers.clone();
         }

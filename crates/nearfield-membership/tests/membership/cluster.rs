@@ -113,6 +113,7 @@ impl Cluster {
             disk_label: None,
             is_salvaged: false,
             left_generation: None,
+            stored_age: None,
             stored_map: None,
         };
         let agent = Agent::new(config.clone(), self.now);

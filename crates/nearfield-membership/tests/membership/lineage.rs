@@ -88,8 +88,8 @@ fn running_nodes_keep_their_incarnations_and_leases_through_a_recovery() {
     assert_eq!(list_incarnations(&cluster), incarnations);
     assert_eq!(cluster.count_claiming_hosts(), 6);
     assert_eq!(
-        cluster.hosts[5].agent.get_map(),
-        cluster.controller.get_map()
+        cluster.hosts[5].agent.get_map().unwrap().get_position(),
+        cluster.get_map().get_position()
     );
 }
 
@@ -351,7 +351,10 @@ fn a_newer_map_that_has_affected_no_outcome_needs_no_second_recovery() {
     cluster.run_until_healthy(seconds(10));
     assert_eq!(cluster.count_claiming_hosts(), 6);
     for host in &cluster.hosts {
-        assert_eq!(host.agent.get_map(), cluster.controller.get_map());
+        assert_eq!(
+            host.agent.get_map().unwrap().get_position(),
+            cluster.get_map().get_position()
+        );
     }
 }
 
@@ -695,6 +698,7 @@ fn a_leader_without_a_recent_quorum_advises_no_recovery() {
             ..map.get_position()
         }),
         is_salvaged: false,
+        age_report: None,
         left_generation: None,
     };
     let message = ControlMessage::Register(registration.into());

@@ -21,6 +21,7 @@ fn a_delayed_registration_does_not_kill_its_successor() {
         disk_label,
         map_position: None,
         is_salvaged: false,
+        age_report: None,
         left_generation: None,
     });
     cluster

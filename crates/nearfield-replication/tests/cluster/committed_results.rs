@@ -98,6 +98,10 @@ fn shard_without_a_quorum_serves_no_deleted_result() {
         params_sha256: Some(create_identity(1).as_ref().compute_params_sha256()),
         ..select_all()
     };
+    // The sweep that frees the result then is almost a second away.
+    cluster.wait_until(5, |cluster| {
+        cluster.get_engine(0).poll_timeout() > cluster.now + Duration::from_millis(900)
+    });
     // Node 1 misses the deletion, so only the voter can withhold the result.
     cluster.nodes[1].is_isolated = true;
     delete_outcomes(&mut cluster, selector);

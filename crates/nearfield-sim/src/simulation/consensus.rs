@@ -124,10 +124,20 @@ impl Simulation {
     pub fn roll_back_log(&mut self, recovery_delay: Duration) {
         let (consensus, rng) = (&mut self.consensus, &mut self.timeline.rng);
         let length = consensus.log.len();
-        let max_lost_count = choose_value(rng, &[2, 10, length, length, 4 * length]);
-        consensus
-            .log
-            .truncate(length.saturating_sub(rng.random_range(0..=max_lost_count)));
+        let version_indexes = Vec::from_iter(
+            (0..length)
+                .filter(|&index| !matches!(consensus.log[index], Command::AdvanceAge { .. })),
+        );
+        let count = version_indexes.len();
+        let max_lost_count = choose_value(rng, &[2, 10, count, count, 4 * count]);
+        let version_count = count.saturating_sub(rng.random_range(0..=max_lost_count));
+        // Any of the age counter's entries after the last remaining version are lost too.
+        let min_length = (version_count.checked_sub(1)).map_or(0, |last| version_indexes[last] + 1);
+        let max_length = version_indexes
+            .get(version_count)
+            .copied()
+            .unwrap_or(length);
+        (consensus.log).truncate(rng.random_range(min_length..=max_length));
         consensus.pending_requests.clear();
         consensus.state = None;
         for command in &consensus.log {

@@ -84,6 +84,7 @@ impl Node {
             disk_label: read_disk_label(&self.disk).unwrap(),
             map_position: self.position,
             is_salvaged: false,
+            age_report: None,
             left_generation: None,
         }
     }

@@ -140,6 +140,7 @@ impl Cluster {
             disk_label: read_disk_label(&node.disk).unwrap(),
             is_salvaged: false,
             left_generation: read_left_generation(&node.disk).unwrap(),
+            stored_age: None,
             stored_map: read_stored_map(&node.disk).unwrap(),
         };
         let mut agent = Agent::new(config, self.now);

@@ -1,0 +1,196 @@
+//! Advances the [age counter](AgeCounter) by the leader's monotonic clock.
+//!
+//! A leader resumes from the highest value of the map's epoch that it knows of. That is a compute
+//! node's if the controllers were down, or have started from old disks. It then begins an epoch of
+//! its own, so that a node which returns later with a higher value cannot make the counter jump.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use nearfield_wire::Time;
+
+use super::Command;
+use crate::AgeReport;
+use crate::map::*;
+use crate::rules::Rule;
+
+/// When a proposal is considered lost. It is long, because each one waits in a leader without a quorum.
+const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The latest report of each compute node, by name. Followers keep them too.
+#[derive(Clone, Debug, Default)]
+pub(super) struct AgeReports(BTreeMap<String, AgeReport>);
+
+impl AgeReports {
+    pub fn record_report(&mut self, name: &str, report: Option<AgeReport>) {
+        match (self.0.get_mut(name), report) {
+            (Some(recorded), Some(report)) => *recorded = report,
+            (None, Some(report)) => _ = self.0.insert(name.to_owned(), report),
+            (_, None) => {}
+        }
+    }
+
+    fn find_start_seconds(&self, map: &ClusterMap) -> u64 {
+        let Some(age) = map.get_age() else {
+            return self.find_first_seconds(map.get_cluster_id());
+        };
+        let is_usable = |counter: &AgeCounter| {
+            Rule::ResumeAgeFromNodes.is_enforced()
+                && (counter.epoch == age.epoch || !Rule::IgnoreOtherAgeEpochs.is_enforced())
+        };
+        let reported = self.0.values().filter_map(|report| match report {
+            AgeReport::Counter(counter) if is_usable(counter) => Some(counter.seconds),
+            _ => None,
+        });
+        reported.fold(age.seconds, u64::max)
+    }
+
+    /// Continues the Unix times of a release up to 0.6.0, so that its dates stay valid. A new
+    /// cluster starts at 0.
+    fn find_first_seconds(&self, own_cluster_id: ClusterId) -> u64 {
+        let (mut confirmed_times, mut local_times) = (Vec::new(), Vec::new());
+        for report in self.0.values() {
+            match *report {
+                AgeReport::WallClock {
+                    cluster_id,
+                    unix_seconds,
+                    is_confirmed,
+                } if cluster_id == own_cluster_id => match is_confirmed {
+                    true => confirmed_times.push(unix_seconds),
+                    false => local_times.push(unix_seconds),
+                },
+                _ => {}
+            }
+        }
+        local_times.sort_unstable();
+        let lower_median = local_times.get(local_times.len().saturating_sub(1) / 2);
+        *confirmed_times.iter().max().or(lower_median).unwrap_or(&0)
+    }
+}
+
+/// The counter during one term of leadership.
+#[derive(Clone, Debug)]
+pub(super) struct AgeClock {
+    branch: BranchId,
+    /// When this leader resumed the counter, and from which value.
+    start: Option<(Time, u64)>,
+    next_second_at: Time,
+    proposed_at: Option<Time>,
+}
+
+impl AgeClock {
+    pub fn new(branch: BranchId) -> Self {
+        Self {
+            branch,
+            start: None,
+            next_second_at: Time::MAX,
+            proposed_at: None,
+        }
+    }
+
+    /// Returns the clock's reading, once `map` has an epoch of this leader.
+    pub fn read_clock(&self, now: Time, map: &ClusterMap) -> Option<Duration> {
+        let (started_at, seconds) = self.start?;
+        (map.get_age()?.epoch.branch == self.branch)
+            .then(|| Duration::from_secs(seconds).saturating_add(now - started_at))
+    }
+
+    /// Gives `draft` the current value, and a new epoch if it needs one. It must be the last edit,
+    /// and the map must have been verified.
+    pub fn plan_age(&mut self, now: Time, reports: &AgeReports, draft: &mut Draft) {
+        let map = draft.get_base();
+        let (started_at, start_seconds) = *self.start.get_or_insert_with(|| {
+            self.next_second_at = now + Duration::from_secs(1);
+            (now, reports.find_start_seconds(map))
+        });
+        let seconds = start_seconds.saturating_add((now - started_at).as_secs());
+        let lengthens_retention = (map.get_functions().iter())
+            .any(|(name, previous)| draft.get_functions()[name].lengthens_retention(previous));
+        let epoch = match map.get_age() {
+            Some(age)
+                if age.epoch.branch == self.branch
+                    && !(lengthens_retention && Rule::LengtheningEndsAgeEpoch.is_enforced()) =>
+            {
+                age.epoch
+            }
+            _ => MapPosition {
+                cluster_id: map.get_cluster_id(),
+                version: draft.get_version(),
+                branch: self.branch,
+            },
+        };
+        draft.set_age(AgeCounter { epoch, seconds });
+    }
+
+    /// Reports that the log has applied a proposal, or a map version that makes it obsolete.
+    pub fn handle_commit(&mut self) {
+        self.proposed_at = None;
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        self.next_second_at
+    }
+
+    /// Returns the proposal for the second that has begun. `may_propose` requires a verified map and
+    /// a recent quorum.
+    pub fn handle_timeout(
+        &mut self,
+        now: Time,
+        map: &ClusterMap,
+        may_propose: impl FnOnce() -> bool,
+    ) -> Option<Command> {
+        let (started_at, _) = self.start.filter(|_| now >= self.next_second_at)?;
+        self.next_second_at = started_at + Duration::from_secs((now - started_at).as_secs() + 1);
+        let counter = AgeCounter {
+            seconds: self.read_clock(now, map)?.as_secs(),
+            ..map.get_age()?
+        };
+        let is_pending = (self.proposed_at).is_some_and(|time| now < time + PROPOSAL_TIMEOUT);
+        (!is_pending && may_propose()).then(|| {
+            self.proposed_at = Some(now);
+            Command::AdvanceAge {
+                map_version: map.get_version(),
+                counter,
+            }
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each of `times` is a node's Unix second, and whether a second clock has confirmed it.
+    fn find_first_seconds(times: &[(u64, bool)]) -> u64 {
+        let mut reports = AgeReports::default();
+        let foreign_times = [(ClusterId(2), &(u64::MAX, true))];
+        let all_times = (times.iter().map(|time| (ClusterId(1), time))).chain(foreign_times);
+        for (index, (cluster_id, &(unix_seconds, is_confirmed))) in all_times.enumerate() {
+            let report = AgeReport::WallClock {
+                cluster_id,
+                unix_seconds,
+                is_confirmed,
+            };
+            reports.record_report(&index.to_string(), Some(report));
+        }
+        reports.find_first_seconds(ClusterId(1))
+    }
+
+    #[test]
+    fn counter_starts_at_the_latest_confirmed_time() {
+        assert_eq!(
+            find_first_seconds(&[(90, true), (100, true), (900, false)]),
+            100
+        );
+    }
+
+    #[test]
+    fn one_unconfirmed_clock_does_not_raise_the_first_value() {
+        assert_eq!(
+            find_first_seconds(&[(1, false), (100, false), (900, false)]),
+            100
+        );
+        assert_eq!(find_first_seconds(&[(100, false), (900, false)]), 100);
+        assert_eq!(find_first_seconds(&[]), 0);
+    }
+}

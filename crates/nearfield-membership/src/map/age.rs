@@ -1,0 +1,48 @@
+//! The age counter: the seconds for which the cluster has run, by which outcomes are dated and expire.
+//!
+//! It advances no faster than a monotonic clock, and no wall clock affects it.
+
+use serde::{Deserialize, Serialize};
+
+use super::{ClusterMap, MapPosition};
+
+/// A committed value of the age counter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct AgeCounter {
+    /// The map version that began this run of values, during which no retention is lengthened and
+    /// one leader advances the counter. `seconds` applies only together with a map of this epoch.
+    pub epoch: MapPosition,
+    pub seconds: u64,
+}
+
+/// The counter's first value. Outcomes with a lower map version were dated by wall clocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct AgeOrigin {
+    pub map_version: u64,
+    pub seconds: u64,
+}
+
+impl ClusterMap {
+    /// Returns `None` until a leader has started the counter. A compute node's map has the value of
+    /// its last delta or snapshot, and its [`Agent`](crate::Agent) has the current one.
+    pub fn get_age(&self) -> Option<AgeCounter> {
+        self.age
+    }
+
+    pub fn get_age_origin(&self) -> Option<AgeOrigin> {
+        self.age_origin
+    }
+
+    /// Returns whether `counter` would move this map's back, as a proposal that was overtaken does.
+    pub(crate) fn is_past_age(&self, counter: AgeCounter) -> bool {
+        self.age.is_some_and(|age| age.seconds > counter.seconds)
+    }
+
+    pub(crate) fn set_age(&mut self, counter: AgeCounter) {
+        self.age = Some(counter);
+        self.age_origin.get_or_insert(AgeOrigin {
+            map_version: self.version,
+            seconds: counter.seconds,
+        });
+    }
+}
