@@ -10,6 +10,7 @@ use nearfield_membership::ClusterMap;
 use nearfield_membership::function::{FunctionConfig, FunctionKind};
 use nearfield_replication::MAX_ATTEMPTS;
 use nearfield_store::DiskStorage;
+use nearfield_wire::binding::strip_digests;
 use nearfield_wire::{ErrorCode, Identity, Sha256Digest, Time};
 use nearfield_worker::package::{Assignment, Package};
 use nearfield_worker::{ExecutionResult, Runner};
@@ -295,7 +296,7 @@ impl Entry {
         self.failure_records.push_front(RequestRecord {
             unix_ms: read_unix_ms(),
             function: self.status.function.clone(),
-            version: String::from_utf8_lossy(identity.as_ref().version).into(),
+            version: strip_digests(&String::from_utf8_lossy(identity.as_ref().version)).into(),
             params_sha256: Some(hex::encode(identity.as_ref().compute_params_sha256())),
             code: code.to_string(),
             message: message[..message.floor_char_boundary(MAX_MESSAGE_BYTES)].into(),
