@@ -102,6 +102,12 @@ impl Proposals {
             };
             if is_accepted {
                 function.set_version(version);
+                if draft.may_have_unpinned_outcomes(name) {
+                    let proposals = proposal_counts.iter().map(|other| other.proposal);
+                    function.bare_digests = (proposals.filter(|other| other.function == *name))
+                        .map(|other| other.version.digest)
+                        .collect();
+                }
                 if !may_lengthen_retention
                     && (draft.get_functions().get(name))
                         .is_some_and(|previous| function.lengthens_retention(previous))

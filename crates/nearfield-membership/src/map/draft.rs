@@ -167,6 +167,7 @@ impl<'a> Draft<'a> {
             is_edited && self.map.list_shard_holders() != self.base.list_shard_holders();
         let delta = MapDelta {
             changes_shard_holders,
+            ends_unpinned_outcomes: false,
             former_members: Some(self.map.former_members)
                 .filter(|sets| *sets != self.base.former_members),
             version: self.map.version,

@@ -101,6 +101,9 @@ pub struct MapDelta {
     /// The result of [`ClusterMap::list_shard_holders`] has changed.
     pub changes_shard_holders: bool,
     pub former_members: Option<Vec<FormerMembers>>,
+    /// Releases 0.4.0 to 0.6.0 have pinned a function in this delta.
+    #[serde(default)]
+    pub ends_unpinned_outcomes: bool,
 }
 
 /// Incarnations, shard configurations and function versions.
@@ -145,6 +148,9 @@ pub struct ClusterMap {
     /// By function and version: the declaration that an unconfirmed one has replaced.
     #[serde(default)]
     confirmed_declarations: BTreeMap<String, BTreeMap<String, String>>,
+    /// An earlier release has created the cluster, and has pinned no function.
+    #[serde(default)]
+    predates_pinning: bool,
     /// The versions of those `recovery_bases` in which no copyset had a pending reconfiguration.
     #[serde(default)]
     stable_base_versions: Vec<u64>,
@@ -187,6 +193,7 @@ impl ClusterMap {
             recovery_bases: Vec::new(),
             merged_forks: Vec::new(),
             confirmed_declarations: BTreeMap::new(),
+            predates_pinning: false,
             stable_base_versions: Vec::new(),
         };
         map.rebuild_shard_index();
@@ -217,6 +224,12 @@ impl ClusterMap {
                 .for_each(|member| member.generation = 1);
         }
         Ok(map)
+    }
+
+    /// Returns whether the function `name` has no version yet, although release 0.3.0 may have saved its
+    /// outcomes. That release pinned nothing, so the versions that the nodes propose first stay bare.
+    pub fn may_have_unpinned_outcomes(&self, name: &str) -> bool {
+        self.predates_pinning && !self.functions.contains_key(name)
     }
 
     pub fn get_cluster_id(&self) -> ClusterId {
@@ -469,6 +482,7 @@ impl ClusterMap {
             return Err(MapError::IndexOutOfRange(delta.version));
         }
         self.version = delta.version;
+        self.predates_pinning &= !delta.ends_unpinned_outcomes;
         self.holder_change_count += u64::from(delta.changes_shard_holders);
         self.lineage.append_version(delta.version, delta.branch);
         self.protocol_version = delta.protocol_version.unwrap_or(self.protocol_version);

@@ -5,7 +5,7 @@ use std::fs;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::anyhow;
+use anyhow::{anyhow, ensure};
 use nearfield_membership::{ClusterMap, FunctionChange, VersionState};
 use nearfield_worker::package::{FileScanner, LocalDeclaration};
 use tokio::time::sleep;
@@ -64,6 +64,10 @@ impl ControllerClient {
             let version = local
                 .to_development_version(&map)
                 .map_err(|error| anyhow!("{name}: {error}"))?;
+            ensure!(
+                !map.may_have_unpinned_outcomes(&name),
+                "no compute node has pinned {name}"
+            );
             if !config.version.is_empty() && version.version != config.version {
                 notes.push(format!(
                     "{name} has changed since version {}, so it runs as {}",
