@@ -3,3 +3,5 @@
 # Needs: crates
 set -euo pipefail
 .ci/test --no-run
+# Otherwise the writeback of these gigabytes delays the syncs of the first timing tests.
+sync --file-system target

@@ -19,7 +19,7 @@ jobs:
     container:
       image: rust:1.95-trixie
       # Tests trace and isolate nodes, and the sandbox creates namespaces and mounts.
-      options: --init --privileged
+      options: --init --privileged --shm-size 4g
     steps:
       - uses: actions/checkout@v4
       - name: Prepare the container
