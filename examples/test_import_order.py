@@ -145,3 +145,10 @@ def test_each_process_finds_the_right_module(
     cluster: LocalCluster, expression: str, expected: object
 ) -> None:
     assert call_function(cluster, "/evaluate", {"expression": expression}) == [expected] * 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`-I` ignores PYTHONPATH")
+def test_an_isolated_subprocess_finds_the_requirements(cluster: LocalCluster) -> None:
+    source = "import redirected; print(redirected.SOURCE, end='')"
+    expression = f"subprocess.check_output([sys.executable, '-I', '-c', {source!r}], text=True)"
+    assert call_function(cluster, "/evaluate", {"expression": expression}) == ["pinned"] * 3
