@@ -231,7 +231,7 @@ def test_a_lock_file_keeps_the_lines_of_other_python_versions(
     )
     assert deploy_and_call(shared_cluster, path) == "2.0"
     for python, expected in ((f"3.{sys.version_info.minor - 1}", "1.0"), (own_version, "2.0")):
-        arguments = ["--dry-run", "--target", tmp_path / "site", "--python-version", python]
+        arguments = ["--dry-run", "--target", str(tmp_path / "site"), "--python-version", python]
         command = ["uv", "pip", "install", "--no-cache", "-p", sys.executable, *arguments]
         output = subprocess.check_output([*command, "-r", lock_path], stderr=subprocess.STDOUT)
         assert re.findall(r"tare-(.\.0)-py3", output.decode()) == [expected]

@@ -8,7 +8,6 @@ mod activity;
 mod context;
 mod event;
 pub mod gateway;
-pub mod package;
 mod process;
 mod run;
 mod runner;

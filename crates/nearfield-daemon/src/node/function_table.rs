@@ -8,11 +8,11 @@ use std::time::Duration;
 use nearfield_executor::{ComputeNode, Execution};
 use nearfield_membership::ClusterMap;
 use nearfield_membership::function::{FunctionConfig, FunctionKind};
+use nearfield_package::{Assignment, Package};
 use nearfield_replication::MAX_ATTEMPTS;
 use nearfield_store::DiskStorage;
 use nearfield_wire::binding::strip_digests;
 use nearfield_wire::{ErrorCode, Identity, Sha256Digest, Time};
-use nearfield_worker::package::{Assignment, Package};
 use nearfield_worker::{ExecutionResult, Runner};
 use tokio::sync::Notify;
 

@@ -5,11 +5,11 @@ use std::collections::{BTreeMap, HashMap};
 use bytes::Bytes;
 use nearfield_executor::FIRST_INPUT_TRANSFER_ID;
 use nearfield_membership::Node;
+use nearfield_package::{Relay, RelayEvent};
 use nearfield_transport::create_work_spawner;
 use nearfield_wire::link::LinkMessage;
 use nearfield_wire::transfer::{FetchError, send_to};
 use nearfield_wire::{Channel, FaceId, Outbox, Packet, Peer, Role, Sha256Digest, Time};
-use nearfield_worker::package::{Relay, RelayEvent};
 use tokio::sync::oneshot;
 
 /// How many of a chunk's best sources are dialed if they have no link.

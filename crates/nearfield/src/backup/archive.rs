@@ -13,7 +13,7 @@ use nearfield_daemon::controller::{
 };
 use nearfield_membership::Function;
 use nearfield_membership::migration::{migrate_json, released};
-use nearfield_worker::package::{ChunkLocation, Manifest};
+use nearfield_package::{ChunkLocation, Manifest};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tempfile::NamedTempFile;

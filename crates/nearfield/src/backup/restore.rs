@@ -9,10 +9,10 @@ use futures_util::future::join_all;
 use nearfield_daemon::cancelled_jobs::CancelledJobs;
 use nearfield_daemon::config::{ClusterArguments, ClusterConfig};
 use nearfield_daemon::controller::{ControllerClient, LogEntry, RestoreLog};
+use nearfield_package::ChunkLocation;
 use nearfield_transport::security::{Access, CredentialsDirectory, RevocationList, Rights};
 use nearfield_transport::{AdminClient, AdminError};
 use nearfield_wire::Role;
-use nearfield_worker::package::ChunkLocation;
 
 use super::archive::{Files, Index, read_archive};
 use super::local_files::{

@@ -5,10 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nearfield_membership::function::{FunctionConfig, FunctionKind};
+use nearfield_package::{Assignment, Manifest, Origin, Package, PackageError, relocate_function};
 use nearfield_wire::limits::DEFAULT_DEADLINE;
-use nearfield_worker::package::{
-    Assignment, Manifest, Origin, Package, PackageError, relocate_function,
-};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 

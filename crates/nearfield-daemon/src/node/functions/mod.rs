@@ -15,10 +15,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nearfield_membership::ClusterMap;
+use nearfield_package::{Assignment, FileScanner, LocalDeclaration, Origin, plan_functions};
 use nearfield_transport::{Reactor, spawn_task};
-use nearfield_worker::package::{
-    Assignment, FileScanner, LocalDeclaration, Origin, plan_functions,
-};
 use tokio::sync::oneshot;
 
 pub(crate) use self::download::handle_download;

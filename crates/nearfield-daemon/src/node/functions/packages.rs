@@ -11,11 +11,9 @@ use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use nearfield_membership::function::FunctionConfig;
 use nearfield_membership::{ClusterMap, FunctionVersion, VersionState};
+use nearfield_package::{Package, PackageStore, SourceTree, format_short_digest, list_seed_nodes};
 use nearfield_transport::{Task, spawn_scoped_task};
 use nearfield_wire::Sha256Digest;
-use nearfield_worker::package::{
-    Package, PackageStore, SourceTree, format_short_digest, list_seed_nodes,
-};
 use tokio::sync::watch;
 use tokio::time::sleep;
 

@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use nearfield_membership::function::{FunctionConfig, FunctionKind};
+use nearfield_package::{
+    Installation, Interpreter, Package, Requirements, find_interpreter, get_installation_link,
+};
 use nearfield_transport::spawn_task;
 use nearfield_wire::compute_sha256;
 use nearfield_worker::RunnerOptions;
-use nearfield_worker::package::{
-    Installation, Interpreter, Package, Requirements, find_interpreter, get_installation_link,
-};
 use tokio::sync::{Mutex, oneshot};
 
 use super::sandboxed_command::run_sandboxed_command;

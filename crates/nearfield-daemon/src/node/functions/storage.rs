@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nearfield_worker::package::{Package, PackageError, PackageStore};
+use nearfield_package::{Package, PackageError, PackageStore};
 
 use super::packages::iter_live_versions;
 use super::{FunctionHost, run_blocking};

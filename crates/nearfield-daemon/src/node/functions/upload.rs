@@ -3,9 +3,9 @@
 use bytes::Bytes;
 use http_body_util::{BodyExt, Limited};
 use hyper::StatusCode;
+use nearfield_package::{MAX_MANIFEST_BYTES, PackageError};
 use nearfield_transport::http::{Request, Response, create_json_response};
 use nearfield_wire::{ErrorCode, Failure, Sha256Digest, compute_sha256};
-use nearfield_worker::package::{MAX_MANIFEST_BYTES, PackageError};
 
 use super::{FunctionHost, run_blocking};
 use crate::monitor::functions::PACKAGES_PATH;

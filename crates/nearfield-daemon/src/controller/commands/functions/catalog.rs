@@ -10,8 +10,8 @@ use nearfield_membership::{
     ClusterMap, Function, FunctionChange, FunctionVersion, MapPosition, Operation, Traffic,
     VersionState,
 };
+use nearfield_package::{ChunkLocation, Manifest};
 use nearfield_wire::{FunctionName, Sha256Digest};
-use nearfield_worker::package::{ChunkLocation, Manifest};
 use serde::{Deserialize, Serialize};
 
 use super::restore_history::{BackupPosition, RestoreRecord};

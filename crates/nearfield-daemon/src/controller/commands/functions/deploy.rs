@@ -14,9 +14,9 @@ use nearfield_membership::function::FunctionConfig;
 use nearfield_membership::{
     ClusterMap, FunctionChange, FunctionVersion, Precondition, QUORUM, Traffic, VersionState,
 };
+use nearfield_package::{ChunkLocation, FileScanner, Manifest};
 use nearfield_wire::FunctionName;
 use nearfield_wire::config::NodeConfig;
-use nearfield_worker::package::{ChunkLocation, FileScanner, Manifest};
 use tokio::time::{sleep, timeout};
 
 use super::retention::RetentionChange;

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{anyhow, ensure};
 use nearfield_membership::{ClusterMap, FunctionChange, VersionState};
-use nearfield_worker::package::{FileScanner, LocalDeclaration};
+use nearfield_package::{FileScanner, LocalDeclaration};
 use tokio::time::sleep;
 
 use super::ControllerClient;

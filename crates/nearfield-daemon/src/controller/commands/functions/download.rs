@@ -8,10 +8,10 @@ use anyhow::{Context, bail};
 use bytes::Bytes;
 use hyper::{Method, StatusCode};
 use nearfield_membership::ClusterMap;
+use nearfield_package::Manifest;
 use nearfield_transport::AdminClient;
 use nearfield_wire::config::NodeConfig;
 use nearfield_wire::{Failure, Sha256Digest, compute_sha256};
-use nearfield_worker::package::Manifest;
 
 use super::{Catalog, ControllerClient};
 

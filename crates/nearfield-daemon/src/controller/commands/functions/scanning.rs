@@ -4,7 +4,7 @@ use anstream::eprintln;
 use anyhow::{Context, anyhow, ensure};
 use nearfield_membership::function::FunctionConfig;
 use nearfield_membership::{ClusterMap, FunctionVersion, VersionState};
-use nearfield_worker::package::{
+use nearfield_package::{
     FileScanner, LocalDeclaration, Requirements, align_directory, check_redeployment,
     check_unrecorded_directory, write_lock_file,
 };

@@ -8,9 +8,9 @@ use anyhow::{Context, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use hyper::Method;
 use nearfield_membership::ClusterMap;
+use nearfield_package::{ChunkLocation, Manifest, format_short_digest, list_seed_nodes};
 use nearfield_wire::config::NodeConfig;
 use nearfield_wire::{Failure, Sha256Digest};
-use nearfield_worker::package::{ChunkLocation, Manifest, format_short_digest, list_seed_nodes};
 
 use super::ControllerClient;
 use crate::monitor::functions::{FUNCTIONS_PATH, FunctionsStatus, PACKAGES_PATH};

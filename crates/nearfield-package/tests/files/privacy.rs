@@ -5,8 +5,8 @@ use std::os::unix::fs::symlink;
 
 use flate2::Compression;
 use flate2::write::GzEncoder;
+use nearfield_package::CHUNK_BYTES;
 use nearfield_transport::security::CredentialsDirectory;
-use nearfield_worker::package::CHUNK_BYTES;
 
 use super::*;
 

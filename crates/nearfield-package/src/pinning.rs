@@ -11,12 +11,12 @@ use nearfield_wire::Sha256Digest;
 use nearfield_wire::config::NodeConfig;
 use nearfield_wire::limits::MAX_VERSION_BYTES;
 
-use crate::package::external_scripts::is_external_copy;
-use crate::package::originals::check_original_references;
-use crate::package::relocation::{align_directory, refers_to_directory};
-use crate::package::requirements::check_search_path;
-use crate::package::selection::find_pinned_executable;
-use crate::package::{FileScanner, Manifest, PackageError, Requirements, format_short_digest};
+use crate::external_scripts::is_external_copy;
+use crate::originals::check_original_references;
+use crate::relocation::{align_directory, refers_to_directory};
+use crate::requirements::check_search_path;
+use crate::selection::find_pinned_executable;
+use crate::{FileScanner, Manifest, PackageError, Requirements, format_short_digest};
 
 /// The most files of one version whose own digests are in the map.
 const MAX_LISTED_FILES: usize = 64;

@@ -11,7 +11,7 @@ use nearfield_wire::link::{RangeRequest, TransferMessage};
 use nearfield_wire::transfer::{FetchError, FetchEvent, Fetcher, WorkSpawner, serve_range};
 use nearfield_wire::{FaceId, Sha256Digest, Time};
 
-use crate::package::MAX_MANIFEST_BYTES;
+use crate::MAX_MANIFEST_BYTES;
 
 const FETCH_MEMORY_BYTES: u64 = 128 << 20;
 /// A chunk is requested in several ranges, and by two children.

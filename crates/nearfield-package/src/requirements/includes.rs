@@ -7,7 +7,7 @@ use nearfield_membership::function::FunctionConfig;
 use nearfield_wire::{Sha256Digest, compute_sha256};
 
 use super::{Requirements, parse_option, parse_wheel_location};
-use crate::package::PackageError;
+use crate::PackageError;
 
 /// Every path in it is relative to the function's directory, or absolute.
 #[derive(Default)]

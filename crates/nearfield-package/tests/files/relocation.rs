@@ -2,7 +2,7 @@
 
 use std::os::unix::fs::symlink;
 
-use nearfield_worker::package::{align_directory, check_redeployment, relocate_function};
+use nearfield_package::{align_directory, check_redeployment, relocate_function};
 
 use super::*;
 

@@ -4,13 +4,11 @@ use std::path::{Path, PathBuf};
 
 use nearfield_membership::function::FunctionConfig;
 
-use crate::package::external_scripts::{check_external_scripts, find_script_copies};
-use crate::package::path_references::{
-    find_directory_alias, find_paths, make_relative, strip_directory,
-};
-use crate::package::requirements::is_interpreter;
-use crate::package::selection::has_own_executable;
-use crate::package::{Manifest, PackageError};
+use crate::external_scripts::{check_external_scripts, find_script_copies};
+use crate::path_references::{find_directory_alias, find_paths, make_relative, strip_directory};
+use crate::requirements::is_interpreter;
+use crate::selection::has_own_executable;
+use crate::{Manifest, PackageError};
 
 const SHELL_METACHARACTERS: &str = "\"'`\\$;|&<>()";
 

@@ -4,8 +4,8 @@ use nearfield_membership::function::{FunctionConfig, FunctionKind};
 use nearfield_membership::{
     ClusterMap, CodeSource, Function, FunctionVersion, NodeDescriptor, VersionState,
 };
+use nearfield_package::plan_functions;
 use nearfield_wire::config::NodeConfig;
-use nearfield_worker::package::plan_functions;
 use serde_json::json;
 
 const NODES: [&str; 3] = ["added", "first", "second"];

@@ -8,7 +8,7 @@ use std::sync::{Mutex, MutexGuard};
 
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 
-use crate::package::{FileEntry, PackageError, describe_io};
+use crate::{FileEntry, PackageError, describe_io};
 
 /// Has a hard link to each distinct file, named by the digest of its [`FileEntry`].
 const OBJECTS_DIRECTORY: &str = "objects";

@@ -5,7 +5,7 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::sync::Arc;
 use std::time::Duration;
 
-use nearfield_worker::package::{CHUNK_BYTES, Package, PackageError, PackageStore};
+use nearfield_package::{CHUNK_BYTES, Package, PackageError, PackageStore};
 
 use super::*;
 

@@ -6,7 +6,7 @@ use std::io::Read;
 use nearfield_membership::function::FunctionConfig;
 
 use super::is_interpreter;
-use crate::package::PackageError;
+use crate::PackageError;
 
 const MAX_SCRIPT_BYTES: u64 = 64 << 10;
 

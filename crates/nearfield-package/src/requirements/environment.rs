@@ -8,8 +8,8 @@ use std::{env, fs};
 use nearfield_membership::function::FunctionConfig;
 use nearfield_wire::compute_sha256;
 
-use crate::package::disk::list_directory;
-use crate::package::{Package, PackageError, describe_io, format_short_digest};
+use crate::disk::list_directory;
+use crate::{Package, PackageError, describe_io, format_short_digest};
 
 /// Holds only [`STARTUP_MODULE`], for all packages of a node.
 const STARTUP_DIRECTORY: &str = "python-startup";

@@ -10,8 +10,8 @@ use nearfield_membership::function::FunctionConfig;
 use super::includes::MergedRequirements;
 use super::local_wheels::hash_wheel;
 use super::{Interpreter, Requirements, find_interpreter, is_exact, remove_marker};
-use crate::package::scanner::compute_file_sha256;
-use crate::package::{PackageError, describe_io};
+use crate::scanner::compute_file_sha256;
+use crate::{PackageError, describe_io};
 
 /// The minor versions of Python 3 that may be the oldest for which a lock file holds.
 const PYTHON_MINOR_VERSIONS: RangeInclusive<u32> = 6..=20;

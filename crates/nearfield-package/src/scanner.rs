@@ -12,13 +12,11 @@ use nearfield_membership::function::FunctionConfig;
 use nearfield_wire::{Sha256Digest, compute_sha256};
 use sha2::{Digest, Sha256};
 
-use crate::package::credential_search::CredentialSearch;
-use crate::package::external_scripts::check_external_scripts;
-use crate::package::manifest::HexDigest;
-use crate::package::selection::list_pinned_paths;
-use crate::package::{
-    CHUNK_BYTES, FileEntry, MAX_MANIFEST_BYTES, Manifest, PackageError, describe_io,
-};
+use crate::credential_search::CredentialSearch;
+use crate::external_scripts::check_external_scripts;
+use crate::manifest::HexDigest;
+use crate::selection::list_pinned_paths;
+use crate::{CHUNK_BYTES, FileEntry, MAX_MANIFEST_BYTES, Manifest, PackageError, describe_io};
 
 /// Every write to a file changes its `ctime`, which no program can set.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -7,7 +7,7 @@ use std::{fs, io};
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 
-use crate::package::scanner::compute_file_sha256;
+use crate::scanner::compute_file_sha256;
 
 /// uv leaves this empty file in its target directory.
 const INSTALLER_LOCK_FILE_NAME: &str = ".lock";

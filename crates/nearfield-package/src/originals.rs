@@ -5,11 +5,11 @@ use std::path::Path;
 
 use nearfield_membership::function::FunctionConfig;
 
-use crate::package::external_scripts::has_script_extension;
-use crate::package::path_references::{find_paths, is_delimiter, make_relative};
-use crate::package::relocation::{contains_path, is_in_virtual_environment, relocate_paths};
-use crate::package::requirements::is_interpreter;
-use crate::package::{Manifest, PackageError};
+use crate::external_scripts::has_script_extension;
+use crate::path_references::{find_paths, is_delimiter, make_relative};
+use crate::relocation::{contains_path, is_in_virtual_environment, relocate_paths};
+use crate::requirements::is_interpreter;
+use crate::{Manifest, PackageError};
 
 /// Stands for a node's copy. No file can be below it.
 const PLACEHOLDER_DIRECTORY: &str = "/dev/null";

@@ -9,10 +9,10 @@ use glob::Pattern;
 use nearfield_membership::function::FunctionConfig;
 use walkdir::{DirEntry, WalkDir};
 
-use crate::package::path_references::make_relative;
-use crate::package::privacy::PrivatePaths;
-use crate::package::requirements::is_interpreter;
-use crate::package::{PackageError, Requirements};
+use crate::path_references::make_relative;
+use crate::privacy::PrivatePaths;
+use crate::requirements::is_interpreter;
+use crate::{PackageError, Requirements};
 
 /// Python writes these directories, and their content differs between machines.
 pub(crate) const BYTECODE_DIRECTORY: &str = "__pycache__";

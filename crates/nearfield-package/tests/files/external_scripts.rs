@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::os::unix::fs::symlink;
 
 use nearfield_membership::{ClusterMap, CodeSource, Function, FunctionVersion, NodeDescriptor};
-use nearfield_wire::compute_sha256;
-use nearfield_worker::package::{
+use nearfield_package::{
     FunctionPlan, PackageError, format_short_digest, plan_functions, relocate_function,
 };
+use nearfield_wire::compute_sha256;
 use proptest::prelude::*;
 use serde_json::json;
 

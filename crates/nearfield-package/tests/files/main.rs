@@ -12,7 +12,7 @@ use std::fs;
 use std::path::Path;
 
 use nearfield_membership::function::{FunctionConfig, FunctionKind};
-use nearfield_worker::package::{FileScanner, LocalDeclaration, Manifest};
+use nearfield_package::{FileScanner, LocalDeclaration, Manifest};
 use tempfile::TempDir;
 
 fn create_directory(paths: &[&str]) -> TempDir {

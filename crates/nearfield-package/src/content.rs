@@ -13,8 +13,8 @@ use std::time::{Duration, Instant, SystemTime};
 
 use nearfield_wire::{Sha256Digest, compute_sha256};
 
-use crate::package::disk::{Disk, evict_cached_pages, sync_path};
-use crate::package::{CHUNK_BYTES, ChunkLocation, FileEntry, Manifest, PackageError, describe_io};
+use crate::disk::{Disk, evict_cached_pages, sync_path};
+use crate::{CHUNK_BYTES, ChunkLocation, FileEntry, Manifest, PackageError, describe_io};
 
 pub(crate) const MANIFEST_FILE_NAME: &str = "manifest.json";
 pub(crate) const FILES_DIRECTORY: &str = "files";

@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use nearfield_wire::{Sha256Digest, compute_sha256};
 
-use crate::package::content::MANIFEST_FILE_NAME;
-use crate::package::disk::{Disk, list_directory};
-use crate::package::installations::delete_unlinked_installations;
-use crate::package::{Package, PackageError, describe_io};
+use crate::content::MANIFEST_FILE_NAME;
+use crate::disk::{Disk, list_directory};
+use crate::installations::delete_unlinked_installations;
+use crate::{Package, PackageError, describe_io};
 
 /// Every method blocks.
 pub struct PackageStore {

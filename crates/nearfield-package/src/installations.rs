@@ -11,14 +11,12 @@ use std::sync::Arc;
 use nearfield_wire::Sha256Digest;
 use walkdir::WalkDir;
 
-use crate::package::content::{FILES_DIRECTORY, seal_file};
-use crate::package::disk::{Disk, evict_cached_pages, list_directory, sync_path};
-use crate::package::scanner::hash_file;
-use crate::package::selection::BYTECODE_DIRECTORY;
-use crate::package::wheel_records::matches_wheel_records;
-use crate::package::{
-    FileEntry, Manifest, Package, PackageError, describe_io, format_short_digest,
-};
+use crate::content::{FILES_DIRECTORY, seal_file};
+use crate::disk::{Disk, evict_cached_pages, list_directory, sync_path};
+use crate::scanner::hash_file;
+use crate::selection::BYTECODE_DIRECTORY;
+use crate::wheel_records::matches_wheel_records;
+use crate::{FileEntry, Manifest, Package, PackageError, describe_io, format_short_digest};
 
 const INSTALLATIONS_DIRECTORY: &str = "installations";
 /// Bytecode contains its source's path, so a fixed one lets installations share it.

@@ -9,7 +9,8 @@
 //! - [`Requirements`] pins a function's wheels, and an [`Installation`] holds them unpacked.
 //! - [`Relay`] moves a package's chunks between nodes, along the trees of [`SourceTree`].
 //!
-//! The module reads and writes files and runs uv to write a lock file, but has no runtime and opens no socket.
+//! The crate reads and writes files and runs uv to write a lock file, but has no runtime and opens no socket.
+//! It may depend on the wire and membership types.
 
 mod content;
 mod credential_search;

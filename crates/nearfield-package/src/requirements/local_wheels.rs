@@ -8,9 +8,9 @@ use nearfield_membership::function::FunctionConfig;
 use percent_encoding::percent_decode_str;
 
 use super::{Requirements, remove_marker};
-use crate::package::disk::list_directory;
-use crate::package::scanner::compute_file_sha256;
-use crate::package::{PackageError, describe_io};
+use crate::disk::list_directory;
+use crate::scanner::compute_file_sha256;
+use crate::{PackageError, describe_io};
 
 /// A line with hashes, and the local wheels that it matches.
 struct WheelComparison {

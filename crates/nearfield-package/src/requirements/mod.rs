@@ -15,7 +15,7 @@ use nearfield_wire::{Sha256Digest, compute_sha256};
 pub use self::environment::Interpreter;
 pub use self::lock::write_lock_file;
 pub(crate) use self::search_path::check_search_path;
-use crate::package::{Manifest, PackageError, describe_io};
+use crate::{Manifest, PackageError, describe_io};
 
 /// uv would otherwise look for settings in directories that functions can write.
 const SYSTEM_SETTINGS_PATH: &str = "/etc/uv/uv.toml";

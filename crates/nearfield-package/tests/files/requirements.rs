@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
-use nearfield_worker::package::{Installation, LocalDeclaration, PackageStore, find_interpreter};
+use nearfield_package::{Installation, LocalDeclaration, PackageStore, find_interpreter};
 
 use super::*;
 

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use nearfield_wire::{Sha256Digest, compute_sha256};
 use serde::{Deserialize, Serialize};
 
-use crate::package::{PackageError, describe_io};
+use crate::{PackageError, describe_io};
 
 /// Files are hashed, transferred and shared between versions in chunks of this size.
 pub const CHUNK_BYTES: u64 = 1 << 20;
