@@ -1,5 +1,6 @@
 //! Tests the controllers' decisions against agents on a virtual clock.
 
+mod bare_labels;
 mod churn;
 mod cluster;
 mod fencing;
