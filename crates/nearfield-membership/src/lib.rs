@@ -23,7 +23,8 @@ pub use agent::{AgeBounds, Agent, AgentAction, AgentConfig, ExitReason};
 pub use controller::Planner;
 pub use controller::{
     Command, Controller, ControllerAction, ControllerEndpoint, FunctionChange, MapProblem,
-    Operation, OperationError, Precondition, RecoveryError, ReplicatedLog, Traffic,
+    Operation, OperationError, Precondition, RecoveryError, RecoveryOptions, ReplicatedLog,
+    Traffic,
 };
 pub use lease::{FENCING_DELAY, HEARTBEAT_INTERVAL, LEASE_DURATION};
 pub use map::placement::{DEFAULT_COPYSET_WIDTH, interleave_zones};

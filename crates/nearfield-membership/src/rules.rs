@@ -51,6 +51,8 @@ pub enum Rule {
     IgnoreOtherAgeEpochs,
     /// The map version that lengthens a retention begins an epoch of the age counter.
     LengtheningEndsAgeEpoch,
+    /// A node whose map a recovery has left out does not register.
+    RefuseForks,
     /// A restored deletion ends at the first map version that did not precede its original.
     EndDeletionsAtFork,
 }

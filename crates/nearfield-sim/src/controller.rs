@@ -1,6 +1,6 @@
 //! Connects a controller's endpoint to the consensus model.
 
-use nearfield_membership::{Command, ControllerEndpoint, ReplicatedLog};
+use nearfield_membership::{Command, ControllerEndpoint, RecoveryOptions, ReplicatedLog};
 use nearfield_wire::{FaceId, PacketError, Time};
 
 use crate::host::ConsensusInput;
@@ -50,7 +50,11 @@ pub fn handle_consensus_input(process: &mut ControllerProcess, now: Time, input:
         ConsensusInput::QuorumConfirmed(id) => controller.handle_quorum_confirmed(now, id),
         // The operator repeats the command.
         ConsensusInput::RecoverMap { offline_nodes } => {
-            _ = controller.recover_map(now, &offline_nodes)
+            let options = RecoveryOptions {
+                offline_nodes,
+                force: true,
+            };
+            _ = controller.recover_map(now, &options)
         }
         // A refused operation is a fault that did not happen.
         ConsensusInput::Operation(operation) => _ = controller.submit_operation(now, *operation),

@@ -121,6 +121,7 @@ fn add_liveness(status: &mut ControllerStatus, controller: &Controller, map: &Cl
         status.under_replicated_shards += shard_count * u64::from(live_count < members.len());
         status.unavailable_shards += shard_count * u64::from(live_count < QUORUM);
     }
+    status.refused_nodes = controller.describe_refused_nodes();
     status.downtimes_ms = (map.get_nodes().iter())
         .filter_map(|node| {
             let downtime = controller.get_downtime(now, node.id)?;
@@ -320,16 +321,19 @@ async fn initialize_raft(process: &Process) -> Result<&Raft, Failure> {
 
 /// Takes one step of `bootstrap --recover`. Returns what it waits for, or `None` once it is done.
 async fn recover_map(process: &Process, request: Request) -> Result<Option<String>, Failure> {
-    let offline_nodes: Vec<String> = http::read_json(request).await?;
+    let options = http::read_json(request).await?;
     let raft = initialize_raft(process).await?;
     raft.ensure_linearizable(ReadPolicy::ReadIndex)
         .await
         .map_err(|_| create_unavailable_failure(process))?;
     let outcome = process
         .reactor
-        .with(|endpoint, now, _| endpoint.controller.recover_map(now, &offline_nodes));
+        .with(|endpoint, now, _| endpoint.controller.recover_map(now, &options));
     match outcome {
         Err(RecoveryError::NotLeader) => Err(create_unavailable_failure(process)),
+        Err(error @ RecoveryError::NeedsForce { .. }) => {
+            Err(Failure::new(ErrorCode::InvalidParams, error.to_string()))
+        }
         outcome => Ok(outcome.err().map(|error| error.to_string())),
     }
 }

@@ -142,6 +142,8 @@ pub struct ControllerStatus {
     pub shard_waits: Vec<String>,
     /// State in the cluster map (such as `draining` or `dead`) of each compute node that is not active.
     pub inactive_nodes: BTreeMap<String, String>,
+    /// Why the leader refuses each compute node whose disk has a fork of the map.
+    pub refused_nodes: BTreeMap<String, String>,
     /// Active version, by function name.
     pub function_versions: BTreeMap<String, String>,
     /// The functions whose serving version comes from the `[stand_ins]` table.

@@ -11,11 +11,9 @@ use crate::message::{DiskLabel, Intent};
 
 impl Agent {
     pub(super) fn handle_snapshot(&mut self, now: Time, snapshot: Arc<ClusterMap>) {
-        // Only controllers check for unmerged forks, since those of earlier releases record none.
         if self.get_latest_map().is_some_and(|map| {
             map.get_cluster_id() != snapshot.get_cluster_id()
-                || !snapshot.descends_from(map.get_position())
-                    && snapshot.conflicts_with(map.get_position())
+                || snapshot.conflicts_with(map.get_position())
         }) {
             return;
         }

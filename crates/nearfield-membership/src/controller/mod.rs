@@ -40,19 +40,17 @@ pub use self::endpoint::{ControllerEndpoint, ReplicatedLog};
 pub use self::functions::FunctionChange;
 use self::leader::{Leader, PeerReports};
 use self::map_recovery::MapRecovery;
-pub use self::map_recovery::RecoveryError;
+pub use self::map_recovery::{RecoveryError, RecoveryOptions};
 pub use self::operation::{Operation, OperationError};
 #[cfg(feature = "simulation")]
 pub use self::planner::Planner;
 pub use self::precondition::{Precondition, Traffic};
 use self::protocol_versions::ProtocolVersions;
 pub use self::verification::MapProblem;
-use self::verification::{Verification, has_conflicting_digest};
-use crate::map::merge_trivial_fork;
+use self::verification::{Verdict, Verification, describe_fork};
 use crate::rules::Rule;
 use crate::{
-    BranchId, ClusterMap, ControlMessage, ControlSettings, ControllerSet, Incarnation, MapPosition,
-    MapReport, NodeId,
+    BranchId, ClusterMap, ControlMessage, ControlSettings, ControllerSet, Incarnation, NodeId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -163,13 +161,7 @@ impl Controller {
                     leader.handle_age_commit(counter, &mut self.actions);
                 }
             }
-            (Command::Recover { map, .. }, ..) => {
-                // The merge of a trivial fork continues the lineage, and names no node as offline.
-                if map.find_position(map.get_version() - 1).is_none() {
-                    self.verification.forget_offline_forks(map);
-                }
-                self.handle_leadership(now, self.is_leader());
-            }
+            (Command::Recover { .. }, ..) => self.handle_leadership(now, self.is_leader()),
             _ => self.announce_leadership(),
         }
     }
@@ -240,11 +232,7 @@ impl Controller {
             return self.actions.send(from, ControlMessage::MapProblem(problem));
         }
         let position = match message {
-            ControlMessage::MapReport(report) => {
-                self.evict_fork_with_other_code(from, &report);
-                self.propose_fork_merge(now, &report);
-                return self.recovery.handle_report(from, report);
-            }
+            ControlMessage::MapReport(report) => return self.recovery.handle_report(from, report),
             ControlMessage::ClockQuery { sent_at_nanos } => {
                 return self.send_clock_reading(now, from, sent_at_nanos);
             }
@@ -264,25 +252,30 @@ impl Controller {
             self.verification
                 .record_position(from, position, is_from_disk);
         }
-        let conflicts = |map: &ClusterMap| {
-            position
-                .flatten()
-                .is_some_and(|position| map.conflicts_with(position))
+        let verdict = match (&self.map, position.flatten()) {
+            (Some(map), Some(position)) => self.verification.judge_position(map, position),
+            _ => Verdict::Accepted,
         };
-        let Some(map) = self.map.as_ref().filter(|map| !conflicts(map)) else {
+        let Some(map) = self.map.as_ref().filter(|_| verdict == Verdict::Accepted) else {
             // A follower's map, or that of a leader without a recent quorum, may merely lag.
             let is_current = |leader: &Leader| leader.has_recent_quorum(now) || self.map.is_none();
-            if self.leader.as_ref().is_some_and(is_current)
-                && let Some(problem) = self.find_map_problem()
-            {
-                self.actions
-                    .send(from, ControlMessage::MapProblem(problem.to_string()));
-                let needs_map = match message {
-                    ControlMessage::Heartbeat(_) => self.find_majority_map().is_some(),
-                    _ => (position.flatten()).is_some_and(|fork| self.may_merge_fork(now, fork)),
+            if self.leader.as_ref().is_some_and(is_current) {
+                let reply = match (verdict, message) {
+                    // The node restarts, and then registers.
+                    (Verdict::Refused, ControlMessage::Heartbeat(heartbeat)) => {
+                        Some(ControlMessage::Evicted(heartbeat.request.holder))
+                    }
+                    (Verdict::Refused, ControlMessage::Register(registration)) => {
+                        Some(ControlMessage::Refused {
+                            launch: registration.launch,
+                            reason: describe_fork(from),
+                        })
+                    }
+                    _ => (self.find_map_problem())
+                        .map(|problem| ControlMessage::MapProblem(problem.to_string())),
                 };
-                if needs_map {
-                    self.actions.send(from, ControlMessage::RequestMap);
+                if let Some(reply) = reply {
+                    self.actions.send(from, reply);
                 }
             }
             return;
@@ -365,12 +358,20 @@ impl Controller {
         self.verification.find_problem(self.map.as_deref())
     }
 
+    /// Explains, by node name, why a leader refuses each node that has last reported a fork.
+    pub fn describe_refused_nodes(&self) -> BTreeMap<String, String> {
+        let map = self.map.iter().filter(|_| self.is_leader());
+        map.flat_map(|map| self.verification.iter_positions(map, Verdict::Refused))
+            .map(|(name, _)| (name.clone(), describe_fork(name)))
+            .collect()
+    }
+
     /// Takes the next step in replacing a lost or stale map with one rebuilt from the compute nodes.
-    /// Call it until it succeeds. The operator vouches that `offline_nodes` are not running.
+    /// Call it until it succeeds.
     pub fn recover_map(
         &mut self,
         now: Time,
-        offline_nodes: &[String],
+        options: &RecoveryOptions,
     ) -> Result<(), RecoveryError> {
         let leader = self.leader.as_ref().ok_or(RecoveryError::NotLeader)?;
         match self.find_map_problem() {
@@ -382,13 +383,14 @@ impl Controller {
             _ => {}
         }
         self.branch.0 = self.branch.0.wrapping_add(1);
-        let map = self.recovery.collect_maps(
+        let (map, forks) = self.recovery.collect_maps(
             now,
             &self.peers,
-            offline_nodes,
+            options,
             self.branch,
             &mut self.actions,
         )?;
+        self.verification.excluded_forks = forks;
         self.actions
             .0
             .push_back(ControllerAction::Propose(Command::Recover {
@@ -423,50 +425,6 @@ impl Controller {
 
     pub fn poll_action(&mut self) -> Option<ControllerAction> {
         self.actions.0.pop_front()
-    }
-
-    /// Returns this controller's map if most compute nodes have exactly that one.
-    fn find_majority_map(&self) -> Option<&ClusterMap> {
-        (self.map.as_deref()).filter(|map| self.verification.is_held_by_majority(map))
-    }
-
-    /// Restarts a node whose map gives a version other code than that of most nodes, since it would
-    /// serve that code's results. The restart is equivalent to a crash, and changes no map.
-    fn evict_fork_with_other_code(&mut self, from: &str, report: &MapReport) {
-        if let (Some(incarnation), Some(fork)) = (report.incarnation, &report.map)
-            && let Some(map) = self.find_majority_map()
-            && map.conflicts_with(fork.get_position())
-            && !fork.has_ancestor(map.get_position())
-            && has_conflicting_digest(map, fork)
-        {
-            self.actions
-                .send(from, ControlMessage::Evicted(incarnation));
-        }
-    }
-
-    /// Returns whether the fork at `position` was absent from a recovery whose map most nodes follow.
-    fn may_merge_fork(&self, now: Time, position: MapPosition) -> bool {
-        (self.leader.as_ref()).is_some_and(|leader| leader.has_recent_quorum(now))
-            && self.map.as_ref().is_some_and(|map| {
-                map.descends_from(position)
-                    && map.conflicts_with(position)
-                    && self.verification.is_accepted_by_majority(map)
-            })
-    }
-
-    /// Lets a node register that was offline during a recovery, unless its map needs another one.
-    fn propose_fork_merge(&mut self, now: Time, report: &MapReport) {
-        if let (None, Some(fork), Some(map)) = (report.incarnation, &report.map, &self.map)
-            && self.may_merge_fork(now, fork.get_position())
-        {
-            self.branch.0 = self.branch.0.wrapping_add(1);
-            let command =
-                merge_trivial_fork(map, fork, self.branch).map(|merged| Command::Recover {
-                    replaced: Some(map.get_position()),
-                    map: Arc::new(merged),
-                });
-            (self.actions.0).extend(command.map(ControllerAction::Propose));
-        }
     }
 
     fn send_clock_reading(&mut self, now: Time, to: &str, sent_at_nanos: u64) {

@@ -132,7 +132,7 @@ impl Reconfigurator {
         let Some(next) = &copyset.next else { return };
         // A lost version of the map may have opened it, and only the receivers have its outcomes.
         let may_have_newer_map = |receiver: &Incarnation| {
-            (context.verification).may_have_newer_map(&draft[receiver.node])
+            (context.verification).may_have_newer_map(draft, receiver.node)
         };
         if copyset.is_sealed()
             && next.receivers.iter().any(may_have_newer_map)

@@ -140,7 +140,7 @@ pub(super) fn plan_recovery(
         .map(|voter| voter.node)
         .filter(is_missing)
         .collect();
-    let may_have_newer_map = |id: &NodeId| context.verification.may_have_newer_map(&map[*id]);
+    let may_have_newer_map = |id: &NodeId| context.verification.may_have_newer_map(map, *id);
     let Some(required_copy_count) = voters.clone().count().checked_sub(1) else {
         // A lost version of the map may have opened the copyset, and an empty disk looks like a new one.
         if context.verification.created_cluster_id != Some(map.get_cluster_id())

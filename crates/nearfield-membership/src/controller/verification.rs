@@ -2,12 +2,12 @@
 //!
 //! Every controller's disk may be old or empty at once, which Raft cannot notice. A controller
 //! therefore acts only while no node has a map that its own does not descend from, and only once it
-//! has heard from most nodes.
+//! has heard from most nodes. A recovery ends such a dispute, and the nodes that it leaves out are refused.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::rules::Rule;
-use crate::{ClusterId, ClusterMap, MapPosition, Node, NodeState, REPLICA_COUNT, VersionState};
+use crate::{ClusterId, ClusterMap, MapPosition, NodeId, NodeState, REPLICA_COUNT};
 
 /// Why a controller renews no lease and changes no map.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -38,6 +38,17 @@ pub enum MapProblem {
     },
 }
 
+/// What a node's map means to a controller.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Verdict {
+    /// It is no evidence against the controller's map.
+    Accepted,
+    /// Either side may be the outdated one, so the controller waits for a recovery.
+    Disputed,
+    /// A recovery has left it out, so the node needs an empty disk.
+    Refused,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Verification {
     /// The latest position that each node has reported to this process. `None` is a disk without a map.
@@ -46,6 +57,9 @@ pub(super) struct Verification {
     restarted_nodes: BTreeSet<String>,
     /// The cluster that this process has bootstrapped.
     pub created_cluster_id: Option<ClusterId>,
+    /// The forks that this process has seen and left out of a recovery. They need no majority against
+    /// them, which an even split would never have.
+    pub excluded_forks: Vec<MapPosition>,
 }
 
 impl Verification {
@@ -65,39 +79,52 @@ impl Verification {
         }
     }
 
-    /// Forgets the forks that the recovery of `map` has left out. Their nodes were named as offline, and
-    /// report again if they return.
-    pub fn forget_offline_forks(&mut self, map: &ClusterMap) {
-        self.positions.retain(|_, position| {
-            position.is_none_or(|position| {
-                !map.descends_from(position) || !map.conflicts_with(position)
-            })
-        });
-    }
-
-    /// Returns whether `node` may have acted on map versions that every controller has lost: it has
-    /// not reported to this process, and no operator has given it up.
-    pub fn may_have_newer_map(&self, node: &Node) -> bool {
-        node.state != NodeState::ForceRemoved
-            && !self.positions.contains_key(&node.name)
+    /// Returns whether node `id` may have acted on versions that `map` has lost: it has not reported to
+    /// this process or has a fork, and no operator has given it up.
+    pub fn may_have_newer_map(&self, map: &ClusterMap, id: NodeId) -> bool {
+        let is_fork = |position| map.conflicts_with(position);
+        map[id].state != NodeState::ForceRemoved
+            && (self.positions.get(&map[id].name))
+                .is_none_or(|position| position.is_some_and(is_fork))
             && Rule::CheckMapLineage.is_enforced()
     }
 
-    /// Returns whether most members of `map` have last reported its exact position.
-    pub fn is_held_by_majority(&self, map: &ClusterMap) -> bool {
-        let members = (map.get_nodes().iter()).filter(|node| node.state == NodeState::Member);
-        let holders = (members.clone())
-            .filter(|node| self.positions.get(&node.name) == Some(&Some(map.get_position())));
-        2 * holders.count() > members.count()
+    pub fn judge_position(&self, map: &ClusterMap, position: MapPosition) -> Verdict {
+        if position.cluster_id != map.get_cluster_id()
+            || map.includes_position(position)
+            || !Rule::CheckMapLineage.is_enforced()
+        {
+            return Verdict::Accepted;
+        }
+        let is_excluded = self.excluded_forks.contains(&position);
+        // The controllers may be on the disks of a recovery that most nodes have abandoned.
+        if !map.was_recovered_after(position.version)
+            || !is_excluded && !self.is_accepted_by_majority(map)
+        {
+            Verdict::Disputed
+        } else if (is_excluded || map.conflicts_with(position)) && Rule::RefuseForks.is_enforced() {
+            Verdict::Refused
+        } else {
+            Verdict::Accepted
+        }
     }
 
-    /// Returns whether most members of `map` have last reported a position that it descends from, and that
-    /// is no unmerged fork.
-    pub fn is_accepted_by_majority(&self, map: &ClusterMap) -> bool {
+    /// Iterates over the nodes whose last reported positions have `verdict`.
+    pub fn iter_positions<'a>(
+        &'a self,
+        map: &'a ClusterMap,
+        verdict: Verdict,
+    ) -> impl Iterator<Item = (&'a String, MapPosition)> {
+        (self.positions.iter())
+            .filter_map(|(node, position)| Some((node, (*position)?)))
+            .filter(move |(_, position)| self.judge_position(map, *position) == verdict)
+    }
+
+    /// Returns whether most members of `map` have last reported a position that it includes.
+    fn is_accepted_by_majority(&self, map: &ClusterMap) -> bool {
         let members = (map.get_nodes().iter()).filter(|node| node.state == NodeState::Member);
         let positions = (members.clone()).filter_map(|node| *self.positions.get(&node.name)?);
-        let accepted = positions
-            .filter(|position| map.descends_from(*position) && !map.conflicts_with(*position));
+        let accepted = positions.filter(|position| map.includes_position(*position));
         2 * accepted.count() > members.count()
     }
 
@@ -111,9 +138,7 @@ impl Verification {
             .iter()
             .filter_map(|(node, position)| Some((node, (*position)?)));
         let cluster_id = map.map(ClusterMap::get_cluster_id);
-        let foreign = positions
-            .clone()
-            .filter(|(_, position)| Some(position.cluster_id) != cluster_id);
+        let foreign = positions.filter(|(_, position)| Some(position.cluster_id) != cluster_id);
         let find_lost_map = || {
             let (node, position) = foreign
                 .clone()
@@ -127,10 +152,7 @@ impl Verification {
             return find_lost_map();
         };
         let own = map.get_position();
-        if let Some((node, position)) = positions
-            .clone()
-            .find(|(_, position)| map.conflicts_with(*position))
-        {
+        if let Some((node, position)) = self.iter_positions(map, Verdict::Disputed).next() {
             return Some(MapProblem::Stale {
                 node: node.clone(),
                 position,
@@ -174,13 +196,10 @@ impl Verification {
     }
 }
 
-/// Returns whether `map` has published a version to which `fork` gives another digest. A version that
-/// `fork` has as staged counts, since its node accepts outcomes from executors with a newer map.
-pub(super) fn has_conflicting_digest(map: &ClusterMap, fork: &ClusterMap) -> bool {
-    fork.get_functions().iter().any(|(name, function)| {
-        function.versions.iter().any(|forked| {
-            map.find_version(name, &forked.version)
-                .is_some_and(|own| own.digest != forked.digest && own.state != VersionState::Staged)
-        })
-    })
+/// Explains [`Verdict::Refused`] to the operator.
+pub(super) fn describe_fork(name: &str) -> String {
+    format!(
+        "the data directory of {name} has a fork of the cluster map, which `bootstrap --recover` has left out; \
+         to rejoin, move it aside and start with an empty one; results saved only there are then computed again"
+    )
 }

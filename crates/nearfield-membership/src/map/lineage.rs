@@ -8,7 +8,9 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use super::history::Term;
+use super::rebuild::VERSION_GAP;
 use super::{ClusterId, ClusterMap};
+use crate::rules::Rule;
 
 /// The number of latest terms that a map remembers.
 const MAX_BRANCH_COUNT: usize = 256;
@@ -83,16 +85,48 @@ impl Lineage {
     }
 }
 
-/// Returns whether `position` is one of `maps`, each a version with its lineage, or an ancestor of one.
-pub(super) fn precedes_any_map(position: MapPosition, maps: &[(u64, Lineage)]) -> bool {
-    (maps.iter())
-        .any(|(version, lineage)| position.version <= *version && lineage.covers_position(position))
-}
-
 impl ClusterMap {
     /// Iterates over the last version and the lineage of each recovery's base, and then of this map.
     pub(super) fn iter_lineages(&self) -> impl Iterator<Item = (u64, &Lineage)> {
         let bases = (self.recovery_bases.iter()).map(|(version, lineage)| (*version, lineage));
         bases.chain([(self.version, &self.lineage)])
+    }
+
+    /// Returns whether the map at `position` is this one or an ancestor.
+    pub fn has_ancestor(&self, position: MapPosition) -> bool {
+        let mut first_version = 0;
+        for (last_version, lineage) in self.iter_lineages() {
+            if (first_version..=last_version).contains(&position.version) {
+                return position.cluster_id == self.cluster_id && lineage.covers_position(position);
+            }
+            first_version = last_version + VERSION_GAP;
+        }
+        false
+    }
+
+    /// Returns whether `position` is an ancestor, or on a fork that release 0.6.0 has merged.
+    pub(crate) fn includes_position(&self, position: MapPosition) -> bool {
+        let is_merged = |(version, lineage): &(u64, Lineage)| {
+            position.version <= *version && lineage.covers_position(position)
+        };
+        self.has_ancestor(position)
+            || position.cluster_id == self.cluster_id && self.merged_forks.iter().any(is_merged)
+    }
+
+    /// Returns whether the lineage starts after `version`.
+    pub(crate) fn was_recovered_after(&self, version: u64) -> bool {
+        version < self.lineage.get_first_version()
+    }
+
+    /// Returns whether `position` is a later version of this map, or on a fork.
+    pub(crate) fn conflicts_with(&self, position: MapPosition) -> bool {
+        // A recovery by a release up to 0.5.0 has recorded neither its base nor the forks that it merged.
+        let may_be_included = (self.iter_lineages().next())
+            .is_some_and(|(_, first)| position.version + VERSION_GAP <= first.get_first_version());
+        position.cluster_id == self.cluster_id
+            && !self.includes_position(position)
+            && !may_be_included
+            && Rule::CheckMapLineage.is_enforced()
+            && (Rule::RefuseForks.is_enforced() || !self.was_recovered_after(position.version))
     }
 }

@@ -35,11 +35,11 @@ pub(crate) use draft::Draft;
 pub use former_members::FormerMembers;
 pub use function::*;
 pub use history::History;
+use lineage::Lineage;
 pub use lineage::{BranchId, MapPosition};
-use lineage::{Lineage, precedes_any_map};
 pub use nearfield_wire::limits::SHARD_COUNT;
 pub use node::*;
-pub(crate) use rebuild::{choose_base_map, merge_trivial_fork, rebuild_map};
+pub(crate) use rebuild::{choose_base_map, find_dependent_shards, list_forks, rebuild_map};
 pub use record::MapRecord;
 pub use retention::FormerRetention;
 use serde::{Deserialize, Serialize};
@@ -142,7 +142,7 @@ pub struct ClusterMap {
     /// The version and the lineage of the map that each recovery has started from.
     #[serde(default)]
     recovery_bases: Vec<(u64, Lineage)>,
-    /// The same for the forks whose disks a recovery has merged.
+    /// The same for the forks whose disks release 0.6.0 has merged.
     #[serde(default)]
     merged_forks: Vec<(u64, Lineage)>,
     /// By function and version: the declaration that an unconfirmed one has replaced.
@@ -254,39 +254,6 @@ impl ClusterMap {
         }
     }
 
-    /// Returns whether the map at `position` is this one, an ancestor, or one that a recovery has
-    /// superseded.
-    pub fn descends_from(&self, position: MapPosition) -> bool {
-        let branch = self.lineage.find_branch(position.version);
-        position.cluster_id == self.cluster_id
-            && position.version <= self.version
-            && branch.is_none_or(|branch| branch == position.branch)
-    }
-
-    /// Like [`descends_from`](Self::descends_from), but false for a position whose changes a
-    /// recovery has lost.
-    pub fn has_ancestor(&self, position: MapPosition) -> bool {
-        self.descends_from(position)
-            && (self.lineage.covers_position(position)
-                || precedes_any_map(position, &self.recovery_bases))
-    }
-
-    /// Like [`has_ancestor`](Self::has_ancestor), but also true if a recovery by a release up to 0.5.0,
-    /// which recorded no base, may have started from `position` or a later version.
-    fn may_have_ancestor(&self, position: MapPosition) -> bool {
-        let first_lineage =
-            (self.recovery_bases.first()).map_or(&self.lineage, |(_, lineage)| lineage);
-        self.has_ancestor(position)
-            || self.descends_from(position)
-                && position.version + rebuild::VERSION_GAP <= first_lineage.get_first_version()
-    }
-
-    /// Returns whether `position` is an ancestor, or on a fork that a recovery has merged.
-    fn supersedes_position(&self, position: MapPosition) -> bool {
-        self.may_have_ancestor(position)
-            || self.descends_from(position) && precedes_any_map(position, &self.merged_forks)
-    }
-
     /// Returns the position of this map's earlier `version`, or `None` if that precedes the lineage.
     pub fn find_position(&self, version: u64) -> Option<MapPosition> {
         Some(MapPosition {
@@ -294,13 +261,6 @@ impl ClusterMap {
             version,
             branch: self.lineage.find_branch(version)?,
         })
-    }
-
-    /// Returns whether `position` is a later version of this map, or a fork that no recovery has merged.
-    pub(crate) fn conflicts_with(&self, position: MapPosition) -> bool {
-        position.cluster_id == self.cluster_id
-            && !self.supersedes_position(position)
-            && Rule::CheckMapLineage.is_enforced()
     }
 
     pub fn get_controllers(&self) -> &ControllerSet {

@@ -1,11 +1,13 @@
 //! Controllers that start with an old, forked or empty disk.
 
+mod forks;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use nearfield_membership::*;
-use nearfield_wire::Selector;
 
+use self::forks::rejoin_refused_host;
 use crate::cluster::*;
 
 fn copy_map(cluster: &Cluster) -> Option<Arc<ClusterMap>> {
@@ -31,11 +33,19 @@ fn list_incarnations(cluster: &Cluster) -> Vec<Option<Incarnation>> {
 }
 
 fn recover_map(cluster: &mut Cluster, offline_nodes: &[String]) -> Result<(), RecoveryError> {
+    let options = RecoveryOptions {
+        offline_nodes: offline_nodes.into(),
+        force: false,
+    };
+    run_recovery(cluster, &options)
+}
+
+fn run_recovery(cluster: &mut Cluster, options: &RecoveryOptions) -> Result<(), RecoveryError> {
     for _ in 0..3 {
-        _ = cluster.controller.recover_map(cluster.now, offline_nodes);
+        _ = cluster.controller.recover_map(cluster.now, options);
         cluster.run_for(seconds(1));
     }
-    cluster.controller.recover_map(cluster.now, offline_nodes)
+    cluster.controller.recover_map(cluster.now, options)
 }
 
 fn restart_exited_hosts(cluster: &mut Cluster) {
@@ -117,22 +127,8 @@ fn a_fork_is_detected_although_it_has_a_higher_version() {
         Some(MapProblem::Stale { .. })
     ));
     recover_map(&mut cluster, &[]).unwrap();
-    cluster.run_until_healthy(seconds(5));
+    rejoin_refused_host(&mut cluster, 0);
     assert_eq!(cluster.get_map().get_active_versions()["/f"], "4");
-}
-
-fn delete_outcomes(cluster: &mut Cluster, function: &str, saved_before: Option<u64>) -> Deletion {
-    let operation = Operation::Delete {
-        selector: Selector {
-            saved_before,
-            ..Selector::new(function.parse().unwrap())
-        },
-        map_version: cluster.get_map().get_version(),
-    };
-    cluster.submit_operation(operation).unwrap();
-    // A deletion by age waits 15 s for the nodes' times, which these agents never report.
-    cluster.run_for(seconds(if saved_before.is_some() { 16 } else { 1 }));
-    cluster.get_map().get_deletions().last().unwrap().clone()
 }
 
 fn set_retention(cluster: &mut Cluster, function: &str, retention_seconds: u64) {
@@ -140,21 +136,6 @@ fn set_retention(cluster: &mut Cluster, function: &str, retention_seconds: u64) 
 }
 
 fn deploy_version(cluster: &mut Cluster, function: &str, digest: [u8; 32], retention_seconds: u64) {
-    let state = VersionState::Published;
-    submit_version(cluster, function, digest, retention_seconds, state);
-}
-
-fn stage_version(cluster: &mut Cluster, function: &str, digest: [u8; 32]) {
-    submit_version(cluster, function, digest, 90, VersionState::Staged);
-}
-
-fn submit_version(
-    cluster: &mut Cluster,
-    function: &str,
-    digest: [u8; 32],
-    retention_seconds: u64,
-    state: VersionState,
-) {
     let version = FunctionVersion {
         version: "1".into(),
         digest,
@@ -163,7 +144,7 @@ fn submit_version(
         retention: Some(seconds(retention_seconds)),
         error_retention: Some(seconds(1)),
         source: CodeSource::Package,
-        state,
+        state: VersionState::Published,
     };
     let operation = Operation::ChangeFunction {
         function: function.into(),
@@ -171,79 +152,6 @@ fn submit_version(
     };
     cluster.submit_operation(operation).unwrap();
     cluster.run_for(seconds(1));
-}
-
-/// Recovers a map after only node 0 has seen `edit_fork`, and only the others `edit_base`.
-fn recover_from_fork(
-    cluster: &mut Cluster,
-    edit_fork: impl FnOnce(&mut Cluster),
-    edit_base: impl FnOnce(&mut Cluster),
-) {
-    let stale_map = copy_map(cluster);
-    (1..6).for_each(|index| cluster.hosts[index].side = 1);
-    edit_fork(cluster);
-    cluster.stop_hosts(&[0]);
-    (1..6).for_each(|index| cluster.hosts[index].side = 0);
-    cluster.restart_controller(stale_map);
-    cluster.run_for(seconds(1));
-    edit_base(cluster);
-    cluster.restart_host(0);
-    cluster.controller.handle_peer_up(cluster.now, "0");
-    cluster.run_for(seconds(5));
-    recover_map(cluster, &[]).unwrap();
-}
-
-#[test]
-fn a_recovery_applies_time_bounded_deletions_to_the_outcomes_of_every_branch() {
-    let mut cluster = Cluster::start(6, 3);
-    let mut unbounded = None;
-    recover_from_fork(
-        &mut cluster,
-        |fork| _ = delete_outcomes(fork, "/fork", Some(100)),
-        |base| {
-            delete_outcomes(base, "/base", Some(100));
-            unbounded = Some(delete_outcomes(base, "/unbounded", None));
-        },
-    );
-    let (first, others) = cluster.get_map().get_deletions().split_first().unwrap();
-    assert_eq!(Some(first), unbounded.as_ref());
-    let functions = others
-        .iter()
-        .map(|entry| entry.selector.function.to_string());
-    assert_eq!(Vec::from_iter(functions), ["/base", "/fork"]);
-    assert!(others.iter().all(|entry| entry.number > 1_000_000));
-}
-
-#[test]
-fn a_recovery_keeps_a_retention_that_only_a_fork_has_lengthened() {
-    let mut cluster = Cluster::start(6, 3);
-    set_retention(&mut cluster, "/lengthened", 50);
-    set_retention(&mut cluster, "/shortened", 10);
-    set_retention(&mut cluster, "/shortened", 50);
-    recover_from_fork(
-        &mut cluster,
-        |fork| set_retention(fork, "/lengthened", 90),
-        |base| set_retention(base, "/shortened", 20),
-    );
-    for (function, expected) in [("/lengthened", 90), ("/shortened", 20)] {
-        let version = cluster.get_map().find_version(function, "1").unwrap();
-        assert_eq!(version.retention, Some(seconds(expected)));
-    }
-}
-
-#[test]
-fn a_recovery_reserves_a_version_that_only_a_fork_has() {
-    let mut cluster = Cluster::start(6, 3);
-    recover_from_fork(
-        &mut cluster,
-        |fork| set_retention(fork, "/f", 90),
-        |base| set_retention(base, "/g", 90),
-    );
-    let version = cluster.get_map().find_version("/f", "1").unwrap();
-    assert_eq!(
-        (version.state, version.digest, version.retention),
-        (VersionState::Retired, [1; 32], Some(seconds(90)))
-    );
 }
 
 fn has_stale_map(cluster: &Cluster) -> bool {
@@ -287,8 +195,7 @@ fn a_fork_with_a_recovery_does_not_replace_the_map_of_most_nodes() {
     reconnect_host(&mut cluster, 0);
     assert!(has_stale_map(&cluster));
     recover_map(&mut cluster, &[]).unwrap();
-    restart_exited_hosts(&mut cluster);
-    cluster.run_until_healthy(seconds(5));
+    rejoin_refused_host(&mut cluster, 0);
     assert_eq!(cluster.get_map().get_active_versions()["/f"], "restored");
 }
 
@@ -310,141 +217,7 @@ fn controllers_with_an_abandoned_recovery_do_not_replace_the_map_of_the_nodes() 
 }
 
 #[test]
-fn a_fork_that_was_offline_during_a_recovery_is_merged_by_another() {
-    let mut cluster = Cluster::start(6, 3);
-    let (map, disks) = (copy_map(&cluster), copy_disks(&cluster));
-    set_retention(&mut cluster, "/fork", 90);
-    restore_disks(&mut cluster, map, &disks);
-    reconnect_host(&mut cluster, 0);
-    assert!(has_stale_map(&cluster));
-    cluster.stop_hosts(&[0]);
-    recover_map(&mut cluster, &["0".into()]).unwrap();
-    assert_eq!(cluster.controller.find_map_problem(), None);
-    restart_exited_hosts(&mut cluster);
-
-    reconnect_host(&mut cluster, 0);
-    assert!(has_stale_map(&cluster));
-    recover_map(&mut cluster, &[]).unwrap();
-    restart_exited_hosts(&mut cluster);
-    cluster.run_until_healthy(seconds(5));
-    assert!(cluster.get_map().find_version("/fork", "1").is_some());
-}
-
-/// Applies `edit` to the map of only node 0, which is then offline during a recovery, and returns.
-fn return_with_newer_map(edit: impl FnOnce(&mut Cluster)) -> Cluster {
-    let mut cluster = Cluster::start(6, 3);
-    set_retention(&mut cluster, "/g", 50);
-    let disks = copy_disks(&cluster);
-    edit(&mut cluster);
-    restore_disks(&mut cluster, None, &disks);
-    recover_map(&mut cluster, &["0".into()]).unwrap();
-    let incarnations = list_incarnations(&cluster);
-    reconnect_host(&mut cluster, 0);
-    assert_eq!(list_incarnations(&cluster)[1..], incarnations[1..]);
-    cluster
-}
-
-#[test]
-fn a_newer_map_that_has_affected_no_outcome_needs_no_second_recovery() {
-    let mut cluster = return_with_newer_map(|cluster| activate_version(cluster, "lost"));
-    assert_eq!(cluster.controller.find_map_problem(), None);
-    cluster.run_until_healthy(seconds(10));
-    assert_eq!(cluster.count_claiming_hosts(), 6);
-    for host in &cluster.hosts {
-        assert_eq!(
-            host.agent.get_map().unwrap().get_position(),
-            cluster.get_map().get_position()
-        );
-    }
-}
-
-#[test]
-fn a_newer_map_that_has_affected_outcomes_needs_a_second_recovery() {
-    let edits: [fn(&mut Cluster); 4] = [
-        |cluster| _ = delete_outcomes(cluster, "/g", None),
-        |cluster| set_retention(cluster, "/g", 90),
-        |cluster| set_retention(cluster, "/new", 90),
-        |cluster| {
-            cluster.restart_host(0);
-            cluster.run_for(seconds(5));
-        },
-    ];
-    for (index, edit) in edits.into_iter().enumerate() {
-        let cluster = return_with_newer_map(edit);
-        assert!(has_stale_map(&cluster), "edit {index}");
-        assert_eq!(cluster.hosts[0].agent.get_incarnation(), None);
-    }
-}
-
-#[test]
-fn a_newer_map_with_a_shorter_retention_needs_a_second_recovery() {
-    let cluster = return_with_newer_map(|cluster| set_retention(cluster, "/g", 20));
-    assert!(has_stale_map(&cluster));
-}
-
-#[test]
-fn a_newer_map_with_a_staged_version_needs_a_second_recovery() {
-    let cluster = return_with_newer_map(|cluster| stage_version(cluster, "/new", [1; 32]));
-    assert!(has_stale_map(&cluster));
-}
-
-#[test]
-fn a_newer_map_that_has_opened_a_pending_configuration_needs_a_second_recovery() {
-    let mut cluster = Cluster::start(6, 3);
-    cluster.is_copying_stalled = true;
-    cluster.restart_host(0);
-    cluster.run_for(seconds(5));
-    let (base_version, disks) = (cluster.get_map().get_version(), copy_disks(&cluster));
-    assert!((cluster.get_map().get_copysets().iter()).any(|copyset| copyset.next.is_some()));
-    cluster.resume_copying();
-    cluster.run_for(seconds(5));
-    let fork = cluster.hosts[0].config.stored_map.as_ref().unwrap();
-    for copyset in fork.get_copysets() {
-        assert!(copyset.next.is_none() && copyset.current.number <= base_version);
-    }
-    restore_disks(&mut cluster, None, &disks);
-    recover_map(&mut cluster, &["0".into()]).unwrap();
-    reconnect_host(&mut cluster, 0);
-    assert!(has_stale_map(&cluster));
-
-    recover_map(&mut cluster, &[]).unwrap();
-    restart_exited_hosts(&mut cluster);
-    cluster.run_until_healthy(seconds(10));
-}
-
-#[test]
-fn the_merge_of_a_newer_map_forgets_no_other_fork() {
-    let mut cluster = Cluster::start(6, 3);
-    let mut disks = copy_disks(&cluster);
-    activate_version(&mut cluster, "lost");
-    disks[1] = cluster.hosts[1].config.clone();
-    set_retention(&mut cluster, "/new", 90);
-    restore_disks(&mut cluster, None, &disks);
-    cluster.stop_hosts(&[1]);
-    cluster.restart_controller(None);
-    recover_map(&mut cluster, &["0".into(), "1".into()]).unwrap();
-    reconnect_host(&mut cluster, 0);
-    cluster.stop_hosts(&[0]);
-
-    let version = cluster.get_map().get_version();
-    reconnect_host(&mut cluster, 1);
-    assert!(has_stale_map(&cluster));
-    assert_eq!(cluster.get_map().get_version(), version + 1);
-}
-
-#[test]
-fn a_running_fork_restarts_if_it_has_staged_other_code() {
-    let mut cluster = Cluster::start(6, 3);
-    let (map, disks) = (copy_map(&cluster), copy_disks(&cluster));
-    stage_version(&mut cluster, "/f", [1; 32]);
-    restore_disks(&mut cluster, map, &disks);
-    deploy_version(&mut cluster, "/f", [2; 32], 90);
-    resume_fork(&mut cluster);
-    assert_eq!(list_exited_hosts(&cluster), [0]);
-}
-
-#[test]
-fn controllers_with_an_abandoned_recovery_merge_no_map_of_most_nodes() {
+fn controllers_with_an_abandoned_recovery_refuse_no_map_of_most_nodes() {
     let mut cluster = Cluster::start(6, 3);
     let (map, disks) = (copy_map(&cluster), copy_disks(&cluster));
     cluster.restart_controller(None);
@@ -465,6 +238,7 @@ fn controllers_with_an_abandoned_recovery_merge_no_map_of_most_nodes() {
     }));
     restore_disks(&mut cluster, abandoned_map, &disks);
     assert!(has_stale_map(&cluster));
+    assert_eq!(list_exited_hosts(&cluster), Vec::<usize>::new());
 }
 
 /// Pauses node 0 with digest 1 of `/f`, while the others go back to older disks and deploy `digest`.
@@ -488,20 +262,17 @@ fn list_exited_hosts(cluster: &Cluster) -> Vec<usize> {
 }
 
 #[test]
-fn a_running_fork_restarts_only_if_it_has_other_code_than_most_nodes() {
-    for (digest, expected) in [([1; 32], &[][..]), ([2; 32], &[0])] {
-        let mut cluster = create_paused_fork(digest);
-        resume_fork(&mut cluster);
-        assert!(has_stale_map(&cluster));
-        assert_eq!(list_exited_hosts(&cluster), expected);
+fn a_running_fork_exits_after_a_recovery() {
+    let mut cluster = create_paused_fork([2; 32]);
+    resume_fork(&mut cluster);
+    assert!(has_stale_map(&cluster));
+    assert_eq!(list_exited_hosts(&cluster), Vec::<usize>::new());
 
-        restart_exited_hosts(&mut cluster);
-        recover_map(&mut cluster, &[]).unwrap();
-        restart_exited_hosts(&mut cluster);
-        cluster.run_until_healthy(seconds(10));
-        let version = cluster.get_map().find_version("/f", "1").unwrap();
-        assert_eq!(version.digest, digest);
-    }
+    recover_map(&mut cluster, &[]).unwrap();
+    assert_eq!(cluster.hosts[0].exit_reason, Some(ExitReason::Evicted));
+    rejoin_refused_host(&mut cluster, 0);
+    let version = cluster.get_map().find_version("/f", "1").unwrap();
+    assert_eq!(version.digest, [2; 32]);
 }
 
 #[test]
@@ -751,6 +522,11 @@ fn a_fork_that_0_5_0_has_recovered_does_not_undo_an_activation_of_running_nodes(
     check_activation_after_fork_of_0_5_0(false);
 }
 
+#[test]
+fn a_fork_that_0_5_0_has_recovered_does_not_undo_an_activation_of_restarted_nodes() {
+    check_activation_after_fork_of_0_5_0(true);
+}
+
 mod known_issues {
     #[test]
     #[should_panic(expected = "the fork's node still runs")]
@@ -759,11 +535,5 @@ mod known_issues {
         cluster.is_controller_running = false;
         super::resume_fork(&mut cluster);
         assert!(!cluster.hosts[0].is_running, "the fork's node still runs");
-    }
-
-    #[test]
-    #[should_panic(expected = "the activation is lost")]
-    fn a_fork_that_0_5_0_has_recovered_does_not_undo_an_activation_of_restarted_nodes() {
-        super::check_activation_after_fork_of_0_5_0(true);
     }
 }

@@ -121,7 +121,7 @@ async fn complete_startup(config: &ClusterConfig, data_directory: &Path) -> Resu
     let recover_map = async {
         loop {
             sleep(RECOVERY_INTERVAL).await;
-            _ = client.recover_cluster(&[]).await;
+            _ = client.recover_cluster(&Default::default()).await;
         }
     };
     tokio::select! {

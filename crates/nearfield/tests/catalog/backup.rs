@@ -354,8 +354,8 @@ fn damaged_files_are_refused() -> Result<()> {
     for (damaged, expected) in [
         ("", "not a Nearfield backup"),
         (
-            &content.replacen("backup 1", "backup 2", 1),
-            "format version \"2\"",
+            &content.replacen("backup 2", "backup 3", 1),
+            "format version \"3\"",
         ),
         (&content[..100], "index is damaged"),
         (

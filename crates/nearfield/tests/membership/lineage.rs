@@ -1,6 +1,9 @@
 //! Controllers that have all lost their disks, or have only old ones.
 
+use std::process::Command;
+
 use anyhow::Result;
+use nearfield_daemon::node::REFUSED_EXIT_CODE;
 use nearfield_testkit::local::FaultAction::{Kill, Restart, RestartEmpty};
 use nearfield_testkit::local::harness::{LocalCluster, build_ocr_params, wait_until};
 
@@ -30,7 +33,7 @@ fn no_request_notices_the_loss_and_recovery_of_every_controller_disk() -> Result
         cluster.run_command(&["status", "--wait", "30s"]).map(drop)
     })?;
     let map = read_map(&cluster)?;
-    assert!(map.descends_from(lost_map.get_position()));
+    assert!(map.has_ancestor(lost_map.get_position()));
     assert!(
         lost_map
             .iter_records()
@@ -82,5 +85,62 @@ fn up_resumes_a_cluster_whose_controllers_have_lost_their_disks() -> Result<()> 
     }
     cluster.resume(&[])?;
     assert_eq!(call_ocr(&cluster, &params)?, expected);
+    Ok(())
+}
+
+#[test]
+fn a_node_with_a_fork_exits_and_rejoins_with_an_empty_disk() -> Result<()> {
+    const OTHER_NODES: [&str; 5] = [
+        "compute-1",
+        "compute-2",
+        "compute-3",
+        "compute-4",
+        "compute-5",
+    ];
+    let cluster = start_cluster(&[])?;
+    let params = Vec::from_iter((0..50).map(|seed| build_ocr_params(seed, 1).to_string()));
+    let call_all =
+        || Result::<Vec<_>>::from_iter(params.iter().map(|params| call_ocr(&cluster, params)));
+    let expected = call_all()?;
+
+    // Only compute-0 stores the version with its registration.
+    apply_faults(&cluster, Kill, &OTHER_NODES)?;
+    cluster.apply_fault(Kill, "compute-0")?;
+    cluster.apply_fault(Restart, "compute-0")?;
+    wait_for_map(&cluster, "compute-0 has synced a later map", |map| {
+        (map.find_node("compute-0")).is_some_and(|node| node.generation > 1)
+    })?;
+    cluster.apply_fault(Kill, "compute-0")?;
+    apply_faults(&cluster, Kill, &CONTROLLERS)?;
+    apply_faults(&cluster, RestartEmpty, &CONTROLLERS)?;
+
+    apply_faults(&cluster, Restart, &OTHER_NODES[..4])?;
+    let recover = ["bootstrap", "--recover", "--offline=compute-0"];
+    let arguments = [&recover[..], &["--offline=compute-5"]].concat();
+    assert_command_fails(&cluster, &arguments, "pass --force");
+    cluster.apply_fault(Restart, "compute-5")?;
+    cluster.run_command(&recover)?;
+
+    let output = Command::new("timeout")
+        .args([
+            "60",
+            env!("CARGO_BIN_EXE_nearfield"),
+            "compute",
+            "--node=compute-0",
+            "--config",
+        ])
+        .arg(cluster.get_directory().join("cluster.toml"))
+        .output()?;
+    let log = String::from_utf8_lossy(&output.stderr).into_owned();
+    assert_eq!(
+        output.status.code(),
+        Some(REFUSED_EXIT_CODE.into()),
+        "{log}"
+    );
+    assert!(log.contains("compute-0 has a fork"), "{log}");
+    cluster.apply_fault(RestartEmpty, "compute-0")?;
+    cluster.run_command(&["status", "--wait", "60s"])?;
+    assert_eq!(call_all()?, expected);
+    assert_eq!(cluster.read_executions()?.len(), params.len());
     Ok(())
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anstream::eprintln;
 use anyhow::{bail, ensure};
 use futures_util::future::select_ok;
-use nearfield_membership::{ClusterMap, Operation};
+use nearfield_membership::{ClusterMap, Operation, RecoveryOptions};
 use nearfield_transport::{AdminClient, AdminError};
 use nearfield_wire::config::NodeConfig;
 use nearfield_wire::{ErrorCode, Role};
@@ -68,12 +68,12 @@ impl ControllerClient {
     }
 
     /// Rebuilds a lost or stale map from the compute nodes, and returns the map in effect.
-    pub async fn recover_cluster(&self, offline_nodes: &[String]) -> anyhow::Result<ClusterMap> {
+    pub async fn recover_cluster(&self, options: &RecoveryOptions) -> anyhow::Result<ClusterMap> {
         let deadline = Instant::now() + RECOVERY_TIMEOUT;
         while let Some(progress) = self
             .query_leader::<Option<String>>(async |controller| {
                 self.admin
-                    .post_json(controller, RECOVER_PATH, &offline_nodes)
+                    .post_json(controller, RECOVER_PATH, options)
                     .await
             })
             .await?

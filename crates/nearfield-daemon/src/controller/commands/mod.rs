@@ -15,6 +15,7 @@ use anyhow::Context;
 use std::process::ExitCode;
 
 use anstream::println;
+use nearfield_membership::RecoveryOptions;
 use nearfield_transport::create_runtime;
 use nearfield_wire::Role;
 
@@ -47,6 +48,10 @@ pub enum Command {
         /// With --recover, confirm that this node's machine is off (repeatable)
         #[arg(long, value_name = "NODE", requires = "recover")]
         offline: Vec<String>,
+        /// With --recover, proceed although forked or offline nodes hold two replicas of a shard;
+        /// results that only forked disks have are computed again
+        #[arg(long, requires = "recover")]
+        force: bool,
         #[command(flatten)]
         cluster: ClusterArguments,
     },
@@ -126,11 +131,16 @@ impl Command {
             Self::Bootstrap {
                 recover: true,
                 offline,
+                force,
                 cluster,
             } => run_with_client(&cluster, async |client| {
-                let map = client.recover_cluster(&offline).await?;
+                let options = RecoveryOptions {
+                    offline_nodes: offline,
+                    force,
+                };
+                let map = client.recover_cluster(&options).await?;
                 client
-                    .clear_router_caches(&offline)
+                    .clear_router_caches(&options.offline_nodes)
                     .await
                     .context("the map is recovered")?;
                 Ok(format!(
