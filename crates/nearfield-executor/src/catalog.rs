@@ -51,6 +51,7 @@ pub fn propose_versions(functions: &[FunctionConfig]) -> Vec<VersionProposal> {
                 files_digest: None,
                 retention: config.retention,
                 error_retention: config.get_error_retention(),
+                attempt_retention: config.get_attempt_retention(),
                 source: CodeSource::Installed {
                     file_digests: BTreeMap::new(),
                 },

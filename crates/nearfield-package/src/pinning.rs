@@ -175,6 +175,7 @@ impl LocalDeclaration {
             files_digest,
             retention: self.config.retention,
             error_retention: self.config.get_error_retention(),
+            attempt_retention: self.config.get_attempt_retention(),
             source: CodeSource::Installed {
                 file_digests: file_digests.collect(),
             },
@@ -236,6 +237,7 @@ impl LocalDeclaration {
             declaration: config.to_redeclaration(&pinned.declaration),
             retention: self.config.retention,
             error_retention: self.config.get_error_retention(),
+            attempt_retention: self.config.get_attempt_retention(),
             ..pinned.clone()
         }
     }

@@ -61,7 +61,7 @@ impl Lifetimes {
                     Retention {
                         results: version.retention,
                         errors: version.error_retention,
-                        attempts: version.error_retention,
+                        attempts: version.attempt_retention,
                     },
                 )
             });

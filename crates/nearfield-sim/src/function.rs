@@ -44,6 +44,8 @@ pub fn list_functions(retentions: Option<Retentions>) -> Vec<FunctionConfig> {
         blobs: vec!["image".into()],
         // No step of a wall clock may expire an outcome.
         retention: (class == FunctionClass::Long).then_some(2 * MAX_WALL_CLOCK_STEP),
+        // An identity has one outcome in the history.
+        error_retention: Some(FunctionConfig::FOREVER),
         ..FunctionConfig::new(
             name.parse().expect("the name is valid"),
             FUNCTION_VERSION,

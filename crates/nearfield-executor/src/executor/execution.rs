@@ -67,6 +67,7 @@ impl<S: Storage> Executor<S> {
         } = *running;
         let function = self.catalog.get_installed(work.function_index);
         let (retention, error_retention) = (function.retention, function.get_error_retention());
+        let attempt_retention = function.get_attempt_retention();
         // An outcome that has won the race with a cancellation is saved.
         let is_cancelled = !cancellers.is_empty() && !result.is_outcome();
         for (canceller, _) in &cancellers {
@@ -106,7 +107,7 @@ impl<S: Storage> Executor<S> {
                         message,
                     },
                 );
-                self.engine.report_crash(now, key, error_retention);
+                self.engine.report_crash(now, key, attempt_retention);
             }
             // The router tries another node.
             ExecutionResult::NotStarted(message) => {

@@ -156,8 +156,8 @@ impl Expiries {
             OutcomeClass::Errors,
             OutcomeClass::Attempts,
         ];
-        let [results, errors] = version.get_retentions();
-        let retentions = classes.map(Some).into_iter().zip([results, errors, errors]);
+
+        let retentions = classes.map(Some).into_iter().zip(version.get_retentions());
         Vec::from_iter(retentions.filter_map(|(class, retention)| {
             let cutoff = Duration::from_secs(latest_expiry?).checked_sub(retention)?;
             Some(Selector {

@@ -4,7 +4,7 @@
 //! most nodes propose the same, and otherwise after a delay, as the most frequent proposal. The
 //! settings of a pinned version change only when most nodes propose the same change. A shorter
 //! retention needs every member: it cannot be taken back, and a node that is cut off would miss it.
-//! `retention` and `error_retention` each have their own vote.
+//! The retentions of results, errors and attempts each have their own vote.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -138,7 +138,7 @@ impl Proposals {
         pinned: &FunctionVersion,
         proposed: &FunctionVersion,
         member_count: usize,
-    ) -> [Duration; 2] {
+    ) -> [Duration; 3] {
         std::array::from_fn(|index| {
             let [old, new] = [pinned, proposed].map(|version| version.get_retentions()[index]);
             let voters = self.0.values().filter(|entry| {

@@ -1,6 +1,7 @@
 //! A function's declaration, and the `[stand_ins]` table of the cluster file.
 
 mod declaration;
+mod retention;
 mod validation;
 
 use std::collections::BTreeMap;
@@ -153,8 +154,9 @@ pub struct FunctionConfig {
     /// How long outcomes are stored, or `None` for ever.
     #[serde(default, with = "duration")]
     pub retention: Option<Duration>,
-    /// How long errors are stored, or `None` for as long as results.
-    #[serde(default, with = "duration")]
+    /// How long errors and crashed attempts are stored, or [`Self::FOREVER`]. With `None`, each has
+    /// its own default.
+    #[serde(default, with = "retention")]
     pub error_retention: Option<Duration>,
     /// How many requests a worker answers before it is replaced, or `None` for no limit.
     pub max_requests_per_worker: Option<u64>,
@@ -220,11 +222,6 @@ impl FunctionConfig {
             max_requests_per_worker: None,
             max_batch_size: get_default_batch_size(),
         }
-    }
-
-    /// Returns how long errors are stored, or `None` for ever.
-    pub fn get_error_retention(&self) -> Option<Duration> {
-        self.error_retention.or(self.retention)
     }
 
     pub fn runs_on_node(&self, node_name: &str) -> bool {

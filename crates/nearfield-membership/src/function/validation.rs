@@ -41,7 +41,10 @@ impl FunctionConfig {
             ("max_runtime", Some(self.max_runtime)),
             ("startup_timeout", Some(self.startup_timeout)),
             ("retention", self.retention),
-            ("error_retention", self.error_retention),
+            (
+                "error_retention",
+                self.error_retention.filter(|value| *value != Self::FOREVER),
+            ),
         ] {
             require(
                 duration

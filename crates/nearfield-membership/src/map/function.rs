@@ -43,6 +43,9 @@ pub struct FunctionVersion {
     pub retention: Option<Duration>,
     /// Likewise for errors, with the default applied.
     pub error_retention: Option<Duration>,
+    /// Likewise for crashed attempts, the errors with which jobs ended, and errors that releases up to
+    /// 0.6.0 saved. It is at least `error_retention`.
+    pub attempt_retention: Option<Duration>,
     pub source: CodeSource,
     pub state: VersionState,
 }

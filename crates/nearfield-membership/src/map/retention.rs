@@ -22,24 +22,32 @@ pub struct FormerRetention {
 }
 
 impl FunctionVersion {
-    /// Returns `retention` and `error_retention`, with `Duration::MAX` for no limit.
-    pub(crate) fn get_retentions(&self) -> [Duration; 2] {
-        [self.retention, self.error_retention].map(|value| value.unwrap_or(Duration::MAX))
+    /// Returns the retentions of results, errors and attempts, with `Duration::MAX` for no limit.
+    pub fn get_retentions(&self) -> [Duration; 3] {
+        [self.retention, self.error_retention, self.attempt_retention]
+            .map(|value| value.unwrap_or(Duration::MAX))
     }
 
     /// Returns this version with the values of [`get_retentions`](Self::get_retentions) replaced.
-    pub(crate) fn with_retentions(&self, retentions: [Duration; 2]) -> Self {
+    pub(crate) fn with_retentions(&self, retentions: [Duration; 3]) -> Self {
         let mut version = self.clone();
         if retentions == self.get_retentions() {
             return version;
         }
-        let [results, errors] = retentions.map(|value| (value < Duration::MAX).then_some(value));
-        // No declaration limits the retention of results but not that of errors.
-        (version.retention, version.error_retention) = (errors.and(results), errors);
+        // A tombstone must outlive the error that it supersedes.
+        let [results, errors, attempts] = retentions;
+        let attempts = attempts.max(errors);
+        [
+            version.retention,
+            version.error_retention,
+            version.attempt_retention,
+        ] = [results, errors, attempts].map(|value| (value < Duration::MAX).then_some(value));
         // A retired version has no declaration.
         if let Ok(mut config) = FunctionConfig::from_declaration(&self.declaration) {
             config.retention = version.retention;
-            config.error_retention = errors.filter(|_| errors != results);
+            // Between two declarations, the values can be a mixture that neither expresses.
+            let default = FunctionConfig::compute_default_error_retention(config.retention);
+            config.error_retention = ((errors, attempts) != (default, results)).then_some(errors);
             version.declaration = config.to_declaration();
         }
         version

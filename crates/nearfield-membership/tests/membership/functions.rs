@@ -13,6 +13,7 @@ fn create_version(version: &str, code: u8) -> FunctionVersion {
         files_digest: Some([code; 32]),
         retention: None,
         error_retention: None,
+        attempt_retention: None,
         source: CodeSource::Installed {
             file_digests: Default::default(),
         },
@@ -73,6 +74,7 @@ fn each_retention_key_has_its_own_vote() {
     let create_settings = |[retention, error_retention]: [u64; 2]| FunctionVersion {
         retention: Some(seconds(retention)),
         error_retention: Some(seconds(error_retention)),
+        attempt_retention: Some(seconds(error_retention)),
         ..create_version("1", 1)
     };
     for (host_indexes, proposed, expected) in [

@@ -143,6 +143,7 @@ fn deploy_version(cluster: &mut Cluster, function: &str, digest: [u8; 32], reten
         files_digest: None,
         retention: Some(seconds(retention_seconds)),
         error_retention: Some(seconds(1)),
+        attempt_retention: Some(seconds(1)),
         source: CodeSource::Package,
         state: VersionState::Published,
     };

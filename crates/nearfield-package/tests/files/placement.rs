@@ -41,6 +41,7 @@ fn awaits_confirmation(confirmed: &str, known_nodes: &[&str]) -> bool {
         files_digest: None,
         retention: None,
         error_retention: None,
+        attempt_retention: None,
         source: CodeSource::Package,
         state: VersionState::Published,
     };

@@ -5,6 +5,7 @@ mod claims;
 mod cold_reads;
 mod committed_results;
 mod deletion;
+mod expiring_errors;
 mod full_disks;
 mod graceful_stops;
 mod harness;

@@ -19,6 +19,12 @@ expect_detection! {
     without_ended_store_keeps_attempts: nearfield_replication::EndedStoreKeepsAttempts,
         crate::deletion::late_store_of_an_expired_result_keeps_the_attempts_made_since,
         "attempt: 1";
+    without_expired_error_keeps_attempts: nearfield_replication::ExpiredErrorKeepsAttempts,
+        crate::expiring_errors::errors_expire_and_no_identity_crashes_three_times,
+        "can crash a third time";
+    without_expired_error_supersedes_failures: nearfield_replication::ExpiredErrorSupersedesFailures,
+        crate::expiring_errors::attempts_that_a_reset_has_cleared_do_not_return_when_a_later_error_expires,
+        "Exhausted";
     without_rerun_outlives_deletion: nearfield_replication::RerunOutlivesDeletion,
         crate::deletion::rerun_on_a_node_that_has_missed_the_deletion_is_kept,
         "ended with NotFound";

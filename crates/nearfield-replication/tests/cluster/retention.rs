@@ -317,6 +317,7 @@ pub fn create_version(
 ) -> Box<FunctionVersion> {
     let mut version = cluster.get_map().find_version("/ocr", "1").unwrap().clone();
     [version.retention, version.error_retention] = retentions;
+    version.attempt_retention = version.error_retention;
     version.into()
 }
 

@@ -210,6 +210,7 @@ impl Simulation {
             false => &mut version.error_retention,
         };
         *retention = retention.map(|retention| MAX_RETENTION.min(3 * retention));
+        version.attempt_retention = version.error_retention;
         trace!(self, "operation deploys {version:?}");
         self.submit_operation(Operation::ChangeFunction {
             function: EXPIRING_FUNCTION.into(),

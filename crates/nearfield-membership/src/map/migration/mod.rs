@@ -18,6 +18,7 @@ use serde_json::Value;
 
 use super::*;
 use crate::Command;
+use crate::function::FunctionConfig;
 
 const LEFT_FLAG: u32 = 1 << 29;
 const MISSING_FLAG: u32 = 1 << 30;
@@ -260,13 +261,23 @@ impl From<released::Function> for Function {
 
 impl From<released::FunctionVersion> for FunctionVersion {
     fn from(old: released::FunctionVersion) -> Self {
+        // A retired version has no declaration. Its value differs from `retention` only by the key.
+        let has_key = old.error_retention != old.retention
+            || serde_json::from_str::<Value>(&old.declaration)
+                .is_ok_and(|keys| keys["error_retention"].is_string());
+        let default = FunctionConfig::compute_default_error_retention(old.retention);
         Self {
             version: old.version,
             digest: old.digest,
             declaration: convert_declaration(&old.declaration),
             files_digest: old.files_digest,
             retention: old.retention,
-            error_retention: old.error_retention,
+            error_retention: if has_key {
+                old.error_retention
+            } else {
+                Some(default)
+            },
+            attempt_retention: old.error_retention,
             source: match old.source {
                 released::CodeSource::Installed { file_digests } => {
                     CodeSource::Installed { file_digests }

@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use serde_json::json;
 
 use super::*;
@@ -56,6 +58,36 @@ fn a_retired_version_keeps_its_relocation_rule_and_directory() {
     let mut version = migrate_version(&format!("{RELEASED_CONFIG}\t\n"));
     version.discard_declaration();
     assert_eq!(version, migrate_version("\t\"/srv/f\""));
+}
+
+#[test]
+fn a_version_without_error_retention_gets_the_default_only_for_new_errors() {
+    let explicit =
+        RELEASED_CONFIG.replace(r#""error_retention":null"#, r#""error_retention":"1h""#);
+    for (declaration, [results, failures], expected_errors) in [
+        (RELEASED_CONFIG, [None, None], 60),
+        (RELEASED_CONFIG, [Some(3600), Some(3600)], 60),
+        (RELEASED_CONFIG, [Some(5), Some(5)], 5),
+        (&explicit, [Some(3600), Some(3600)], 3600),
+        ("", [None, Some(3600)], 3600),
+    ] {
+        let [results, failures] =
+            [results, failures].map(|seconds| seconds.map(Duration::from_secs));
+        let json = json!({
+            "version": "1", "digest": vec![0; 32], "declaration": declaration, "retention": results,
+            "error_retention": failures, "source": "package", "state": "published",
+        });
+        let old: released::FunctionVersion = serde_json::from_value(json).unwrap();
+        let version = FunctionVersion::from(old);
+        assert_eq!(
+            (version.retention, version.attempt_retention),
+            (results, failures)
+        );
+        assert_eq!(
+            version.error_retention,
+            Some(Duration::from_secs(expected_errors))
+        );
+    }
 }
 
 fn create_node_json(id: u16, disk_generations: &[u32]) -> Value {

@@ -230,6 +230,7 @@ impl Cluster {
             files_digest: None,
             retention,
             error_retention: retention,
+            attempt_retention: retention,
             source: CodeSource::Package,
             state: VersionState::Published,
         };

@@ -27,8 +27,7 @@ impl RetentionChange {
     ) -> Option<Self> {
         // A deployment leaves the settings of a serving version to the nodes' own functions files.
         let is_installed = previous.state == VersionState::Published && !previous.is_package();
-        let differs = (previous.retention, previous.error_retention)
-            != (version.retention, version.error_retention);
+        let differs = previous.get_retentions() != version.get_retentions();
         (differs && !is_installed && previous.state != VersionState::Staged).then(|| Self {
             function: function.into(),
             previous: previous.clone(),
@@ -41,12 +40,19 @@ impl RetentionChange {
             Some(retention) => format!("for {}", humantime::format_duration(retention)),
             None => "for ever".into(),
         };
+        let attempts = (self.new.attempt_retention != self.new.error_retention).then(|| {
+            format!(
+                ", but crashed attempts {}",
+                format_retention(self.new.attempt_retention)
+            )
+        });
         format!(
-            "version {} of {} now keeps results {} and errors {}{}",
+            "version {} of {} now keeps results {} and errors {}{}{}",
             self.new.version,
             self.function,
             format_retention(self.new.retention),
             format_retention(self.new.error_retention),
+            attempts.unwrap_or_default(),
             match self.new.shortens_retention(&self.previous) {
                 true => "; older ones are deleted",
                 false => "",
