@@ -11,8 +11,8 @@ use std::time::Duration;
 use anstream::eprintln;
 use anyhow::Context;
 use futures_util::{StreamExt, stream};
-use nearfield_executor::{CancellationRecord, MAX_CANCELLATION_RECORDS};
 use nearfield_membership::ClusterMap;
+use nearfield_replication::CancellationRecord;
 use nearfield_transport::security::write_private_file;
 use nearfield_wire::config::NodeConfig;
 use serde::{Deserialize, Serialize};
@@ -20,8 +20,10 @@ use serde::{Deserialize, Serialize};
 use crate::config::ClusterConfig;
 use crate::controller::{RestoreLog, decode_checksummed_line, encode_checksummed_line};
 
-/// `GET` returns a compute node's records, and `POST` applies and syncs an array of them.
+/// `GET` returns a compute node's records, and `POST` returns once its shards have applied an array of them.
 pub(crate) const CANCELLED_JOBS_PATH: &str = "/v1/admin/cancelled-jobs";
+
+pub(crate) const MAX_CANCELLATION_RECORDS: usize = 65_536;
 
 const FILE_NAME: &str = "cancelled-jobs-v1.txt";
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
@@ -68,7 +70,7 @@ impl CancelledJobs {
 
     fn merge_records(&mut self, records: &[CancellationRecord]) {
         self.0.extend(records);
-        // Each node that commits a cancellation gives it a logical time. The highest one stays.
+        // Each node of release 0.6.0 that committed a cancellation gave it a logical time. The highest one stays.
         self.0
             .sort_unstable_by_key(|record| (record.id, Reverse(record.logical_time)));
         self.0.dedup_by_key(|record| record.id);

@@ -41,7 +41,7 @@ pub(crate) struct LockedJob {
     pub locked_at_ns: u64,
 }
 
-/// One cancellation. Its first round determines the epoch, the jobs and the submissions.
+/// One cancellation. Its first round determines the epoch and the jobs.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Cancellation {
     pub id: u64,
@@ -49,7 +49,6 @@ pub(crate) struct Cancellation {
     pub is_for_orphan: bool,
     pub fence: Fence,
     pub jobs: Vec<LockedJob>,
-    pub submission_ids: Vec<u64>,
 }
 
 impl Cancellation {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use nearfield_replication::Ballot;
 use nearfield_wire::link::RequestState;
 use nearfield_wire::{FaceId, Failure, Identity, Source, Stage, StageTimes, Time};
 
@@ -272,6 +273,10 @@ pub(crate) struct Job {
     pub unsaved_at: Option<Time>,
     /// When the job may next query the replicas for an outcome, on behalf of a submitter.
     pub next_outcome_query: Time,
+    /// The generation of the submitted job that this one serves, and when this node found it pending.
+    pub generation: Option<(Ballot, Time)>,
+    /// Names the current claim.
+    pub claim_id: u64,
     /// The job does not stem from a delayed copy of a call that was cancelled.
     pub has_confirmed_caller: bool,
     /// When the routers were last asked for that confirmation.
@@ -307,6 +312,8 @@ impl Job {
             operation_started_at: now,
             unsaved_at: None,
             next_outcome_query: now,
+            generation: None,
+            claim_id: 0,
             has_confirmed_caller: false,
             callers_checked_at: now,
             orphan_deadline: Time::ZERO,

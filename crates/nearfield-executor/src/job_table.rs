@@ -95,7 +95,7 @@ impl JobTable {
         self.jobs.insert(key, Job::new(now, id, identity));
     }
 
-    /// Returns a new identifier for a job or a submission.
+    /// Returns a new identifier for a job, a claim or a submit.
     pub fn allocate_id(&mut self) -> u64 {
         self.last_job_id = self.last_job_id.wrapping_add(1);
         self.last_job_id

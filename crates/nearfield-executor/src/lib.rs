@@ -40,7 +40,6 @@ mod rerun_gate;
 mod scheduler;
 mod settings;
 mod statistics;
-mod submission_message;
 mod submissions;
 mod task;
 mod waiters;
@@ -48,16 +47,13 @@ mod work_stealer;
 
 pub use action::{Action, Execution, ExecutionResult, ExitReason};
 pub use catalog::propose_versions;
-pub use executor::{Executor, RetirementLease};
+pub use executor::Executor;
 pub use inputs::FIRST_INPUT_TRANSFER_ID;
 pub use node::ComputeNode;
 pub use package_directory::iter_published_packages;
 pub use settings::{ComputeConfig, ComputeSettings};
-pub use statistics::{
-    Counters, RedundancyStatus, RunningExecution, SlotUsage, Statistics, UnderReplicatedRecords,
-};
-pub use submission_message::CancellationRecord;
-pub use submissions::MAX_CANCELLATION_RECORDS;
+pub use statistics::{Counters, RedundancyStatus, RunningExecution, SlotUsage, Statistics};
+pub use submissions::RetirementLease;
 pub use task::{Task, TaskOutput};
 
 /// A hash map whose iteration order is the same in every process.

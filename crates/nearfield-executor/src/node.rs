@@ -309,7 +309,6 @@ impl<S: Storage> ComputeNode<S> {
             let executor =
                 self.executor
                     .insert(Executor::new(&self.config, catalog, scheduler, engine));
-            executor.load_submissions(now);
             executor.set_map(now, incarnation, map, out);
             self.peers
                 .iter_faces()

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cancellations::Fence;
 use crate::queries::{JobQuery, QueryResult};
-use crate::submission_message::SubmissionMessage;
+use crate::submissions::SubmissionMessage;
 
 /// A function's qualified version. Its index differs between nodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,10 +79,9 @@ pub(crate) enum PeerMessage<'a> {
         key: Key,
         directory_key: Key,
     },
-    /// The latest cancellation of an identity of which the receiver has a job or a submission.
+    /// The latest cancellation of an identity of which the receiver has a job.
     Fence(Key, Fence),
-    /// Concerns the submission with this identifier.
-    Submission(u64, SubmissionMessage),
+    Submission(SubmissionMessage),
     /// Asks for a report of all packages.
     PackageQuery,
     /// The sender has synced these packages, or no longer keeps them.
@@ -99,8 +98,8 @@ pub(crate) enum PeerMessage<'a> {
         id: u64,
         are_absent: Vec<bool>,
     },
-    /// The sender holds a submitted job that it cannot run. A node that can run it answers at once
-    /// with an [`Self::Offer`] of no jobs, and then gets a copy.
+    /// The sender is a replica of a submitted job that it cannot run. A node that can run it answers at once
+    /// with an [`Self::Offer`] of no jobs, and is then assigned the job.
     HolderQuery {
         #[serde(borrow)]
         name: VersionName<'a>,
@@ -123,11 +122,5 @@ pub(crate) enum PeerMessage<'a> {
 impl PeerMessage<'_> {
     pub fn send(&self, face: FaceId, out: &mut impl Outbox) {
         out.send_message(face, Channel::Executor, self);
-    }
-}
-
-impl SubmissionMessage {
-    pub fn send(self, id: u64, face: FaceId, out: &mut impl Outbox) {
-        PeerMessage::Submission(id, self).send(face, out);
     }
 }

@@ -28,7 +28,7 @@ pub struct ComputeSettings {
     /// Memory for large results. It applies once to those being hashed and once to those that
     /// routers have not yet pulled.
     pub result_memory_bytes: u64,
-    /// Memory for the copies of submitted requests. Each takes its inputs and 64 KiB.
+    /// The total size of a replica's pending jobs. Each counts as its inputs and 64 KiB.
     pub submission_memory_bytes: u64,
     /// Memory for blobs that later requests may name again.
     pub blob_cache_bytes: u64,

@@ -11,7 +11,7 @@ pub struct Statistics {
     pub long_slots: SlotUsage,
     /// Pending identities, in any phase.
     pub job_count: usize,
-    /// Submitted requests of which the node has a copy.
+    /// Submitted jobs that the node has as a replica, or has reserved capacity for.
     pub submission_count: usize,
     /// Bytes of inputs and results that pending work holds.
     pub transfer_bytes: u64,
@@ -56,23 +56,12 @@ pub struct RunningExecution {
     pub fraction: Option<f32>,
 }
 
-/// The confirmed state that is stored beside the shards, as one node knows it.
+/// The packages that need copies, as one node knows them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct RedundancyStatus {
     /// The version of the cluster map that the rest reflects.
     pub map_version: u64,
-    pub jobs: UnderReplicatedRecords,
-    pub cancellations: UnderReplicatedRecords,
     /// Names a version of each package in the map, by hexadecimal digest.
     pub published_packages: BTreeMap<String, String>,
-}
-
-/// The records on one node that some replica has not synced.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default)]
-pub struct UnderReplicatedRecords {
-    pub count: u64,
-    /// How long the node has had the oldest of them.
-    pub max_age_ms: u32,
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use nearfield_replication::JobDescription;
 use nearfield_wire::link::{InterestUpdate, decode_token};
 use nearfield_wire::{
     FaceId, Interest, InterestFlags, Lineage, Method, Priority, Reference, Sha256Digest, Time,
@@ -9,14 +10,15 @@ use nearfield_wire::{
 };
 use smallvec::SmallVec;
 
+use crate::reply::Reply;
 use crate::scheduler::{DEFAULT_RANK, Flow, Rank, SchedulingOptions};
-use crate::submission_message::Description;
 
 /// The flags that an [`InterestUpdate`] replaces.
 const UPDATED_FLAGS: InterestFlags = InterestFlags::DETACH
     .union(InterestFlags::CHILD)
     .union(InterestFlags::SHARED)
-    .union(InterestFlags::ABANDONED);
+    .union(InterestFlags::ABANDONED)
+    .union(InterestFlags::SUBMITTED);
 
 /// An Interest that has had no reply. Sending the reply consumes it.
 #[derive(Debug)]
@@ -43,6 +45,8 @@ pub(crate) struct Waiter {
     pub has_queried_peers: bool,
     /// For a lookup: the replicas have had no saved outcome at some time since it arrived.
     pub was_found_unsaved: bool,
+    /// For a lookup: what the register of its job gives it unless an outcome is saved.
+    pub job_reply: Option<Box<Reply>>,
     /// For a call of cancelled work: when its sender was first asked to confirm it.
     pub checked_at: Option<Time>,
 }
@@ -69,6 +73,7 @@ impl Waiter {
             reported_advance: None,
             has_queried_peers: false,
             was_found_unsaved: false,
+            job_reply: None,
             checked_at: None,
         })
     }
@@ -118,8 +123,11 @@ impl Waiter {
 pub(crate) struct Waiters {
     /// In order of arrival.
     entries: SmallVec<[Waiter; 1]>,
-    /// The flow of a call that asked for `detach`. It outlives that call's face.
+    /// The flow of a submit, or of a call that asked for `detach`. It outlives that call's face.
     detached_flow: Option<Flow>,
+    /// Which of the two the job has had.
+    is_submitted: bool,
+    has_detached_call: bool,
     /// Another device has also asked for `detach`, or has shared a call that did.
     is_detached_shared: bool,
     /// The depth and the trace of that call.
@@ -239,6 +247,29 @@ impl Waiters {
         self.detached_flow.is_some()
     }
 
+    pub fn is_submitted(&self) -> bool {
+        self.is_submitted
+    }
+
+    pub fn has_detached_call(&self) -> bool {
+        self.has_detached_call
+    }
+
+    /// Returns whether only a submitted job needs the work, on this node or on one that has handed it off.
+    pub fn is_only_submitted(&self, now: Time) -> bool {
+        let is_submitted =
+            |call: &Waiter| call.is_handoff && call.flags.contains(InterestFlags::SUBMITTED);
+        let has_left = |call: &Waiter| {
+            !call.is_submitter()
+                && (call.deadline <= now || call.flags.contains(InterestFlags::ABANDONED))
+        };
+        (self.is_submitted || self.iter_calls().any(is_submitted))
+            && !self.has_detached_call
+            && self
+                .iter_calls()
+                .all(|call| is_submitted(call) || has_left(call))
+    }
+
     /// Returns whether no device waits for the result, and none has asked for `detach`.
     pub fn is_abandoned(&self, now: Time) -> bool {
         self.get_deadline() <= now
@@ -300,23 +331,27 @@ impl Waiters {
             .is_some_and(|(flow, caller)| flow.caller != caller || self.is_detached_shared)
     }
 
-    /// Detaches a job that has no waiter, on behalf of the device that submitted it.
-    pub fn add_submission(&mut self, description: &Description) {
+    /// Detaches the job on behalf of the devices that have submitted it.
+    pub fn add_submission(&mut self, description: &JobDescription) {
         let rank = Rank {
             priority: description.priority,
             is_child: description.depth > 0,
         };
-        self.detached_flow = Some(Flow {
-            rank,
-            caller: description.caller,
-        });
-        self.detached_depth = description.depth;
-        self.detached_traceparent = description.traceparent.map(Box::new);
+        if self.detached_flow.is_none() {
+            self.detached_depth = description.depth;
+            self.detached_traceparent = description.traceparent.map(Box::new);
+        }
+        let caller = description.caller;
+        let flow = self.detached_flow.get_or_insert(Flow { rank, caller });
+        flow.rank.priority = flow.rank.priority.max(rank.priority);
+        self.is_detached_shared |= !description.is_requested_only_by(flow.caller);
+        self.is_submitted = true;
     }
 
     /// Forgets the detached calls that are no longer waiters.
     pub fn reset_detached_flow(&mut self) {
         (self.detached_flow, self.detached_traceparent) = (None, None);
+        (self.is_submitted, self.has_detached_call) = (false, false);
         self.is_detached_shared = false;
         self.record_detached_flow();
     }
@@ -337,6 +372,10 @@ impl Waiters {
             rank.priority = rank.priority.max(priority);
         }
         if let Some(Flow { caller, .. }) = self.detached_flow {
+            self.is_submitted |= self.has_submitter();
+            let has_detached_call =
+                (self.iter_calls().filter(is_detached)).any(|call| !call.is_submitter());
+            self.has_detached_call |= has_detached_call;
             let is_shared =
                 (self.iter_calls().filter(is_detached)).any(|call| !call.is_only_for(caller));
             self.is_detached_shared |= is_shared;

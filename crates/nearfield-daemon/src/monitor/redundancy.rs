@@ -1,8 +1,6 @@
-//! Finds the accepted jobs, cancellations and packages that lack synced copies.
+//! Finds the packages that lack synced copies.
 //!
 //! `status --wait` and `node remove` both wait for them, as they do for shards.
-
-use std::time::Duration;
 
 use crate::monitor::status::{ComputeStatus, NodeStatus, RedundancyStatus, RoleStatus};
 
@@ -28,29 +26,12 @@ impl<'a> RedundancyReports<'a> {
             .filter_map(|(status, node)| Some((status.name.as_str(), node.redundancy.as_ref()?)))
     }
 
-    /// Describes the jobs and cancellations that lack copies under the map `map_version` or a later
-    /// one. Those younger than `min_age` do not count, because a busy cluster always has some.
-    pub fn describe_record_waits(&self, map_version: u64, min_age: Duration) -> Vec<String> {
-        let mut waits = Vec::new();
-        for (name, report) in self.iter_reports() {
-            if report.map_version < map_version {
-                waits.push(format!(
-                    "{name} has yet to check its jobs against the latest cluster map."
-                ));
-            }
-            let job_hint = " If this lasts, a replica is unreachable, or lacks disk space or compute.submission_memory_bytes.";
-            for (records, noun, hint) in [
-                (report.jobs, "accepted jobs", job_hint),
-                (report.cancellations, "cancellations", ""),
-            ] {
-                let count = records.count;
-                if count > 0 && u128::from(records.max_age_ms) >= min_age.as_millis() {
-                    waits.push(format!(
-                        "{count} {noun} on {name} wait for copies on their replicas.{hint}"
-                    ));
-                }
-            }
-        }
+    /// Names the nodes whose reports predate the map `map_version`.
+    pub fn describe_map_waits(&self, map_version: u64) -> Vec<String> {
+        let lagging = (self.iter_reports()).filter(|(_, report)| report.map_version < map_version);
+        let mut waits = Vec::from_iter(
+            lagging.map(|(name, _)| format!("{name} has yet to apply the latest cluster map.")),
+        );
         if !waits.is_empty() {
             waits.extend(self.nodes.iter().filter_map(|(status, _)| {
                 Some(format!(
@@ -102,9 +83,11 @@ impl<'a> RedundancyReports<'a> {
 
 #[test]
 fn a_wait_for_copies_names_the_node_that_is_not_ready() {
-    let create_status = |name: &str, not_ready_reason: Option<&str>, count| {
-        let mut redundancy = RedundancyStatus::default();
-        redundancy.cancellations.count = count;
+    let create_status = |name: &str, not_ready_reason: Option<&str>, map_version| {
+        let redundancy = RedundancyStatus {
+            map_version,
+            ..Default::default()
+        };
         NodeStatus {
             name: name.into(),
             not_ready_reason: not_ready_reason.map(String::from),
@@ -115,15 +98,15 @@ fn a_wait_for_copies_names_the_node_that_is_not_ready() {
             }),
         }
     };
-    let describe_waits = |count| {
+    let describe_waits = |map_version| {
         let statuses = [
-            create_status("compute-0", Some("its disk hangs"), 0),
-            create_status("compute-1", None, count),
+            create_status("compute-0", Some("its disk hangs"), 1),
+            create_status("compute-1", None, map_version),
         ];
         RedundancyReports::new(statuses.iter())
-            .describe_record_waits(0, Duration::ZERO)
+            .describe_map_waits(1)
             .concat()
     };
-    assert_eq!(describe_waits(0), "");
-    assert!(describe_waits(1).contains("compute-0 is not ready: its disk hangs"));
+    assert_eq!(describe_waits(1), "");
+    assert!(describe_waits(0).contains("compute-0 is not ready: its disk hangs"));
 }

@@ -35,7 +35,7 @@ pub(crate) struct Driver {
     pub disk_growth: DiskGrowth,
     pub node_directory: PathBuf,
     /// The records of the last backup, until the executor exists.
-    pub restored_cancellations: Vec<nearfield_executor::CancellationRecord>,
+    pub restored_cancellations: Vec<nearfield_replication::CancellationRecord>,
     pub pending_resets: HashMap<Key, oneshot::Sender<Result<ResetResult, Failure>>>,
 }
 
@@ -158,7 +158,7 @@ impl Endpoint for Driver {
             && let Some(executor) = self.node.get_executor_mut()
         {
             let records = std::mem::take(&mut self.restored_cancellations);
-            executor.restore_cancellations(now, &records, out);
+            executor.restore_cancellations(now, &records);
         }
         self.node.handle_batch_end(now, out);
         let executor = self.node.get_executor();

@@ -65,7 +65,7 @@ pub(crate) fn get_status(context: &NodeContext, driver: &Driver) -> NodeStatus {
             functions,
             recent_failures: driver.functions.list_failures(&context.node.name),
             upstream_names: context.upstream_names.borrow().clone(),
-            redundancy: (node.get_executor()).map(|executor| executor.get_redundancy_status(now)),
+            redundancy: (node.get_executor()).map(|executor| executor.get_redundancy_status()),
         }),
     }
 }

@@ -1,21 +1,17 @@
-//! Answers a `submit` once its job has been admitted, and two replicas have synced a copy of it.
+//! Answers a `submit` once its job has been admitted, and two replicas have synced its record.
 
 use std::time::Duration;
 
-use nearfield_membership::QUORUM;
-use nearfield_replication::Storage;
-use nearfield_wire::link::RequestState;
-use nearfield_wire::{ErrorCode, Key, Outbox, Time};
+use nearfield_replication::{FailureReason, JobDescription, JobInputs, JobRecord, Storage};
+use nearfield_wire::link::{LinkMessage, RequestState};
+use nearfield_wire::{ErrorCode, Identity, InterestFlags, Key, Outbox, Time};
 
 use super::Executor;
 use super::admission::Preparation;
 use crate::job::{Job, Phase, UploadStep, Work};
 use crate::queries::{Purpose, QueryKind, QueryResult};
 use crate::reply::{Refusal, Reply};
-use crate::submission_message::Description;
-use crate::submissions::{
-    Submission, connect_to_recipients, find_handover, list_replica_faces, select_handover_quorum,
-};
+use crate::submissions::{Rejection, Submit, Submitters};
 use crate::waiters::Waiter;
 
 /// How long a job waits for an outcome that a replica has reported, before it asks again.
@@ -30,10 +26,48 @@ impl<S: Storage> Executor<S> {
             if is_pending && let Err(reply) = self.advance_acceptance(now, *key, out) {
                 let unsaved_at = self.jobs.get_job(*key).unsaved_at;
                 self.answer_submitters_until(now, *key, unsaved_at, &reply, out);
+            } else if !is_pending {
+                (self.submissions).abort_acceptance(*key, &mut self.engine, out);
             }
             is_pending
         });
         self.unanswered_submit_keys = keys;
+        while let Some((key, submitters, rejection)) = self.submissions.acceptances.poll_rejection()
+        {
+            (self.submissions).release_reservations(key, &mut self.engine, out);
+            self.answer_listed_submitters(now, key, &submitters, &rejection.into(), out);
+        }
+    }
+
+    fn answer_listed_submitters(
+        &mut self,
+        now: Time,
+        key: Key,
+        submitters: &Submitters,
+        reply: &Reply,
+        out: &mut impl Outbox,
+    ) {
+        let is_selected = |waiter: &Waiter| submitters.contains(&(waiter.face, waiter.token));
+        self.answer_selected_submitters(now, key, is_selected, reply, out);
+    }
+
+    /// A job that no submit has stored leaves its queue, unless it has another caller.
+    fn answer_selected_submitters(
+        &mut self,
+        now: Time,
+        key: Key,
+        is_selected: impl Fn(&Waiter) -> bool,
+        reply: &Reply,
+        out: &mut impl Outbox,
+    ) {
+        let Some(is_accepted) = self.jobs.find_job(key).map(|job| job.generation.is_some()) else {
+            return;
+        };
+        self.answer_waiters(now, key, is_selected, reply, out);
+        self.handle_options_change(now, key, out);
+        if !is_accepted {
+            self.drop_submitted_job(now, key, out);
+        }
     }
 
     fn answer_submitters_until(
@@ -45,7 +79,7 @@ impl<S: Storage> Executor<S> {
         out: &mut impl Outbox,
     ) {
         let is_selected = |waiter: &Waiter| waiter.is_submitter() && waiter.has_arrived_by(time);
-        self.answer_waiters(now, key, is_selected, reply, out);
+        self.answer_selected_submitters(now, key, is_selected, reply, out);
     }
 
     /// Asks the replicas for an outcome if a call has arrived since they last had none. Returns
@@ -102,138 +136,100 @@ impl<S: Storage> Executor<S> {
         key: Key,
         out: &mut impl Outbox,
     ) -> Result<(), Reply> {
-        if !is_admitted(self.jobs.get_job(key))
+        if self.submissions.acceptances.is_busy(key)
+            || !is_admitted(self.jobs.get_job(key))
             || self.is_blocked(now, key)
             || !self.check_outcome(now, key, out)
         {
             return Ok(());
         }
-        let job = self.jobs.get_job(key);
-        let id = self
-            .submissions
-            .find_complete(key)
-            .map(|submission| submission.id);
-        let is_renewal = id.is_some();
-        let id = match (id, job.phase.get_work()) {
-            (Some(id), _) => id,
-            (None, Some(_)) => self.create_submission(now, key)?,
-            (None, None) => return self.upload_for_submitter(now, key, out),
-        };
-        let (job, faces) = (
-            self.jobs.get_job(key),
-            list_replica_faces(&self.engine, key),
-        );
-        let epoch = self.cancellations.get_epoch(key);
-        let submission = self
-            .submissions
-            .find_submission(id)
-            .expect("the copy exists");
-        let (mut earliest_arrival, mut is_shared) = (Time::MAX, false);
-        let mut priority = submission.description.priority;
-        for waiter in job
-            .waiters
-            .iter_calls()
-            .filter(|waiter| waiter.is_submitter())
-        {
-            is_shared |= waiter.caller != submission.description.caller;
-            earliest_arrival = earliest_arrival.min(waiter.received_at);
-            priority = priority.max(waiter.priority);
-        }
-        let becomes_shared = is_shared && !submission.is_shared;
-        if becomes_shared {
-            self.submissions.mark_shared(id);
-        }
-        self.submissions.raise_priority(id, priority);
-        let submission = (self.submissions.find_submission(id)).expect("the copy exists");
-        // Earlier acknowledgements may predate a cancellation or an outcome that this node has missed.
-        let must_announce = becomes_shared || submission.renewal_sent_at < earliest_arrival;
-        if must_announce && is_renewal {
-            let renewals = (submission.renewals).create_next(now, self.jobs.get_process_id());
-            self.submissions.merge_renewals(now, id, &renewals);
-        }
-        let submission = (self.submissions.find_submission(id)).expect("the copy exists");
-        if must_announce {
-            submission.renewal_sent_at = submission.compute_announcement_time(now);
-            let faces = connect_to_recipients(&mut self.engine, key, out);
-            submission.send_announcements(now, &faces, (true, epoch), &self.engine, out);
-        }
-        let required_count = QUORUM - usize::from(self.engine.is_replica(key));
-        // The receivers of a handover may have reported that they have every job.
-        let next_quorum = find_handover(&self.engine, key)
-            .map(|next| select_handover_quorum(&self.engine, next))
-            .filter(|(_, required_count)| *required_count > 0);
-        let (mut availability, mut has_quorum) = (Ok(()), true);
-        let renewal_sent_at = submission.renewal_sent_at;
-        for (faces, count) in [(faces, required_count)].into_iter().chain(next_quorum) {
-            availability =
-                availability.and(submission.check_replicas(now, &faces, count, renewal_sent_at));
-            has_quorum &= submission.has_quorum(&faces, count);
-        }
-
-        if !has_quorum {
-            return availability;
-        }
-
-        let reply = match job.phase {
-            Phase::Running(_) | Phase::Attached(_) => {
-                Reply::Status(RequestState::Running, job.fraction)
-            }
-            _ => Reply::Status(RequestState::Queued, None),
-        };
-        submission.is_unaccepted = false;
-        let accepted_until = job.unsaved_at.min(Some(renewal_sent_at));
-        self.answer_submitters_until(now, key, accepted_until, &reply, out);
-
-        // The remaining submitters need another renewal.
-        match self.jobs.get_job(key).waiters.has_submitter() {
-            true => self.advance_acceptance(now, key, out),
-            false => Ok(()),
-        }
-    }
-
-    fn create_submission(&mut self, now: Time, key: Key) -> Result<u64, Reply> {
         let id = self.jobs.allocate_id();
         let job = self.jobs.get_job(key);
-        let Work { inputs, .. } = job.phase.get_work().expect("the job has its inputs");
+        let Some(Work { inputs, .. }) = job.phase.get_work() else {
+            return self.upload_for_submitter(now, key, out);
+        };
+        let identity = job.identity.as_ref();
         if !inputs.has_valid_blobs() {
             let message = "an attached blob does not match its SHA-256";
             return Err(Reply::new_failure(ErrorCode::MissingBlob, message));
+        } else if !self.catalog.is_published(identity) || self.catalog.has_retired_callee(identity)
+        {
+            // Replicas end a job whose versions a map from `map_version` on does not publish.
+            return Err(Rejection::Unpublished.into());
         }
-        let (digests, contents): (_, Vec<_>) = inputs
-            .list_contents(job.identity.as_ref())
-            .into_iter()
-            .unzip();
+        let submitters = (job.waiters.iter_calls())
+            .filter(|waiter| waiter.is_submitter() && waiter.has_arrived_by(job.unsaved_at));
         let lineage = job
             .waiters
             .compute_lineage(inputs.are_private(&job.waiters));
-        let description = Description {
-            identity: job.identity.clone(),
-            digests,
-            byte_count: contents.iter().map(|content| content.len() as u64).sum(),
+        let contents = JobInputs(inputs.list_contents(identity));
+        let description = JobDescription {
             priority: lineage.priority,
             caller: lineage.caller,
+            is_shared: (submitters.clone()).any(|waiter| {
+                waiter.caller != lineage.caller || waiter.flags.contains(InterestFlags::SHARED)
+            }),
             depth: lineage.depth,
             traceparent: lineage.traceparent,
             map_version: self.engine.get_map_version(),
-            epoch: self.cancellations.get_epoch(key),
             has_private_inputs: lineage.has_private_inputs,
+            byte_count: contents.count_bytes(),
         };
-        if self.is_retiring(now, &description.identity) {
-            let message = "the version, or one that it calls, is being retired and accepts no job";
-            return Err(Reply::new_failure(ErrorCode::Unavailable, message));
-        } else if !self.catalog.is_published(job.identity.as_ref())
-            || self.catalog.has_retired_callee(job.identity.as_ref())
-        {
-            // Holders end a job whose versions a map from `map_version` on does not publish.
-            let message = "this node's map does not publish the version, or one that it calls";
-            return Err(Reply::new_failure(ErrorCode::Unavailable, message));
-        } else if !(self.submissions).may_admit_copy(self.engine.get_storage(), &description) {
-            return Err(Refusal::NoSubmissionMemory.into());
-        }
-        let submission =
-            (self.submissions).add_copy(Submission::new(now, id, description, contents));
-        (submission.is_unaccepted, submission.may_be_accepted) = (true, false);
-        Ok(id)
+        let submit = Submit {
+            identity: job.identity.clone(),
+            id,
+            description,
+            inputs: contents,
+            submitters: submitters
+                .map(|waiter| (waiter.face, waiter.token))
+                .collect(),
+        };
+        (self.submissions).start_acceptance(now, submit, &mut self.engine, out);
+        Ok(())
+    }
+
+    /// The update of a submit has ended with `record`.
+    pub(super) fn finish_acceptance(
+        &mut self,
+        now: Time,
+        identity: Identity,
+        record: Result<Option<JobRecord>, FailureReason>,
+        out: &mut impl Outbox,
+    ) {
+        let key = identity.compute_key();
+        let submitters = self.submissions.acceptances.finish_store(key);
+        let reply = match record {
+            Ok(Some(record)) if record.is_pending() => {
+                // A job that has ended meanwhile has usually had an outcome.
+                let Some(job) = self.jobs.find_job_mut(key) else {
+                    return self.start_submitted_job(now, identity, &record, None, true, out);
+                };
+                job.generation = Some((record.generation, now));
+                match job.phase {
+                    Phase::Running(_) | Phase::Attached(_) | Phase::Saving => {
+                        Reply::Status(RequestState::Running, job.fraction)
+                    }
+                    _ => Reply::Status(RequestState::Queued, None),
+                }
+            }
+            Ok(record) => {
+                let generation = record.expect("an update stores a record").generation;
+                (self.submissions).release_reservations(key, &mut self.engine, out);
+                if let Some(job) = self.jobs.find_job_mut(key) {
+                    // The ended job may have left an outcome, or a cancellation's fence.
+                    job.unsaved_at = None;
+                    for (face, token) in &submitters {
+                        LinkMessage::CheckWaiter(*token).send(*face, out);
+                    }
+                    (self.submissions.acceptances)
+                        .await_confirmation(now, key, generation, submitters);
+                }
+                return;
+            }
+            Err(FailureReason::DiskFull) => Refusal::ReplicaDiskFull.into(),
+            Err(reason) => Reply::new_failure(ErrorCode::Unavailable, reason.to_string()),
+        };
+        self.answer_listed_submitters(now, key, &submitters, &reply, out);
     }
 
     /// The node that runs the work may crash, so a job that only follows it needs the inputs too.

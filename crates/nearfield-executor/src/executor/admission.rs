@@ -125,8 +125,7 @@ impl<S: Storage> Executor<S> {
             None if self.jobs.is_full() => Refusal::TooManyJobs.into(),
             None => {
                 let is_call = waiter.is_call() && !waiter.is_shed();
-                let (is_submitter, is_shed) =
-                    (waiter.is_submitter(), waiter.is_call() && waiter.is_shed());
+                let is_shed = waiter.is_call() && waiter.is_shed();
                 (self.jobs).insert_job(now, key, identity.to_identity());
                 self.jobs.add_waiter(key, waiter);
                 self.schedule_sweep(now);
@@ -134,13 +133,6 @@ impl<S: Storage> Executor<S> {
                     self.register_job(now, key, out);
                 } else if is_shed && self.join_lookup_batch(key) {
                     return;
-                }
-                // A submission has been admitted before, and has its inputs.
-                if is_call
-                    && is_submitter
-                    && let Some(work) = self.restore_work(key)
-                {
-                    return self.admit_job(now, key, Some(work), Preparation::Uploaded, out);
                 }
                 let work = is_call.then(|| self.assemble_work(key, attachments));
                 return self.admit_job(now, key, work.flatten(), Preparation::None, out);
@@ -245,21 +237,22 @@ impl<S: Storage> Executor<S> {
         // this node or a draining one has already accepted needs no space.
         let was_moved = (self.jobs.get_job(key).waiters.iter_calls())
             .any(|waiter| waiter.flags.contains(InterestFlags::ADMITTED));
-        let remote_count = match was_admitted || was_moved || preparation.has_fetched_inputs() {
-            true => usize::MAX,
-            false => self.work_stealer.get_donor(index).handoff_count,
-        };
+        let job = self.jobs.get_job(key);
+        let is_accepted = job.generation.is_some()
+            || job.waiters.has_submitter() && self.submissions.table.is_pending(key, &self.engine);
+        let remote_count =
+            match was_admitted || was_moved || is_accepted || preparation.has_fetched_inputs() {
+                true => usize::MAX,
+                false => self.work_stealer.get_donor(index).handoff_count,
+            };
         let admission =
             (self.scheduler).decide_admission(now, index, config, &options, remote_count);
         let is_table_full = self.jobs.is_full_for_queueing();
         let lacks_submission_memory = !was_admitted
+            && !is_accepted
             && preparation != Preparation::Uploaded
-            && self
-                .jobs
-                .get_job(key)
-                .waiters
-                .are_all_calls(Waiter::is_submitter)
-            && !self.submissions.has_capacity(options.flow.caller, 0);
+            && job.waiters.are_all_calls(Waiter::is_submitter)
+            && !(self.submissions.table).has_capacity(options.flow.caller, 0, &self.engine);
         let refusal = match admission {
             _ if lacks_submission_memory => Some(Refusal::NoSubmissionMemory),
             Admission::Immediate => None,
@@ -323,7 +316,7 @@ impl<S: Storage> Executor<S> {
 
     /// Like `find_runnable_function`, but a node that a version has left still runs the `work` that it has
     /// admitted. Another node could refuse that, and a detached request has no caller to repeat it. A submitted
-    /// job moves, since its holders find another node.
+    /// job moves, since its replicas find another node.
     pub(super) fn find_function_for_work(
         &self,
         now: Time,
@@ -334,7 +327,7 @@ impl<S: Storage> Executor<S> {
         match (self.find_runnable_function(now, identity), work) {
             (Err(AdmissionError::NotInstalled), Some(work))
                 if work.ticket.is_some()
-                    && self.submissions.find_complete(key).is_none()
+                    && self.jobs.get_job(key).generation.is_none()
                     && self.catalog.can_run_admitted_work(work.function_index) =>
             {
                 let error = self.find_refusal(now).map(AdmissionError::Refusal);

@@ -1,6 +1,6 @@
 //! What each round of a cancellation does on one node.
 //!
-//! *Prepare* locks the identity, so that no run starts, and names its jobs and submissions. *Stop*
+//! *Prepare* locks the identity, so that no run starts, and names its jobs. *Stop*
 //! kills the run, if there is one. *Commit* ends what was named, and records the fence.
 
 use nearfield_replication::{MAX_ATTEMPTS, Storage};
@@ -29,15 +29,6 @@ impl<S: Storage> Executor<S> {
                 id: job.id,
                 locked_at_ns: now.as_nanos(),
             });
-        }
-        for submission in self.submissions.iter_by_key(key) {
-            result.submission_ids.push(submission.id);
-            result.merge(
-                match caller.is_none_or(|id| submission.is_requested_only_by(id)) {
-                    true => Answer::Queued.into(),
-                    false => Answer::Shared.into(),
-                },
-            );
         }
         result
     }
@@ -131,9 +122,6 @@ impl<S: Storage> Executor<S> {
         }
         if let Some(lock_time) = lock_time.filter(|_| !cancellation.is_for_orphan) {
             self.cancel_waiters(now, key, fence, lock_time, out);
-        }
-        for id in &cancellation.submission_ids {
-            self.cancel_submission(now, key, *id, out);
         }
         let is_new_fence = self.cancellations.record_fence(now, key, fence);
         let cutoff = match cancellation.is_for_orphan {

@@ -2,7 +2,7 @@
 //!
 //! A refusal precedes every effect. Once there may be one, the reply is `cancelled` or `unavailable`.
 
-use nearfield_replication::{Event, FailureReason, Storage};
+use nearfield_replication::{Event, FailureReason, JobRecord, JobUpdate, Storage};
 use nearfield_wire::link::{LinkMessage, RequestState};
 use nearfield_wire::{ErrorCode, Identity, InterestFlags, Key, Outbox, Time};
 
@@ -12,6 +12,7 @@ use crate::queries::{
     Answer, CancellationRequest, Purpose, QueryKind, QueryResult, Round, may_miss_submission,
 };
 use crate::reply::Reply;
+use crate::submissions::Continuation;
 use crate::waiters::Waiter;
 
 impl<S: Storage> Executor<S> {
@@ -48,6 +49,21 @@ impl<S: Storage> Executor<S> {
             Round::Settlement | Round::Lookup => {
                 return self.start_settlement(now, request, round, out);
             }
+            Round::Register => {
+                let (identity, generation) = (request.identity.clone(), request.generation);
+                let (update, continuation) = (
+                    JobUpdate::Cancel { generation },
+                    Continuation::Cancellation(request),
+                );
+                let register = &mut self.submissions.register;
+                return register.start_update(
+                    now,
+                    identity,
+                    update,
+                    continuation,
+                    &mut self.engine,
+                );
+            }
             Round::Commit => QueryKind::Commit,
         };
         let mut query = self.create_query(&request.identity, kind, request.cancellation.clone());
@@ -66,7 +82,21 @@ impl<S: Storage> Executor<S> {
         out: &mut impl Outbox,
     ) {
         let refusal = match (round, result.answer) {
-            (Round::Prepare, _) => return self.finish_preparation(now, request, &result, out),
+            // A read could delay another device's submit, so a refusal precedes it.
+            (Round::Prepare, answer)
+                if request.cancellation.is_for_orphan
+                    || answer > Answer::Queued && !request.cancellation.is_privileged() =>
+            {
+                return self.finish_preparation(now, request, &result, out);
+            }
+            (Round::Prepare, _) => {
+                let identity = request.identity.clone();
+                let (continuation, register) = (
+                    Continuation::Preparation(request, result),
+                    &mut self.submissions.register,
+                );
+                return register.start_read(now, identity, continuation, &mut self.engine);
+            }
             (Round::Confirmation, Answer::Absent) => {
                 request.progress.is_confirmed = true;
                 None
@@ -104,6 +134,48 @@ impl<S: Storage> Executor<S> {
             Some(answer) => self.end_cancellation(now, request, answer, out),
             None => self.start_next_round(now, request, out),
         }
+    }
+
+    /// Adds the job's `record` to the `result` of the first round.
+    pub(super) fn add_job_to_preparation(
+        &mut self,
+        now: Time,
+        mut request: Box<CancellationRequest>,
+        mut result: QueryResult,
+        record: Result<Option<JobRecord>, FailureReason>,
+        out: &mut impl Outbox,
+    ) {
+        // No plan is conclusive without a quorum.
+        let record = record.unwrap_or_else(|_| {
+            result.answered_nodes.clear();
+            None
+        });
+        request.generation = record.as_ref().map(|record| record.generation);
+        if let Some(description) = record.as_ref().and_then(JobRecord::get_description) {
+            let caller = request.cancellation.fence.caller;
+            result.merge(
+                match caller.is_none_or(|caller| description.is_requested_only_by(caller)) {
+                    true => Answer::Queued.into(),
+                    false => Answer::Shared.into(),
+                },
+            );
+        }
+        self.finish_preparation(now, request, &result, out);
+    }
+
+    /// A `record` that is still pending has had a submit since the first round, which may be a delayed copy.
+    pub(super) fn finish_job_cancellation(
+        &mut self,
+        now: Time,
+        request: Box<CancellationRequest>,
+        record: Result<Option<JobRecord>, FailureReason>,
+        out: &mut impl Outbox,
+    ) {
+        let answer = match record {
+            Ok(Some(record)) if !record.is_pending() => Answer::Cancelled,
+            _ => Answer::Silent,
+        };
+        self.finish_round(now, request, Round::Register, answer.into(), out);
     }
 
     /// Continues with another version's first round if `result` reports one, and else with the next round.

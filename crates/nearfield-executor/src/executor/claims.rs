@@ -1,7 +1,7 @@
 //! Starts claims and resets, and continues jobs with the events of the claims engine.
 
 use nearfield_membership::function::FunctionClass;
-use nearfield_replication::{Event, FailureReason, MAX_ATTEMPTS, Outcome, Storage};
+use nearfield_replication::{Event, FailureReason, MAX_ATTEMPTS, Outcome, Rule, Storage};
 use nearfield_wire::binding::get_binding;
 use nearfield_wire::{ErrorCode, Failure, Identity, Key, Outbox, Source, Time};
 
@@ -11,9 +11,10 @@ use super::phases::create_timeout_reply;
 use crate::Action;
 use crate::job::Phase;
 use crate::reply::{Refusal, Reply};
+use crate::submissions::Continuation;
 
 impl<S: Storage> Executor<S> {
-    /// Starts to clear the saved failure or the exhaustion of `identity`; [`Action::FinishReset`]
+    /// Starts to clear the saved failure or the exhaustion of `identity`, and its job's error; [`Action::FinishReset`]
     /// follows. Returns false, and does nothing, while the identity is pending on this node.
     pub fn start_reset(&mut self, now: Time, identity: &Identity) -> bool {
         let key = identity.compute_key();
@@ -39,8 +40,9 @@ impl<S: Storage> Executor<S> {
         self.scheduler
             .begin_claim(work.function_index, work.get_ticket());
         self.set_phase(key, Phase::Claiming(work));
+        let claim_id = self.jobs.allocate_id();
         let job = self.jobs.get_job_mut(key);
-        job.operation_started_at = now;
+        (job.operation_started_at, job.claim_id) = (now, claim_id);
         let identity = job.identity.clone();
         let has_started = self.engine.start_claim(now, key, identity, is_long);
         assert!(has_started, "a job has one operation at a time");
@@ -60,10 +62,25 @@ impl<S: Storage> Executor<S> {
             self.resume_lookups(now, key, out);
         }
         match event {
-            Event::Step(step) => self.report_step(now, step),
+            Event::Step(step) => self.steps.push(step),
             Event::Upload(key, event) => self.handle_upload_event(now, key, event, out),
             Event::Read(id, event) => self.handle_read_event(now, id, event, out),
-            Event::Job(_) => {}
+            Event::Job(event) => self.handle_job_event(now, event, out),
+            // A cancel that this read misses finds the grant.
+            Event::Granted { key, attempt }
+                if self.jobs.get_job(key).waiters.is_only_submitted(now)
+                    && Rule::ReadJobAfterGrant.is_enforced() =>
+            {
+                let job = self.jobs.get_job(key);
+                let (identity, claim_id) = (job.identity.clone(), job.claim_id);
+                let continuation = Continuation::Grant { claim_id, attempt };
+                (self.submissions.register).start_read(
+                    now,
+                    identity,
+                    continuation,
+                    &mut self.engine,
+                );
+            }
             Event::Granted { key, attempt } => self.handle_grant(now, key, attempt, out),
             Event::Attached { key } => self.attach_job(now, key, out),
             Event::Progress { key, fraction } => {
@@ -117,8 +134,11 @@ impl<S: Storage> Executor<S> {
                 self.finish_job(now, key, notice.into(), out)
             }
             Event::Reset { key, result } => {
-                let result = Ok(result);
-                self.actions.push_back(Action::FinishReset { key, result });
+                let (identity, register) = (
+                    self.jobs.get_job(key).identity.clone(),
+                    &mut self.submissions.register,
+                );
+                register.start_read(now, identity, Continuation::Reset(result), &mut self.engine);
                 self.readmit_job(now, key, out);
             }
         }
@@ -143,7 +163,7 @@ impl<S: Storage> Executor<S> {
         }
     }
 
-    fn handle_grant(&mut self, now: Time, key: Key, attempt: u8, out: &mut impl Outbox) {
+    pub(super) fn handle_grant(&mut self, now: Time, key: Key, attempt: u8, out: &mut impl Outbox) {
         let claim_latency = now - self.jobs.get_job(key).phase_started_at;
         self.scheduler.record_claim_latency(claim_latency);
         self.load.record_claim(now, claim_latency);

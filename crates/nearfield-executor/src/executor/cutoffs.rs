@@ -20,7 +20,8 @@ use crate::waiters::Waiter;
 const MAX_CONFIRMATION_DELAY: Duration = Duration::from_millis(20);
 
 /// A check that is sent this long after the cutoff is not repeated, since a link may always be slow.
-const RECHECK_PERIOD: Duration = Duration::from_secs(1);
+/// Beside a replica that has just failed, the cancellation itself takes nearly 1 s.
+const RECHECK_PERIOD: Duration = Duration::from_millis(1500);
 
 impl<S: Storage> Executor<S> {
     /// Answers the calls that the job had at `lock_time`, and that `fence` applies to.

@@ -50,7 +50,6 @@ impl<S: Storage> Executor<S> {
 
     /// Any call that this node has of `key` may predate the cancellation of `fence`.
     pub(super) fn apply_fence(&mut self, now: Time, key: Key, fence: Fence, out: &mut impl Outbox) {
-        self.submissions.remove_unaccepted_copies(key, out);
         let Some(job) = self.jobs.find_job_mut(key) else {
             return;
         };
@@ -63,6 +62,7 @@ impl<S: Storage> Executor<S> {
             return self.update_suspension(now, key, out);
         }
         job.waiters.reset_detached_flow();
+        job.generation = None;
         (job.waiters.iter_mut()).for_each(|waiter| waiter.checked_at = None);
         self.check_callers(now, key, out);
     }
@@ -124,6 +124,7 @@ impl<S: Storage> Executor<S> {
         match self.jobs.find_key(face, token) {
             Some(key) => {
                 self.jobs.get_job_mut(key).has_confirmed_caller = true;
+                (self.submissions.acceptances).record_confirmation(key, face, token);
                 self.update_suspension(now, key, out);
             }
             None => self.queries.record_confirmation(face, token),

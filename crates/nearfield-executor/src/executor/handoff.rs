@@ -20,7 +20,7 @@ use super::Executor;
 use crate::job::Phase;
 use crate::peer_message::{PeerMessage, VersionName};
 use crate::reply::Reply;
-use crate::submissions::FIRST_COPY_TRANSFER_ID;
+use crate::submissions::SubmissionMessage;
 use crate::waiters::Waiters;
 use crate::work_stealer::Offer;
 
@@ -71,11 +71,6 @@ impl<S: Storage> Executor<S> {
                         self.handle_options_change(now, key, out);
                     }
                 }
-                Ok(LinkMessage::Transfer(message))
-                    if message.get_transfer() >= FIRST_COPY_TRANSFER_ID =>
-                {
-                    self.submissions.handle_transfer(now, face, &message, out);
-                }
                 Ok(LinkMessage::Transfer(TransferMessage::Request(request))) => {
                     let content = self.find_handoff_input(face, &request);
                     serve_range(face, &request, content, &mut send_to(out));
@@ -120,8 +115,9 @@ impl<S: Storage> Executor<S> {
                 job_count,
                 overhead,
             } => {
-                let (engine, cancellations) = (&self.engine, &self.cancellations);
-                (self.submissions).add_offering_holder(now, face, name, engine, cancellations, out);
+                for identity in self.submissions.table.take_offer(now, name) {
+                    SubmissionMessage::Assignment(identity).send(face, out);
+                }
                 if let Some(index) = self.register_version(name) {
                     self.work_stealer.get_donor(index).record_offer(Offer {
                         face,
@@ -167,8 +163,13 @@ impl<S: Storage> Executor<S> {
             PeerMessage::PackageReport { digests, is_stored } => {
                 self.packages.handle_report(face, &digests, is_stored)
             }
-            PeerMessage::Submission(id, message) => {
-                self.handle_submission_message(now, face, id, message, out)
+            PeerMessage::Submission(message) => {
+                self.schedule_sweep(now);
+                if let Some(identity) =
+                    (self.submissions).handle_message(now, face, message, &mut self.engine, out)
+                {
+                    self.request_start(now, identity, out);
+                }
             }
         }
     }
@@ -198,7 +199,7 @@ impl<S: Storage> Executor<S> {
             inputs.retain(|(digest, _)| params.is_some_and(|params| params.sha256 == *digest));
         }
         let mut flags = InterestFlags::NATIVE | InterestFlags::PROGRESS | InterestFlags::MAY_QUEUE;
-        flags |= compute_scheduling_flags(&job.waiters);
+        flags |= compute_scheduling_flags(now, &job.waiters);
         let lineage = job
             .waiters
             .compute_lineage(work.inputs.are_private(&job.waiters));
@@ -240,7 +241,7 @@ impl<S: Storage> Executor<S> {
                 token,
                 lifetime_ms: (options.deadline - now).as_millis() as u64,
                 priority: options.flow.rank.priority,
-                flags: compute_scheduling_flags(waiters),
+                flags: compute_scheduling_flags(now, waiters),
             };
             LinkMessage::Update(update).send(face, out);
         }
@@ -340,10 +341,11 @@ impl<S: Storage> Executor<S> {
     }
 }
 
-fn compute_scheduling_flags(waiters: &Waiters) -> InterestFlags {
+fn compute_scheduling_flags(now: Time, waiters: &Waiters) -> InterestFlags {
     let flow = waiters.compute_options().flow;
     let mut flags = InterestFlags::empty();
-    flags.set(InterestFlags::DETACH, waiters.is_detached());
+    flags.set(InterestFlags::DETACH, waiters.has_detached_call());
+    flags.set(InterestFlags::SUBMITTED, waiters.is_only_submitted(now));
     flags.set(InterestFlags::CHILD, flow.rank.is_child);
     flags.set(
         InterestFlags::SHARED,

@@ -13,7 +13,6 @@ mod cutoffs;
 mod execution;
 mod fencing;
 mod handoff;
-mod handovers;
 mod load;
 mod orphans;
 mod phases;
@@ -23,14 +22,13 @@ mod queueing;
 mod redundancy;
 mod references;
 mod reruns;
-mod retirement;
 mod routers;
 mod stealing;
 mod submitted_jobs;
 mod sweep;
 mod uploads;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 
 use nearfield_membership::Step;
 use nearfield_membership::function::{FunctionClass, FunctionConfig};
@@ -39,8 +37,7 @@ use nearfield_wire::transfer::send_to;
 use nearfield_wire::{Key, Outbox, Time};
 
 use self::batched_lookups::LookupBatches;
-use self::redundancy::CopyHandover;
-pub use self::retirement::RetirementLease;
+use self::redundancy::PackageHandover;
 use crate::announcer::Announcer;
 use crate::cancellations::CancellationTable;
 use crate::catalog::Catalog;
@@ -53,7 +50,7 @@ use crate::queries::Queries;
 use crate::reply::Replier;
 use crate::rerun_gate::RerunGate;
 use crate::scheduler::Scheduler;
-use crate::submissions::SubmissionTable;
+use crate::submissions::Submissions;
 use crate::work_stealer::WorkStealer;
 use crate::{Action, ComputeConfig, RunningExecution, Statistics};
 
@@ -63,8 +60,6 @@ pub struct Executor<S> {
     pub(crate) actions: VecDeque<Action>,
     /// Reconfiguration steps that the membership agent has not yet taken.
     pub(crate) steps: Vec<Step>,
-    /// The steps of handovers that wait for copies, each with the start of its wait.
-    withheld_steps: BTreeMap<Step, Time>,
     pub(crate) catalog: Catalog,
     pub(crate) scheduler: Scheduler,
     jobs: JobTable,
@@ -74,12 +69,11 @@ pub struct Executor<S> {
     work_stealer: WorkStealer,
     queries: Queries,
     cancellations: CancellationTable,
-    submissions: SubmissionTable,
+    submissions: Submissions,
     /// The jobs that may have a waiter with `Method::Submit`.
     unanswered_submit_keys: BTreeSet<Key>,
-    copy_handover: CopyHandover,
+    package_handover: PackageHandover,
     packages: PackageDirectory,
-    retirement_leases: Vec<retirement::HeldLease>,
     pub(crate) load: LoadMonitor,
     rerun_gate: RerunGate,
     claim_deadline: Time,
@@ -102,7 +96,6 @@ impl<S: Storage> Executor<S> {
             engine,
             actions: VecDeque::new(),
             steps: Vec::new(),
-            withheld_steps: BTreeMap::new(),
             catalog,
             scheduler,
             jobs: JobTable::new(
@@ -116,14 +109,10 @@ impl<S: Storage> Executor<S> {
             reads: SharedReads::default(),
             queries: Queries::default(),
             cancellations: CancellationTable::default(),
-            submissions: SubmissionTable::new(
-                settings.submission_memory_bytes,
-                config.work_spawner.clone(),
-            ),
+            submissions: Submissions::new(settings.submission_memory_bytes),
             unanswered_submit_keys: BTreeSet::new(),
-            copy_handover: CopyHandover::default(),
+            package_handover: PackageHandover::default(),
             packages: PackageDirectory::default(),
-            retirement_leases: Vec::new(),
             load: LoadMonitor::default(),
             rerun_gate: RerunGate::default(),
             claim_deadline: Time::ZERO,
@@ -180,7 +169,7 @@ impl<S: Storage> Executor<S> {
             short_slots: self.scheduler.get_usage(FunctionClass::Short),
             long_slots: self.scheduler.get_usage(FunctionClass::Long),
             job_count: self.jobs.count_jobs(),
-            submission_count: self.submissions.count_submissions(),
+            submission_count: self.submissions.table.iter_jobs(&self.engine).count(),
             transfer_bytes: self.inputs.get_used_bytes() + self.replier.get_held_bytes(),
             counters: self.replier.counters,
             executions: executions.collect(),
@@ -198,20 +187,21 @@ impl<S: Storage> Executor<S> {
 
     /// No router moves a confirmed cancellation to another node, so its coordinator must stay.
     pub(crate) fn may_exit(&self) -> bool {
-        self.has_finished_work() && !self.queries.has_cancellation()
+        self.has_finished_work()
+            && !self.queries.has_cancellation()
+            && !self.submissions.register.has_update()
     }
 
-    /// Returns whether an exit now would lose no execution, result in transfer or submission.
+    /// Returns whether an exit now would lose no execution, result in transfer or package.
     fn has_finished_work(&self) -> bool {
         !self.engine.has_unfinished_claims()
             && self.replier.get_held_bytes() == 0
-            && !self.is_handover_pending(self.last_batch_at)
+            && !self.is_handover_pending()
     }
 
     pub(crate) fn handle_timeout(&mut self, now: Time, out: &mut impl Outbox) {
         self.engine.handle_timeout(now);
         self.inputs.fetcher.handle_timeout(now, &mut send_to(out));
-        (self.submissions.fetcher).handle_timeout(now, &mut send_to(out));
         self.replier.offers.handle_timeout(now);
         if !self.announcer.is_draining() {
             self.queries.prolong_confirmations(now, out);
@@ -231,7 +221,6 @@ impl<S: Storage> Executor<S> {
             self.lookup_batches.poll_timeout(),
             self.rerun_gate.poll_timeout(),
             self.inputs.fetcher.poll_timeout(),
-            self.submissions.fetcher.poll_timeout(),
             self.replier.offers.poll_timeout(),
         ]
         .into_iter()
@@ -246,8 +235,8 @@ impl<S: Storage> Executor<S> {
                 self.handle_engine_event(now, event, out);
             } else if let Some(event) = self.inputs.fetcher.poll_event() {
                 self.handle_fetch_event(now, event, out);
-            } else if let Some(event) = self.submissions.fetcher.poll_event() {
-                self.submissions.handle_fetch_event(now, event, out);
+            } else if let Some(conclusion) = self.submissions.register.poll_conclusion() {
+                self.handle_conclusion(now, conclusion, out);
             } else if let Some(query) = self.queries.poll_finished_query() {
                 self.finish_query(now, query, out);
             } else if let Some(key) = self.rerun_gate.pop_due_rerun(now) {
@@ -277,12 +266,8 @@ impl<S: Storage> Executor<S> {
             }
         }
         self.balance_load(now, out);
-        self.submissions.advance_repairs(now, out);
-        self.submissions.write_copies(now, &mut self.engine, out);
         self.answer_submitters(now, out);
-        self.queries.send_synced_answers(&self.engine, out);
         self.process_events(now, out);
-        self.submissions.write_copies(now, &mut self.engine, out);
         self.report_load(now, out);
         self.send_fences_to_requesters(out);
         self.engine.handle_batch_end(now, out);

@@ -18,7 +18,7 @@ impl<S: Storage> Executor<S> {
     }
 
     fn start_orphan_cancellation(&mut self, now: Time, identity: Identity, out: &mut impl Outbox) {
-        if !self.queries.is_full() {
+        if !self.queries.is_full(0) {
             self.start_cancellation(now, identity, None, out);
         }
     }
@@ -52,6 +52,6 @@ impl<S: Storage> Executor<S> {
                 || (job.waiters.iter_calls())
                     .any(|call| !call.is_handoff && !call.flags.contains(InterestFlags::ABANDONED))
         });
-        has_call || self.submissions.iter_by_key(key).next().is_some()
+        has_call || self.submissions.table.is_pending(key, &self.engine)
     }
 }

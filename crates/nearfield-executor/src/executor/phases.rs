@@ -116,30 +116,12 @@ impl<S: Storage> Executor<S> {
         self.finish_job(now, key, reply, out);
     }
 
-    /// Returns whether the job's outcome may have been reset, deleted or expired before a `submit`.
-    /// The reply to a hand-off can have any age, since it may have merged into an older job.
-    fn may_outcome_predate_submission(&self, key: Key) -> bool {
-        self.submissions.iter_by_key(key).any(|submission| {
-            let job = self.jobs.get_job(key);
-            job.waiters.has_call()
-                && (matches!(job.phase, Phase::HandedOff { .. })
-                    || job.operation_started_at < submission.renewed_at)
-        })
-    }
-
-    /// Removes a job that has no operation in the claims engine, and answers its waiters. If `reply`
-    /// is an outcome that may predate a submission, the job looks it up again instead.
+    /// Removes a job that has no operation in the claims engine, and answers its waiters.
     pub(super) fn finish_job(&mut self, now: Time, key: Key, reply: Reply, out: &mut impl Outbox) {
-        if reply.is_permanent() && self.may_outcome_predate_submission(key) {
-            let work = (self.interrupt_job(now, key, out)).or_else(|| self.restore_work(key));
-            return self.enter_lookup_phase(now, key, work);
-        }
+        self.complete_submitted_job(now, key, &reply);
         self.leave_phase(now, key, out);
         self.engine.leave_upload_election(key, false);
         self.rerun_gate.handle_job_finished(key);
-        if self.jobs.get_job(key).waiters.has_call() {
-            (self.submissions).settle_submissions(now, key, &reply, &self.engine, out);
-        }
         let (job, waiters) = self.jobs.remove_job(key);
         let identity = job.identity.as_ref();
         let index = self.catalog.find_installed(identity);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nearfield_replication::Storage;
+use nearfield_replication::{FailureReason, JobRecord, JobState, Storage};
 use nearfield_wire::link::RequestState;
 use nearfield_wire::{
     Attachments, ErrorCode, Identity, IdentityRef, InterestFlags, Key, Method, Outbox, Time,
@@ -14,13 +14,14 @@ use crate::queries::{
     Answer, Purpose, Query, QueryKind, QueryResult, has_replica_quorum, may_miss_submission,
 };
 use crate::reply::{Refusal, Reply};
+use crate::submissions::Continuation;
 use crate::waiters::Waiter;
 
 /// A lookup that is younger than this repeats a query that fewer than two replicas have answered.
 const QUERY_RETRY_PERIOD: Duration = Duration::from_secs(2);
 
 impl<S: Storage> Executor<S> {
-    /// A lookup asks the replicas for an outcome, then for a job, and then for an outcome again, in
+    /// A lookup asks the replicas for an outcome, then for a job in memory or a submitted one, and then for an outcome again, in
     /// case the work has finished in between. If this node has a job, it starts with the second
     /// step, because the job may not yet know that another node has saved an outcome.
     pub(super) fn handle_lookup(
@@ -75,8 +76,13 @@ impl<S: Storage> Executor<S> {
         let job = self.jobs.get_job(key);
         if job.waiters.has_lookup() && !matches!(job.phase, Phase::Attached(_)) {
             let message = "the request has no saved outcome, and is neither queued nor running";
-            let reply = Reply::new_failure(ErrorCode::NotFound, message);
-            self.answer_waiters(now, key, |waiter| !waiter.is_call(), &reply, out);
+            let not_found = Reply::new_failure(ErrorCode::NotFound, message);
+            let identity = job.identity.clone();
+            for mut waiter in self.jobs.remove_waiters(key, |waiter| !waiter.is_call()) {
+                let job_reply = waiter.job_reply.take();
+                let reply = job_reply.as_deref().unwrap_or(&not_found);
+                self.answer_waiter(now, identity.as_ref(), waiter, reply, out);
+            }
         }
     }
 
@@ -98,7 +104,10 @@ impl<S: Storage> Executor<S> {
         waiter: Waiter,
         out: &mut impl Outbox,
     ) {
-        if self.queries.is_full() {
+        if self
+            .queries
+            .is_full(self.submissions.register.count_lookups())
+        {
             let reply = Refusal::TooManyQueries.into();
             return self.answer_waiter(now, identity.as_ref(), waiter, &reply, out);
         }
@@ -156,7 +165,7 @@ impl<S: Storage> Executor<S> {
     fn finish_lookup(
         &mut self,
         now: Time,
-        mut identity: Identity,
+        identity: Identity,
         mut waiter: Waiter,
         result: QueryResult,
         out: &mut impl Outbox,
@@ -176,27 +185,67 @@ impl<S: Storage> Executor<S> {
                 out,
             );
         }
-        let is_inconclusive =
-            !result.has_outcome && may_miss_submission(&self.engine, key, &result);
+        let Some(reply) = describe_state(result.answer) else {
+            let (continuation, register) = (
+                Continuation::Lookup(waiter, result),
+                &mut self.submissions.register,
+            );
+            return register.start_read(now, identity, continuation, &mut self.engine);
+        };
+        self.answer_waiter(now, identity.as_ref(), waiter, &reply, out);
+    }
+
+    /// Continues a lookup whose query has had `result` with the `record` of its submitted job.
+    pub(super) fn finish_job_lookup(
+        &mut self,
+        now: Time,
+        mut identity: Identity,
+        mut waiter: Waiter,
+        result: QueryResult,
+        record: Result<Option<JobRecord>, FailureReason>,
+        out: &mut impl Outbox,
+    ) {
+        let key = identity.compute_key();
+        let is_inconclusive = record.is_err()
+            || !result.has_outcome && may_miss_submission(&self.engine, key, &result);
         let should_repeat = !has_replica_quorum(&self.engine, key, &result)
             && now - waiter.received_at < QUERY_RETRY_PERIOD;
-        let mut answer = result.answer;
-        if let Some((state, version)) = result.other_version.filter(|_| answer <= Answer::Silent) {
-            (answer, identity) = (state, identity.with_version(&version));
-        }
-        let reply = match answer {
-            Answer::Queued => Reply::Status(RequestState::Queued, None),
-            Answer::Running { fraction } => Reply::Status(RequestState::Running, fraction),
+        let other_work = (result.other_version)
+            .and_then(|(answer, version)| Some((describe_state(answer)?, version)));
+        let state = record.ok().flatten().map(|record| record.state);
+        let reply = match (state, other_work) {
+            (Some(JobState::Pending(_)), _) if !result.has_outcome => {
+                Reply::Status(RequestState::Queued, None)
+            }
+            (state, Some((reply, version))) if !matches!(state, Some(JobState::Pending(_))) => {
+                identity = identity.with_version(&version);
+                reply
+            }
             _ if is_inconclusive && !should_repeat => {
                 let message =
                     "two nodes that may have the request as a submitted job have not answered";
                 Reply::new_failure(ErrorCode::Unavailable, message)
             }
-            _ => {
+            (state, _) => {
                 waiter.has_queried_peers = !is_inconclusive;
+                waiter.job_reply = match state {
+                    Some(JobState::Pending(_)) => describe_state(Answer::Queued).map(Box::new),
+                    Some(JobState::Failed(message)) => {
+                        Some(Reply::new_failure(ErrorCode::FunctionError, message).into())
+                    }
+                    _ => None,
+                };
                 return self.handle_lookup(now, identity.as_ref(), waiter, out);
             }
         };
         self.answer_waiter(now, identity.as_ref(), waiter, &reply, out);
+    }
+}
+
+fn describe_state(answer: Answer) -> Option<Reply> {
+    match answer {
+        Answer::Queued => Some(Reply::Status(RequestState::Queued, None)),
+        Answer::Running { fraction } => Some(Reply::Status(RequestState::Running, fraction)),
+        _ => None,
     }
 }

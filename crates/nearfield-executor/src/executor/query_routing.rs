@@ -142,14 +142,7 @@ impl<S: Storage> Executor<S> {
             }),
             QueryKind::Prepare => Some(self.prepare_cancellation(now, query, out)),
             QueryKind::Stop => self.stop_run(key, cancellation, requester),
-            QueryKind::Commit => {
-                let result = self.commit_cancellation(now, key, cancellation, out);
-                if !cancellation.submission_ids.is_empty() {
-                    let sync = self.engine.schedule_sync();
-                    return self.queries.defer_answer(sync, requester, result);
-                }
-                Some(result)
-            }
+            QueryKind::Commit => Some(self.commit_cancellation(now, key, cancellation, out)),
             QueryKind::Cutoff { sent_at_ns } => Some(
                 self.answer_cutoff_query(now, key, cancellation.fence, sent_at_ns)
                     .into(),
@@ -163,17 +156,7 @@ impl<S: Storage> Executor<S> {
             if query.includes_other_versions {
                 self.search_other_versions(now, query, &mut query_result);
             }
-            // A power loss would bring back a submission whose tombstone is not synced. It may be that
-            // of another version, which has the same shard.
-            let denies_work = query_result.answer == Answer::Absent
-                && matches!(query.kind, QueryKind::Lookup | QueryKind::Prepare);
-            match self.submissions.unsynced_tombstones.get(&key.get_shard()) {
-                Some(sync) if denies_work && !query_result.has_outcome => {
-                    let local = self.engine.get_incarnation();
-                    (self.queries).defer_denial(requester.query_id, (*sync, local), query_result)
-                }
-                _ => self.queries.send_answer(requester, query_result, out),
-            }
+            self.queries.send_answer(requester, query_result, out);
         }
     }
 
@@ -187,10 +170,7 @@ impl<S: Storage> Executor<S> {
     fn find_local_state(&self, key: Key) -> Answer {
         let job = self.jobs.find_job(key);
         match job.map(|job| Answer::from_state(job.get_request_state(), job.fraction)) {
-            None | Some(Answer::Absent)
-                if self.submissions.iter_by_key(key).next().is_some()
-                    && !self.engine.has_local_outcome(key) =>
-            {
+            None | Some(Answer::Absent) if self.submissions.register.is_loading(key) => {
                 Answer::Queued
             }
             answer => answer.unwrap_or_default(),
@@ -199,7 +179,8 @@ impl<S: Storage> Executor<S> {
 
     fn is_requested_only_by(&self, key: Key, caller: u64) -> bool {
         (self.jobs.find_job(key)).is_none_or(|job| job.waiters.is_requested_only_by(caller))
-            && (self.submissions.iter_by_key(key)).all(|copy| copy.is_requested_only_by(caller))
+            && (self.submissions.table.find_pending(key, &self.engine))
+                .is_none_or(|description| description.is_requested_only_by(caller))
     }
 
     /// Takes time in proportion to the number of jobs, since an index would cost every call.
@@ -209,13 +190,21 @@ impl<S: Storage> Executor<S> {
             &query.cancellation,
         );
         let jobs = self.jobs.iter_jobs().map(|(key, job)| (key, &job.identity));
-        let submissions = (self.submissions.iter_submissions())
-            .map(|submission| (submission.key, &submission.description.identity));
+        let table = &self.submissions.table;
+        let submissions = (table.iter_jobs(&self.engine)).map(|(key, identity, _)| (key, identity));
         for (key, identity) in jobs.chain(submissions) {
             if key.get_shard() == query.key.get_shard()
                 && key != query.key
                 && compute_directory_key(identity.as_ref()) == query.directory_key
-                && let answer = self.find_local_state(key)
+                && let answer = match self.find_local_state(key) {
+                    Answer::Absent
+                        if table.is_pending(key, &self.engine)
+                            && !self.engine.has_local_outcome(key) =>
+                    {
+                        Answer::Queued
+                    }
+                    answer => answer,
+                }
                 && answer != Answer::Absent
                 && !(is_cancellation && self.cancellations.is_locked_by(now, key, cancellation.id))
             {

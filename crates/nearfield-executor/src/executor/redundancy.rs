@@ -1,65 +1,39 @@
-//! Tracks the copies of the confirmed state that does not move with the shards: accepted jobs, their
-//! cancellations and packages. It decides a drain's end, and `nearfield status` reports it.
-
-use std::time::Duration;
+//! Tracks the copies of packages, which do not move with the shards. They decide a drain's end, and
+//! `nearfield status` reports them.
 
 use nearfield_membership::{Liveness, Node, NodeState, QUORUM};
 use nearfield_replication::Storage;
-use nearfield_wire::{FaceId, Key, Outbox, Sha256Digest, Time};
+use nearfield_wire::{FaceId, Outbox, Sha256Digest};
 
 use super::Executor;
 use crate::iter_published_packages;
-use crate::statistics::{RedundancyStatus, UnderReplicatedRecords};
-use crate::submissions::{compute_age, connect_to_live_nodes};
-
-/// A node that drains for a restart waits at most this long for the replicas to fetch its copies.
-const COPY_TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
+use crate::statistics::RedundancyStatus;
 
 #[derive(Default)]
-pub(super) struct CopyHandover {
-    /// `Time::ZERO` until the node drains.
-    transfer_deadline: Time,
+pub(super) struct PackageHandover {
     /// An operator has drained or removed the node, so nothing will wait for its disk.
     moves_shards: bool,
     has_moved_shards: bool,
 }
 
-impl CopyHandover {
-    pub fn start_drain(&mut self, now: Time) {
-        self.transfer_deadline = now + COPY_TRANSFER_TIMEOUT;
-    }
-}
-
 impl<S: Storage> Executor<S> {
     /// Follows each new map, and each opened or closed face.
-    pub(super) fn handle_replica_change(&mut self, now: Time, out: &mut impl Outbox) {
-        self.submissions.cancelled.handle_replica_change();
-        if self.submissions.needs_sweep() {
-            self.schedule_sweep(now);
-        }
+    pub(super) fn update_package_handover(&mut self, out: &mut impl Outbox) {
         let node = &self.engine.get_map()[self.engine.get_incarnation().node];
-        let (liveness, handover) = (node.get_liveness(), &mut self.copy_handover);
+        let (liveness, handover) = (node.get_liveness(), &mut self.package_handover);
         handover.moves_shards |=
             node.state != NodeState::Member || liveness == Some(Liveness::Draining);
         handover.has_moved_shards = handover.moves_shards && liveness == Some(Liveness::Drained);
         if handover.has_moved_shards && self.has_under_replicated_package() {
-            connect_to_live_nodes(&self.engine, out);
+            for (node, _) in self.iter_active_nodes().filter(|(_, face)| face.is_none()) {
+                out.connect(&node.name, &node.address);
+            }
         }
     }
 
-    /// Returns whether a draining node must stay for other nodes to copy its state.
-    pub(super) fn is_handover_pending(&self, now: Time) -> bool {
-        let (engine, submissions) = (&self.engine, &self.submissions);
-        // A shard that could not move still waits for this node's disk.
-        let has_moved = |key: Key| !engine.is_replica(key);
-        now < self.copy_handover.transfer_deadline && submissions.has_copy_in_transfer(engine)
-            || self.copy_handover.has_moved_shards
-                && (submissions
-                    .iter_under_replicated(engine)
-                    .any(|copy| has_moved(copy.key))
-                    || (submissions.cancelled.iter_under_replicated(engine))
-                        .any(|(key, _)| has_moved(key))
-                    || self.has_under_replicated_package())
+    /// Returns whether a draining node must stay for other nodes to copy its packages.
+    pub(super) fn is_handover_pending(&self) -> bool {
+        self.package_handover.has_moved_shards && self.has_under_replicated_package()
     }
 
     fn has_under_replicated_package(&self) -> bool {
@@ -96,11 +70,8 @@ impl<S: Storage> Executor<S> {
         holders.map(|node| node.name.clone()).collect()
     }
 
-    /// Takes time in proportion to the number of submissions and unconfirmed cancellations.
-    pub fn get_redundancy_status(&self, now: Time) -> RedundancyStatus {
-        let (engine, submissions) = (&self.engine, &self.submissions);
-        let jobs = submissions.iter_under_replicated(engine);
-        let cancellations = submissions.cancelled.iter_under_replicated(engine);
+    pub fn get_redundancy_status(&self) -> RedundancyStatus {
+        let engine = &self.engine;
         let packages =
             iter_published_packages(engine.get_map()).map(|(function, version, digest)| {
                 (
@@ -110,22 +81,7 @@ impl<S: Storage> Executor<S> {
             });
         RedundancyStatus {
             map_version: engine.get_map_version(),
-            jobs: summarize_records(now, jobs.map(|copy| copy.created_at)),
-            cancellations: summarize_records(now, cancellations.map(|(_, created_at)| created_at)),
             published_packages: packages.collect(),
         }
     }
-}
-
-fn summarize_records(
-    now: Time,
-    creation_times: impl Iterator<Item = Time>,
-) -> UnderReplicatedRecords {
-    let mut records = UnderReplicatedRecords::default();
-    for created_at in creation_times {
-        let age_ms = u32::try_from(compute_age(now, created_at).as_millis()).unwrap_or(u32::MAX);
-        records.count += 1;
-        records.max_age_ms = records.max_age_ms.max(age_ms);
-    }
-    records
 }

@@ -33,14 +33,12 @@ impl<S: Storage> Executor<S> {
         out: &mut impl Outbox,
     ) {
         let previous_version = self.engine.get_map_version();
-        self.withhold_returned_disk(now, map);
         self.engine.set_map(now, map.clone());
-        self.release_handover_steps(now);
         if (map.get_deletions().last()).is_some_and(|deletion| deletion.number > previous_version) {
             self.discard_pending_results(now, out);
         }
-        self.handle_replica_change(now, out);
-        self.update_retirement_leases();
+        self.update_package_handover(out);
+        self.submissions.retirement_leases.handle_map_change(map);
         self.catalog.set_map(map);
         (self.announcer).announce_map(&self.catalog, map, incarnation, out);
     }
@@ -84,7 +82,6 @@ impl<S: Storage> Executor<S> {
         self.engine.set_claim_deadline(claim_deadline);
         if is_draining && !self.announcer.is_draining() {
             self.engine.start_drain();
-            self.copy_handover.start_drain(now);
             self.announcer.start_drain(out);
             self.review_waiting_jobs(now, out);
         }
@@ -112,7 +109,7 @@ impl<S: Storage> Executor<S> {
         }
         self.load.request_check();
         self.engine.handle_open(now, face, peer);
-        self.handle_replica_change(now, out);
+        self.update_package_handover(out);
     }
 
     /// The work of a closed face continues: its Interests arrive again through another router.
@@ -124,10 +121,9 @@ impl<S: Storage> Executor<S> {
         self.replier.offers.handle_close(face);
         self.work_stealer.remove_peer(face);
         self.queries.remove_face(face);
-        self.submissions.handle_close(now, face, out);
         self.packages.remove_peer(face);
         self.engine.handle_close(face);
-        self.handle_replica_change(now, out);
+        self.update_package_handover(out);
         for key in self.jobs.list_keys(|job| job.phase.is_handed_to(face)) {
             self.look_up_handoff(now, key, out);
         }

@@ -1,345 +1,311 @@
-//! Keeps a job for each submission until it has an outcome, and its copies on the replicas.
+//! Connects the registers of submitted jobs to this node's jobs: it starts one for a pending record,
+//! reads the record again before a run, and ends it after an outcome.
 
-use nearfield_membership::Recovery;
-use nearfield_replication::{Storage, SyncId};
-use nearfield_wire::{ErrorCode, FaceId, Key, Outbox, Time};
+use nearfield_replication::{
+    CancellationRecord, JobEvent, JobInputs, JobRecord, JobRequest, JobState, JobUpdate,
+    ResetResult, Storage,
+};
+use nearfield_wire::{ErrorCode, Failure, Identity, Key, Outbox, Time};
 
 use super::Executor;
 use super::admission::Preparation;
-use crate::job::{Phase, Work};
+use crate::job::{Job, Phase, Work};
 use crate::peer_message::{PeerMessage, VersionName};
 use crate::reply::Reply;
-use crate::submission_message::{Announcement, CancellationRecord, SubmissionMessage};
-use crate::submissions::{
-    ANNOUNCEMENT_INTERVAL, Renewals, Tombstone, connect_to_live_nodes, connect_to_recipients,
-    find_handover, send_tombstone,
-};
+use crate::submissions::{Conclusion, Continuation};
+use crate::waiters::Waiter;
+use crate::{Action, RetirementLease};
 
 impl<S: Storage> Executor<S> {
-    pub(super) fn handle_submission_message(
-        &mut self,
-        now: Time,
-        face: FaceId,
-        id: u64,
-        message: SubmissionMessage,
-        out: &mut impl Outbox,
-    ) {
-        match message {
-            SubmissionMessage::Announcement(announcement) => self.handle_copy_announcement(
-                now,
-                (face, id),
-                (announcement, Renewals::default()),
-                false,
-                out,
-            ),
-            SubmissionMessage::Repair(announcement) => self.handle_copy_announcement(
-                now,
-                (face, id),
-                (announcement, Renewals::default()),
-                true,
-                out,
-            ),
-            SubmissionMessage::Renewed {
-                announcement,
-                is_repair,
-                renewals,
-            } => self.handle_copy_announcement(
-                now,
-                (face, id),
-                (announcement, renewals),
-                is_repair,
-                out,
-            ),
-            SubmissionMessage::Acknowledgement {
-                sent_at_ns,
-                state,
-                is_stored,
-            } => {
-                if let Some(submission) = self.submissions.find_submission(id) {
-                    let sent_at = Time::from_nanos(sent_at_ns);
-                    submission.record_acknowledgement(face, sent_at, state, is_stored);
-                }
-            }
-            SubmissionMessage::End => self.end_submission(now, id, out),
-            SubmissionMessage::Finished(renewals) => {
-                self.apply_tombstone(now, id, &Tombstone::Finished(renewals), out);
-                if let Some(submission) = self.submissions.find_submission(id) {
-                    submission.record_earlier_outcome(face);
-                    let key = submission.key;
-                    self.fetch_outcome(now, key, out);
-                }
-            }
-            SubmissionMessage::Cancellations(records) => {
-                for record in &records {
-                    self.apply_cancellation_record(now, *record, out);
-                }
-                if let Some(record) = records.first() {
-                    let (sync, shard) = (self.engine.schedule_sync(), record.key.get_shard());
-                    (self.submissions.cancelled).defer_acknowledgement(sync, face, shard, id);
-                    self.schedule_sweep(now);
-                }
-            }
-            SubmissionMessage::CancellationsSynced(shard) => {
-                (self.submissions.cancelled).handle_acknowledgement(face, shard, id)
-            }
+    /// Cancels those of a backup's `records` that are pending, now or when their disks return.
+    pub fn restore_cancellations(&mut self, now: Time, records: &[CancellationRecord]) {
+        (self.submissions.register).add_cancelled_ids(records.iter().map(|record| record.id));
+        for job in records
+            .iter()
+            .filter_map(|record| self.jobs.find_job(record.key))
+        {
+            let continuation = Continuation::Start {
+                expects_outcome: false,
+            };
+            let register = &mut self.submissions.register;
+            register.start_read(now, job.identity.clone(), continuation, &mut self.engine);
         }
     }
 
-    fn apply_cancellation_record(
-        &mut self,
-        now: Time,
-        record: CancellationRecord,
-        out: &mut impl Outbox,
-    ) {
-        self.submissions.cancelled.add_record(now, record);
-        if self.submissions.find_submission(record.id).is_some() {
-            self.end_submission(now, record.id, out);
-        }
+    /// Returns whether this replica has a pending record that a backup lists as cancelled.
+    pub fn has_restored_cancellation(&self) -> bool {
+        (self.submissions.table.iter_ids(&self.engine))
+            .any(|(_, id)| self.submissions.register.is_cancelled(id))
     }
 
-    pub fn list_cancellations(&self) -> Vec<CancellationRecord> {
-        self.submissions.cancelled.iter_records().collect()
+    /// Returns the keys of the submitted jobs that run or call the version of `lease`, and of the
+    /// requests that it asks for.
+    pub fn set_retirement_lease(&mut self, now: Time, lease: RetirementLease) -> Vec<Key> {
+        let submitted = (self.submissions.table.iter_jobs(&self.engine))
+            .filter_map(|(key, identity, _)| lease.covers_identity(identity).then_some(key));
+        let callers = (self.jobs.iter_jobs())
+            .filter(|(_, job)| lease.lists_callers && lease.is_callee_of(&job.identity));
+        let keys = submitted.chain(callers.map(|(key, _)| key)).collect();
+        self.submissions.retirement_leases.set_lease(now, lease);
+        keys
     }
 
-    /// Applies those of a backup's `records` that concern this node's copies or shards. Returns the
-    /// sync that covers them.
-    pub fn restore_cancellations(
-        &mut self,
-        now: Time,
-        records: &[CancellationRecord],
-        out: &mut impl Outbox,
-    ) -> SyncId {
-        for record in records {
-            let copyset = (self.engine.get_map()).get_shard_copyset(record.key.get_shard());
-            if copyset.depends_on(self.engine.get_incarnation().node)
-                || self.submissions.find_submission(record.id).is_some()
-            {
-                self.apply_cancellation_record(now, *record, out);
+    pub(super) fn handle_job_event(&mut self, now: Time, event: JobEvent, out: &mut impl Outbox) {
+        match event {
+            JobEvent::Concluded {
+                key,
+                result,
+                inputs,
+            } => (self.submissions.register).handle_result(
+                now,
+                key,
+                result,
+                inputs,
+                &mut self.engine,
+            ),
+            JobEvent::Stored {
+                key,
+                identity,
+                id,
+                description,
+            } => (self.submissions.table).add_job(now, key, identity, id, description),
+            JobEvent::Removed { key } => {
+                self.submissions.table.remove_job(key);
+                self.drop_submitted_job(now, key, out);
             }
         }
         self.schedule_sweep(now);
-        self.engine.schedule_sync()
     }
 
-    fn handle_copy_announcement(
+    pub(super) fn handle_conclusion(
         &mut self,
         now: Time,
-        (face, id): (FaceId, u64),
-        (mut announcement, renewals): (Announcement, Renewals),
-        is_repair: bool,
+        conclusion: Conclusion,
         out: &mut impl Outbox,
     ) {
-        if announcement.description.is_some()
-            && let Some(submission) = self.submissions.find_submission(id)
-        {
-            submission.renewed_at = now;
-        }
-        // A new copy may stem from a `submit` that predates a cancellation.
-        let key = announcement.key;
-        if announcement.epoch < self.cancellations.get_epoch(key)
-            || self.cancellations.is_locked(now, key)
-        {
-            self.send_fence(key, face, out);
-            announcement.description = None;
-        }
-        // A copy that has outlasted its tombstone passes its renewals on instead.
-        if self.submissions.find_submission(id).is_none()
-            && let Some(tombstone) = self.submissions.find_tombstone(key, id, &renewals)
-        {
-            return send_tombstone(id, tombstone, face, out);
-        }
-        let storage = self.engine.get_storage();
-        // A drain waits for the handovers to this node, and those wait for its copies.
-        let handover = find_handover(&self.engine, key)
-            .filter(|next| next.receivers.contains(&self.engine.get_incarnation()));
-        let accepts_copies =
-            (announcement.description.as_ref()).is_some_and(|description| match is_repair {
-                _ if self.announcer.is_draining() && handover.is_none() => false,
-                // The shard is closed until then, so none of its jobs can end and free memory.
-                true if handover.is_some_and(|next| next.recovery != Recovery::Quorum) => {
-                    description.byte_count < storage.get_free_bytes()
+        let Conclusion {
+            identity,
+            continuation,
+            result,
+            inputs,
+        } = conclusion;
+        let key = identity.compute_key();
+        match (continuation, result) {
+            (Continuation::Acceptance, result) => {
+                self.finish_acceptance(now, identity, result, out)
+            }
+            (Continuation::Lookup(waiter, answers), result) => {
+                self.finish_job_lookup(now, identity, waiter, answers, result, out)
+            }
+            (Continuation::Preparation(request, answers), result) => {
+                self.add_job_to_preparation(now, request, answers, result, out)
+            }
+            (Continuation::Cancellation(request), result) => {
+                self.finish_job_cancellation(now, request, result, out)
+            }
+            (Continuation::Grant { claim_id, attempt }, result) => {
+                let Some(job) = (self.jobs.find_job_mut(key)).filter(|job| {
+                    job.claim_id == claim_id && matches!(job.phase, Phase::Claiming(_))
+                }) else {
+                    return;
+                };
+                match result {
+                    Ok(Some(record)) if record.is_pending() => {
+                        job.generation = Some((record.generation, now));
+                        self.handle_grant(now, key, attempt, out);
+                    }
+                    _ if !job.waiters.is_only_submitted(now) => {
+                        self.handle_grant(now, key, attempt, out)
+                    }
+                    Ok(_) => self.drop_submitted_job(now, key, out),
+                    Err(reason) => {
+                        self.engine.cancel_operation(now, key);
+                        let reply = Reply::new_failure(ErrorCode::Unavailable, reason.to_string());
+                        self.fail_or_park_job(now, key, reply, out);
+                    }
                 }
-                true => self.submissions.may_repair_copy(storage, description),
-                false => {
-                    !self.is_retiring(now, &description.identity)
-                        && self.submissions.may_admit_copy(storage, description)
+            }
+            (Continuation::Start { expects_outcome }, Ok(Some(record))) if record.is_pending() => {
+                self.start_submitted_job(now, identity, &record, inputs, expects_outcome, out)
+            }
+            (Continuation::Completion, Ok(Some(record))) if record.is_pending() => {
+                self.start_submitted_job(now, identity, &record, None, true, out)
+            }
+            (Continuation::Start { .. }, Ok(_)) => self.drop_submitted_job(now, key, out),
+            (Continuation::Start { .. } | Continuation::Completion, _) => {}
+            (
+                Continuation::Reset(result),
+                Ok(Some(JobRecord {
+                    generation,
+                    state: JobState::Failed(_),
+                    ..
+                })),
+            ) => {
+                let continuation = Continuation::Reset(match result {
+                    ResetResult::NothingToClear => ResetResult::Cleared,
+                    result => result,
+                });
+                let error = None;
+                let update = JobUpdate::Finish { generation, error };
+                let register = &mut self.submissions.register;
+                register.start_update(now, identity, update, continuation, &mut self.engine);
+            }
+            (Continuation::Reset(reset_result), result) => {
+                let result = (result.map(|_| reset_result))
+                    .map_err(|reason| Failure::new(ErrorCode::Unavailable, reason.to_string()));
+                self.actions.push_back(Action::FinishReset { key, result });
+            }
+        }
+    }
+
+    pub(super) fn sweep_submissions(&mut self, now: Time, out: &mut impl Outbox) {
+        let is_active = |job: &Job| {
+            job.waiters.is_submitted()
+                && job.get_request_state().is_some()
+                && match job.phase {
+                    Phase::Parked(_) => false,
+                    Phase::Queued(_) => {
+                        (self.find_runnable_function(now, job.identity.as_ref())).is_ok()
+                    }
+                    _ => true,
                 }
-            });
-        let decision = (accepts_copies, is_repair);
-        (self.submissions).handle_announcement(
-            now,
-            (face, id),
-            (announcement, renewals),
-            decision,
-            out,
+        };
+        let active_keys = Vec::from_iter(
+            (self.jobs.iter_jobs()).filter_map(|(key, job)| is_active(job).then_some(key)),
         );
-        self.schedule_sweep(now);
-    }
-
-    /// Ends the submission `id` of `key`, and records that for the holders that are down.
-    pub(super) fn cancel_submission(
-        &mut self,
-        now: Time,
-        key: Key,
-        id: u64,
-        out: &mut impl Outbox,
-    ) {
-        self.submissions.cancelled.add_submission(now, key, id);
-        self.end_submission(now, id, out);
-        self.schedule_sweep(now);
-    }
-
-    pub(super) fn end_submission(&mut self, now: Time, id: u64, out: &mut impl Outbox) {
-        self.apply_tombstone(now, id, &Tombstone::Unconditional, out);
-    }
-
-    /// Also ends a job that has not started, if it existed only for the submission `id`.
-    fn apply_tombstone(
-        &mut self,
-        now: Time,
-        id: u64,
-        tombstone: &Tombstone,
-        out: &mut impl Outbox,
-    ) {
-        if let Some(key) = (self.submissions).end_submission(now, id, tombstone, &self.engine, out)
-        {
-            if matches!(tombstone, Tombstone::Unconditional) {
-                let sync = self.engine.schedule_sync();
-                (self.submissions.unsynced_tombstones).insert(key.get_shard(), sync);
-            }
-            self.abort_submitted_job(now, key, out);
+        for identity in (self.submissions).sweep(now, active_keys, &mut self.engine, out) {
+            self.request_start(now, identity, out);
         }
     }
 
-    /// Ends a job that has not started, and has neither a submission left nor a router's call.
-    fn abort_submitted_job(&mut self, now: Time, key: Key, out: &mut impl Outbox) {
+    /// Starts the job of `identity` if it is pending.
+    pub(super) fn request_start(&mut self, now: Time, identity: Identity, out: &mut impl Outbox) {
+        let key = identity.compute_key();
+        if self.find_runnable_function(now, identity.as_ref()).is_ok() {
+            (self.submissions).send_heartbeat(now, key, &mut self.engine, out);
+        }
+        let continuation = Continuation::Start {
+            expects_outcome: self.engine.has_local_outcome(key),
+        };
+        (self.submissions.register).start_read(now, identity, continuation, &mut self.engine);
+    }
+
+    /// Gives this node a job for the pending `record`. Without `inputs`, it loads them first, unless it
+    /// `expects_outcome` or cannot run the function. Such a job only looks for the outcome.
+    pub(super) fn start_submitted_job(
+        &mut self,
+        now: Time,
+        identity: Identity,
+        record: &JobRecord,
+        inputs: Option<JobInputs>,
+        expects_outcome: bool,
+        out: &mut impl Outbox,
+    ) {
+        let (key, name) = (identity.compute_key(), identity.as_ref());
+        let description = record.get_description().expect("the job is pending");
+        let index = self.find_runnable_function(now, name).ok();
+        // Routers refuse a lookup of such a version with `unknown-function`.
+        let is_retired = !self.catalog.is_published(name) && index.is_none()
+            || self.catalog.has_retired_callee(name);
+        let has_work = (self.jobs.find_job(key))
+            .is_some_and(|job| !matches!(job.phase, Phase::LookingUp(None) | Phase::AwaitingBatch));
+        let register = &mut self.submissions.register;
+        if is_retired && self.engine.get_map_version() >= description.map_version {
+            let (generation, error) = (record.generation, None);
+            let update = JobUpdate::Finish { generation, error };
+            let continuation = Continuation::Completion;
+            return register.start_update(now, identity, update, continuation, &mut self.engine);
+        } else if index.is_some() && inputs.is_none() && !expects_outcome && !has_work {
+            if self.inputs.has_capacity(description.byte_count) {
+                let (request, continuation) =
+                    (JobRequest::Load, Continuation::Start { expects_outcome });
+                register.start_request(now, identity, request, continuation, &mut self.engine);
+            }
+            return;
+        } else if index.is_none() && !expects_outcome && self.submissions.table.await_offer(key) {
+            let name = VersionName::from_identity(name);
+            for face in self.work_stealer.iter_peers() {
+                // A node that cannot run the function yet answers the first one later.
+                let has_jobs = true;
+                PeerMessage::Backlog { name, has_jobs }.send(face, out);
+                PeerMessage::HolderQuery { name }.send(face, out);
+            }
+        }
+
+        let work = index.zip(inputs).and_then(|(index, inputs)| {
+            let mut inputs = self.inputs.restore_inputs(name, inputs)?;
+            inputs.is_private = description.has_private_inputs;
+            inputs.owner = Some(description.caller);
+            Some(Work::new(index, inputs))
+        });
+        let is_new = self.jobs.find_job(key).is_none();
+        if is_new && self.jobs.is_full() {
+            return;
+        } else if is_new {
+            self.jobs.insert_job(now, key, identity);
+        }
+        let job = self.jobs.get_job_mut(key);
+        job.has_confirmed_caller |= !job.waiters.has_call();
+        job.waiters.add_submission(description);
+        job.generation = Some((record.generation, now));
+        match &mut job.phase {
+            Phase::Changing if work.is_none() => self.enter_lookup_phase(now, key, None),
+            Phase::Changing => self.admit_job(now, key, work, Preparation::None, out),
+            Phase::LookingUp(slot @ None) => *slot = work,
+            _ => self.handle_options_change(now, key, out),
+        }
+        if self.jobs.find_job(key).is_some() {
+            self.register_job(now, key, out);
+        }
+    }
+
+    /// The job of `key`, which is about to end with `reply`, may have been submitted.
+    pub(super) fn complete_submitted_job(&mut self, now: Time, key: Key, reply: &Reply) {
+        let job = self.jobs.get_job(key);
+        if !job.waiters.is_submitted() && job.generation.is_none() {
+            return;
+        } else if !reply.is_permanent() {
+            return self.submissions.table.record_failure(now, key);
+        }
+        // An outcome that was read earlier may have been reset before that generation was accepted.
+        // The reply to a hand-off can have any age, since it may have merged into an older job.
+        let generation = job.generation.filter(|(_, read_at)| {
+            *read_at <= job.operation_started_at && !matches!(job.phase, Phase::HandedOff { .. })
+        });
+        let (identity, register) = (job.identity.clone(), &mut self.submissions.register);
+        let Some((generation, _)) = generation else {
+            let continuation = Continuation::Start {
+                expects_outcome: true,
+            };
+            return register.start_read(now, identity, continuation, &mut self.engine);
+        };
+        let error = match reply {
+            Reply::Failure(failure) if failure.code == ErrorCode::FunctionError => {
+                Some(failure.message.clone())
+            }
+            _ => None,
+        };
+        let update = JobUpdate::Finish { generation, error };
+        let continuation = Continuation::Completion;
+        register.start_update(now, identity, update, continuation, &mut self.engine);
+    }
+
+    /// Ends a job that has not started, if only a submitted job needs it. That is always safe, since a
+    /// replica starts a pending one again.
+    pub(super) fn drop_submitted_job(&mut self, now: Time, key: Key, out: &mut impl Outbox) {
         if let Some(job) = self.jobs.find_job(key)
-            && self.submissions.iter_by_key(key).next().is_none()
-            && job.waiters.iter_calls().all(|waiter| waiter.is_handoff)
+            && job.waiters.is_only_submitted(now)
             && (job.phase.is_waiting()
                 || matches!(job.phase, Phase::HandedOff { .. } | Phase::Suspended(_)))
         {
             // A node that has handed the job off queues it again if it has another caller.
             let reply = Reply::new_failure(ErrorCode::Unavailable, "the submitted job has ended");
-            self.abort_job(now, key, reply, out);
-        }
-    }
-
-    pub(crate) fn load_submissions(&mut self, now: Time) {
-        self.submissions.load_copies(now, &mut self.engine);
-        if self.submissions.needs_sweep() {
-            self.schedule_sweep(now);
-        }
-    }
-
-    pub(super) fn sweep_submissions(&mut self, now: Time, out: &mut impl Outbox) {
-        self.release_handover_steps(now);
-        (self.submissions.cancelled).send_records(now, &mut self.engine, out);
-        let has_loaded_copy = (self.submissions.iter_submissions()).any(|copy| copy.may_have_ended);
-        let live_faces = match has_loaded_copy {
-            true => connect_to_live_nodes(&self.engine, out),
-            false => Vec::new(),
-        };
-        (self.submissions).review_loaded_copies(
-            &live_faces,
-            &self.engine,
-            &self.cancellations,
-            out,
-        );
-        let complete = self
-            .submissions
-            .iter_submissions()
-            .filter(|submission| submission.is_complete());
-        let due =
-            complete.filter_map(|submission| {
-                let should_start = submission.should_start_job(now)
-                    && self.jobs.find_job(submission.key).is_none();
-                (should_start || now - submission.announced_at >= ANNOUNCEMENT_INTERVAL)
-                    .then_some((submission.id, submission.key, should_start))
-            });
-        for (id, key, should_start) in Vec::from_iter(due) {
-            if should_start && self.jobs.find_job(key).is_none() {
-                self.start_submitted_job(now, id, out);
-            }
-            // A holder that has seen the submission end answers before it votes on the new job.
-            let mut faces = connect_to_recipients(&mut self.engine, key, out);
-            let has_job = self.jobs.find_job(key).is_some_and(|job| {
-                job.waiters.has_call()
-                    && job.get_request_state().is_some()
-                    && !matches!(job.phase, Phase::Parked(_))
-            });
-            let epoch = self.cancellations.get_epoch(key);
-            if let Some(submission) = self.submissions.find_submission(id) {
-                if submission.may_have_ended {
-                    faces.extend(
-                        live_faces
-                            .iter()
-                            .flatten()
-                            .copied()
-                            .filter(|face| !submission.answered_faces.contains(face)),
-                    );
-                }
-                submission.send_announcements(now, &faces, (has_job, epoch), &self.engine, out);
-            }
-        }
-    }
-
-    /// Returns the inputs of a complete copy of `key`, if this node runs its function.
-    pub(super) fn restore_work(&self, key: Key) -> Option<Box<Work>> {
-        let submission = self.submissions.find_complete(key)?;
-        let identity = submission.description.identity.as_ref();
-        let index = self.catalog.find_installed(identity)?;
-        let mut inputs = self
-            .inputs
-            .restore_inputs(identity, submission.iter_inputs())?;
-        inputs.is_private = submission.description.has_private_inputs;
-        inputs.owner = Some(submission.description.caller);
-        Some(Work::new(index, inputs))
-    }
-
-    fn start_submitted_job(&mut self, now: Time, id: u64, out: &mut impl Outbox) {
-        let Some(submission) = self.submissions.find_submission(id) else {
-            return;
-        };
-        let (key, description) = (submission.key, submission.description.clone());
-        let identity = description.identity.as_ref();
-        let is_runnable = (self.catalog.find_installed(identity))
-            .is_some_and(|index| self.catalog.is_runnable(index));
-        submission.awaits_offer = !is_runnable;
-        // Routers refuse a lookup of such a version with `unknown-function`.
-        let is_retired = !is_runnable && !self.catalog.is_published(identity)
-            || self.catalog.has_retired_callee(identity);
-        if is_retired && self.engine.get_map_version() >= description.map_version {
-            return self.end_submission(now, id, out);
-        } else if !is_runnable {
-            let name = VersionName::from_identity(identity);
-            for face in self.work_stealer.iter_peers() {
-                // A node that cannot run the function yet answers this one later.
-                PeerMessage::Backlog {
-                    name,
-                    has_jobs: true,
-                }
-                .send(face, out);
-                PeerMessage::HolderQuery { name }.send(face, out);
-            }
-        }
-        let work = self.restore_work(key);
-        if is_runnable && work.is_none() || self.jobs.is_full() {
-            return;
-        }
-        self.jobs.insert_job(now, key, description.identity.clone());
-        let job = self.jobs.get_job_mut(key);
-        job.waiters.add_submission(&description);
-        job.has_confirmed_caller = true;
-        self.register_job(now, key, out);
-        // A job that cannot run here still looks for the saved outcome.
-        let preparation = match is_runnable {
-            true => Preparation::Uploaded,
-            false => Preparation::None,
-        };
-        self.admit_job(now, key, work, preparation, out);
-        if (self.jobs.find_job(key)).is_some_and(|job| matches!(job.phase, Phase::Queued(_))) {
-            self.start_lookup(now, key);
+            self.answer_waiters(now, key, Waiter::is_call, &reply, out);
+            let job = self.jobs.get_job_mut(key);
+            job.waiters.reset_detached_flow();
+            job.generation = None;
+            self.interrupt_job(now, key, out);
+            self.admit_job(now, key, None, Preparation::None, out);
         }
     }
 }

@@ -59,9 +59,7 @@ impl<S: Storage> Executor<S> {
             self.register_job(now, key, out);
         }
         self.scheduler.remove_idle_flows();
-        let needs_sweep = self.jobs.count_jobs() > 0
-            || self.submissions.needs_sweep()
-            || !self.withheld_steps.is_empty();
+        let needs_sweep = self.jobs.count_jobs() > 0 || self.submissions.needs_sweep();
         self.next_sweep = needs_sweep.then(|| now + PROGRESS_INTERVAL);
     }
 

@@ -7,6 +7,7 @@ mod references;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use nearfield_replication::JobInputs;
 use nearfield_wire::limits::{
     MAX_BLOB_BYTES, MAX_INLINE_PARAMS_BYTES, MAX_PARAMS_BYTES, MAX_REATTACHED_BYTES,
 };
@@ -254,21 +255,24 @@ impl InputStore {
     }
 
     /// Inverts [`Inputs::list_contents`]. Returns `None` while there is no memory.
-    pub fn restore_inputs<'a>(
+    pub fn restore_inputs(
         &self,
         identity: IdentityRef<'_>,
-        contents: impl Iterator<Item = (&'a Sha256Digest, &'a Bytes)>,
+        JobInputs(mut blobs): JobInputs,
     ) -> Option<Inputs> {
-        let mut blobs = Vec::from_iter(contents);
         let params = match identity.get_params_reference() {
-            Some(_) => blobs.pop()?.1.clone(),
+            Some(_) => blobs.pop()?.1,
             None => Bytes::copy_from_slice(identity.params),
         };
         let mut inputs = self.create_inputs(params).ok()?;
         for (digest, content) in blobs {
-            inputs.add_blob(*digest, content.clone()).ok()?;
+            inputs.add_blob(digest, content).ok()?;
         }
         Some(inputs)
+    }
+
+    pub fn has_capacity(&self, byte_count: u64) -> bool {
+        self.budget.get_used_bytes() + byte_count <= self.budget.capacity_bytes
     }
 
     pub fn create_inputs(&self, params: Bytes) -> Result<Inputs, Refusal> {

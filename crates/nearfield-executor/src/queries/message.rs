@@ -61,7 +61,6 @@ impl Answer {
 pub(crate) struct QueryResult {
     pub answer: Answer,
     pub jobs: Vec<LockedJob>,
-    pub submission_ids: Vec<u64>,
     /// That of the latest cancellation.
     pub epoch: u64,
     pub answered_nodes: Vec<Incarnation>,
@@ -84,12 +83,10 @@ impl QueryResult {
     pub fn complete_cancellation(&self, cancellation: &mut Cancellation) {
         cancellation.fence.epoch = self.epoch + 1;
         cancellation.jobs.clone_from(&self.jobs);
-        cancellation.submission_ids.clone_from(&self.submission_ids);
     }
 
     pub fn merge(&mut self, other: Self) {
         self.jobs.extend(other.jobs);
-        self.submission_ids.extend(other.submission_ids);
         self.epoch = self.epoch.max(other.epoch);
         self.answered_nodes.extend(other.answered_nodes);
         self.claim_holders.extend(other.claim_holders);

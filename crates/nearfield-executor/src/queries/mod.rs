@@ -9,8 +9,7 @@ mod rounds;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use nearfield_membership::Incarnation;
-use nearfield_replication::{Engine, Storage, SyncId};
+use nearfield_replication::{Engine, Storage};
 use nearfield_wire::link::{LinkMessage, ProgressReport};
 use nearfield_wire::{FaceId, Identity, InterestFlags, Key, Outbox, Time};
 
@@ -72,8 +71,6 @@ pub(crate) struct Query {
     deadline: Time,
     /// Only the node that has the run answers with more than `Absent`.
     is_stop: bool,
-    /// This node has no work, but counts as having answered only after the sync.
-    unsynced_denial: Option<(SyncId, Incarnation)>,
 }
 
 #[derive(Debug, Default)]
@@ -82,13 +79,12 @@ pub(crate) struct Queries {
     pending: BTreeMap<u64, Query>,
     finished: Vec<Query>,
     last_id: u64,
-    /// Answers to commits that have ended submissions.
-    unsynced_answers: Vec<(SyncId, Requester, QueryResult)>,
 }
 
 impl Queries {
-    pub fn is_full(&self) -> bool {
-        self.pending.len() >= MAX_QUERY_COUNT
+    /// `other_count` lookups wait for the registers of their jobs.
+    pub fn is_full(&self, other_count: usize) -> bool {
+        self.pending.len() + other_count >= MAX_QUERY_COUNT
     }
 
     /// Returns whether this node coordinates a cancellation.
@@ -137,33 +133,6 @@ impl Queries {
         }
     }
 
-    /// Makes [`Self::send_synced_answers`] answer `requester` once `sync` has completed.
-    pub fn defer_answer(&mut self, sync: SyncId, requester: Requester, result: QueryResult) {
-        self.unsynced_answers.push((sync, requester, result));
-    }
-
-    /// Adds this node's `result` to the query `id`, which still waits for the sync of `denial`.
-    pub fn defer_denial(&mut self, id: u64, denial: (SyncId, Incarnation), result: QueryResult) {
-        if let Some(query) = self.pending.get_mut(&id) {
-            query.query_result.merge(result);
-            query.unsynced_denial = Some(denial);
-        }
-    }
-
-    pub fn send_synced_answers(&mut self, engine: &Engine<impl Storage>, out: &mut impl Outbox) {
-        let synced_ids = self.pending.iter_mut().filter_map(|(id, query)| {
-            let denial = (query.unsynced_denial).take_if(|(sync, _)| engine.is_synced(*sync));
-            denial.map(|_| *id)
-        });
-        for id in Vec::from_iter(synced_ids) {
-            self.record_answer(id, None, QueryResult::default());
-        }
-        let synced = (self.unsynced_answers).extract_if(.., |(sync, ..)| engine.is_synced(*sync));
-        for (_, requester, query_result) in Vec::from_iter(synced) {
-            self.send_answer(requester, query_result, out);
-        }
-    }
-
     pub fn send_answer(
         &mut self,
         requester: Requester,
@@ -199,7 +168,6 @@ impl Queries {
             pending_faces: faces.map(Some).chain([None]).collect(),
             deadline: now + (timeout - relay_count * RELAY_MARGIN),
             is_stop: matches!(query.kind, QueryKind::Stop) && query.includes_directory,
-            unsynced_denial: None,
         })
     }
 
@@ -211,7 +179,6 @@ impl Queries {
             pending_faces: vec![face],
             deadline: now + face.map_or(STOP_TIMEOUT, |_| CONFIRMATION_TIMEOUT),
             is_stop: false,
-            unsynced_denial: None,
         })
     }
 
@@ -304,13 +271,7 @@ impl Queries {
             .pending
             .extract_if(.., |_, query| query.deadline <= now)
         {
-            if let Some((_, local)) = query.unsynced_denial {
-                (query.query_result.answered_nodes).retain(|node| *node != local);
-                query.pending_faces.retain(Option::is_some);
-            }
-            if !query.pending_faces.is_empty() {
-                query.query_result.merge(Answer::Silent.into());
-            }
+            query.query_result.merge(Answer::Silent.into());
             self.finished.push(query);
         }
     }

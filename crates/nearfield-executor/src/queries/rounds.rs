@@ -1,7 +1,7 @@
 //! Decides which rounds a cancellation needs, and whether their answers are conclusive.
 
 use nearfield_membership::QUORUM;
-use nearfield_replication::{Engine, Storage};
+use nearfield_replication::{Ballot, Engine, Storage};
 use nearfield_wire::{Identity, Key};
 
 use super::{Answer, QueryResult};
@@ -19,6 +19,9 @@ pub(crate) enum Round {
     /// Reads the replicas. In other rounds, one that has missed a reset reports an outcome that is
     /// not saved.
     Lookup,
+    /// Ends the submitted job. A node that is granted a claim later finds that before it runs, and
+    /// the commit finds every earlier holder.
+    Register,
     Commit,
 }
 
@@ -44,6 +47,8 @@ pub(crate) struct CancellationRequest {
     /// `None` for an orphan.
     pub waiter: Option<Waiter>,
     pub cancellation: Cancellation,
+    /// That of the job's register, as read before the confirmation.
+    pub generation: Option<Ballot>,
     /// A round has ended a job, so the cancellation can no longer be refused.
     pub has_stopped_job: bool,
     /// The first round has found both pending work and an outcome, which a lookup must confirm.
@@ -70,6 +75,7 @@ impl CancellationRequest {
             identity,
             waiter,
             cancellation,
+            generation: None,
             has_stopped_job: false,
             doubts_outcome: false,
             final_answer: Answer::Silent,
@@ -143,7 +149,7 @@ impl CancellationRequest {
             Answer::Queued => false,
             // The orphan's call may still be on its way.
             Answer::Absent if cancellation.is_for_orphan => false,
-            // Replicas that are down may have a submission on their disks.
+            // Replicas that are down may have a submitted job on their disks.
             Answer::Absent
                 if !self.is_conclusive(engine, result)
                     || may_miss_submission(engine, self.identity.compute_key(), result) =>
@@ -158,6 +164,7 @@ impl CancellationRequest {
         let has_dead_holder = (result.claim_holders.iter()).any(|holder| engine.is_dead(*holder));
         let rounds = [
             (Round::Commit, true),
+            (Round::Register, !cancellation.is_for_orphan),
             (Round::Settlement, has_dead_holder),
             (Round::Stop, needs_stop),
             (Round::Confirmation, self.waiter.is_some()),
@@ -169,15 +176,12 @@ impl CancellationRequest {
     }
 
     /// Returns whether no silent node can run the work without a further vote of a node that has
-    /// answered. A silent holder of a submission would also copy it to replicas that restart.
+    /// answered.
     pub fn is_conclusive(&self, engine: &Engine<impl Storage>, result: &QueryResult) -> bool {
         let (key, answered_nodes) = (self.identity.compute_key(), &result.answered_nodes);
-        let has_submission =
-            !result.submission_ids.is_empty() || !self.cancellation.submission_ids.is_empty();
         has_replica_quorum(engine, key, result)
             && (result.claim_holders.iter())
                 .all(|holder| answered_nodes.contains(holder) || engine.is_dead(*holder))
-            && !(has_submission && result.has_silent_node)
     }
 }
 

@@ -318,7 +318,9 @@ fn accepted_job_joins_the_queue_of_a_busy_node_if_no_holder_can_run_it() {
         cluster.advance_time(1000);
     }
 
-    cluster.finish_execution(0, Ok(b"low"));
+    // A measured runtime would predict free slots for both queued jobs, whose claims then race.
+    let running = cluster.hosts[0].executions[7].identity.clone();
+    cluster.end_execution(0, &running, ExecutionResult::Transient("outage".into()));
     cluster.advance_time(500);
     let next_params = &cluster.hosts[0].executions.last().unwrap().params;
     assert_eq!(*next_params, identity.as_ref().params);

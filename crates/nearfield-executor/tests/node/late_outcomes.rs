@@ -70,7 +70,7 @@ fn delayed_error_does_not_end_a_job_accepted_after_a_reset() {
     assert_job_runs_again(&mut cluster);
 }
 
-/// Node 0 saves the error of a submitted job, but is paused before it can end the other copies.
+/// Node 0 saves the error of a submitted job, but is paused before it can end the job.
 /// Then the error is reset.
 fn reset_error_of_paused_holder(cluster: &mut Cluster) {
     cluster.move_shards([1, 2]);
@@ -114,7 +114,7 @@ fn resubmit_beside_unknown_holder(cluster: &mut Cluster) {
     reset_error_of_paused_holder(cluster);
     cluster.start_next_incarnation(1, MemoryStorage::new());
     cluster.advance_time(1800);
-    assert_eq!(cluster.count_job_copies(), [1; 3]);
+    assert_eq!(cluster.count_job_copies(), [0, 1, 1]);
     occupy_slots(cluster, 1..2);
     let token = send_request(cluster, 1, Method::Submit);
     cluster.advance_time(350);
@@ -129,28 +129,22 @@ fn unknown_holder_does_not_end_a_job_resubmitted_after_a_reset() {
     assert_job_runs_again(&mut cluster);
 }
 
-/// Node 0 has only its tombstone, and the others only their copies, when they next hear of each other.
+/// Node 0 tries to end the first generation only after the replicas have restarted.
 #[test]
-fn resubmitted_job_outlasts_an_older_tombstone_after_a_power_loss() {
+fn resubmitted_job_outlasts_the_end_of_its_predecessor_after_a_power_loss() {
     let mut cluster = Cluster::new();
     resubmit_beside_unknown_holder(&mut cluster);
-    cluster.delivers_executor_messages = false;
-    cluster.hosts[0].is_paused = false;
-    cluster.advance_time(10);
-    assert_eq!(cluster.count_job_copies(), [0, 1, 1]);
-    for index in 0..NODE_COUNT {
+    for index in 1..NODE_COUNT {
         let mut disk = cluster.get_disk(index).clone();
-        if index > 0 {
-            disk.lose_power(0);
-        }
+        disk.lose_power(0);
         cluster.start_next_incarnation(index, disk);
-        cluster.advance_time(300);
+        cluster.advance_time(10);
     }
-    // The node with the tombstone must also take the copy again.
-    cluster.move_shards([0, 1]);
-    cluster.delivers_executor_messages = true;
-    cluster.advance_time(2500);
-    assert_eq!(cluster.count_job_copies(), [1; 3]);
+    cluster.hosts[0].is_paused = false;
+    occupy_slots(&mut cluster, 1..NODE_COUNT);
+    cluster.advance_time(5000);
+    assert_eq!(cluster.count_job_copies(), [0, 1, 1]);
+    assert_job_runs_again(&mut cluster);
 }
 
 #[test]
@@ -165,7 +159,7 @@ fn outcome_ends_every_copy_of_a_renewed_job() {
     cluster.finish_execution(0, Err("error"));
     assert_eq!(cluster.count_job_copies(), [0; 3]);
 
-    // Only the tombstones can end the stale copy.
+    // Only the ended records can supersede the stale copy.
     let executor = cluster.hosts[1].node.get_executor_mut().unwrap();
     assert!(executor.start_reset(cluster.now, &create_plain_identity(0)));
     cluster.advance_time(50);

@@ -1,6 +1,7 @@
 //! Accepted jobs, cancellations and packages keep their copies through removals and new disks.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use nearfield_executor::ComputeSettings;
 use nearfield_membership::*;
@@ -12,7 +13,8 @@ use crate::cluster::*;
 
 impl Cluster {
     fn copy_map(&self) -> ClusterMap {
-        ClusterMap::clone(self.hosts[0].node.get_agent().get_map().unwrap())
+        let maps = (self.hosts.iter()).filter_map(|host| host.node.get_agent().get_map());
+        ClusterMap::clone(maps.max_by_key(|map| map.get_version()).unwrap())
     }
 
     fn edit_map(&mut self, edit: impl FnOnce(&ClusterMap, &mut MapDelta)) {
@@ -73,11 +75,12 @@ impl Cluster {
         });
     }
 
-    /// Returns whether node 1 has reported `kind` for the shard of job 0.
-    fn has_reported_step(&self, kind: StepKind) -> bool {
+    /// Returns whether the node has reported `kind` for the shard of job 0.
+    fn has_reported_step(&self, node_index: usize, kind: StepKind) -> bool {
         let shard = create_plain_identity(0).compute_key().get_shard();
         let id = self.copy_map().get_shard_copyset(shard).id;
-        (self.hosts[1].reported_steps.iter()).any(|step| (step.copyset, step.kind) == (id, kind))
+        (self.hosts[node_index].reported_steps.iter())
+            .any(|step| (step.copyset, step.kind) == (id, kind))
     }
 
     /// Tells node 0 that it is removed, and that its shards have moved.
@@ -223,38 +226,6 @@ fn repeated_submit_after_a_restart_adds_no_copy() {
 }
 
 #[test]
-fn removed_node_stays_while_a_replica_refuses_its_job() {
-    let mut cluster = Cluster::with_settings(create_settings());
-    cluster.move_shards([0, 1]);
-    cluster.submit_job(1, 1, 0);
-    cluster.get_disk(2).set_full(true);
-    cluster.remove_first_node();
-    cluster.advance_time(35_000);
-    assert!(!cluster.hosts[0].has_left);
-
-    cluster.get_disk(2).set_full(false);
-    cluster.advance_time(2000);
-    assert!(cluster.hosts[0].has_left);
-    assert_eq!(cluster.count_job_copies(), [1; 3]);
-}
-
-#[test]
-fn removed_node_stays_until_the_replicas_have_its_cancellation() {
-    let mut cluster = Cluster::with_settings(create_settings());
-    cluster.move_shards([0, 1]);
-    cluster.submit_queued_job();
-    cluster.cancel_queued_job();
-    cluster.hosts[2].is_paused = true;
-    cluster.remove_first_node();
-    cluster.advance_time(2000);
-    assert!(!cluster.hosts[0].has_left);
-
-    cluster.hosts[2].is_paused = false;
-    cluster.advance_time(2000);
-    assert!(cluster.hosts[0].has_left);
-}
-
-#[test]
 fn draining_node_finishes_its_cancellation_and_starts_no_other() {
     let mut cluster = Cluster::with_settings(create_settings());
     cluster.move_shards([1, 2]);
@@ -287,15 +258,17 @@ fn cancellation_outlasts_the_disks_that_committed_it() {
         cluster.restart_node(index, MemoryStorage::new());
     }
     // Only the new disks have the record from here on.
-    cluster.delivers_executor_messages = false;
+    cluster.delivers_replica_messages = false;
     for index in [1, 2] {
         let mut disk = cluster.get_disk(index).clone();
         disk.lose_power(0);
         cluster.restart_node(index, disk);
     }
-    cluster.delivers_executor_messages = true;
-    cluster.restart_node(0, stale_disk);
+    cluster.start_next_incarnation(0, stale_disk);
+    cluster.delivers_replica_messages = true;
+    cluster.advance_time(8000);
     assert_eq!(cluster.count_job_copies(), [0; 3]);
+    assert_eq!(cluster.count_executions(), 0);
 }
 
 #[test]
@@ -329,22 +302,6 @@ fn removed_node_stays_until_two_others_have_each_package() {
         cluster.advance_time(2000);
     }
     assert!(cluster.hosts[0].has_left);
-}
-
-#[test]
-fn status_counts_a_job_until_every_replica_has_synced_it() {
-    let mut cluster = Cluster::with_settings(create_settings());
-    cluster.get_disk(2).set_full(true);
-    cluster.submit_job(0, 1, 0);
-    for expected_count in [1, 0] {
-        cluster.advance_time(2000);
-        let executor = cluster.hosts[1].node.get_executor().unwrap();
-        assert_eq!(
-            executor.get_redundancy_status(cluster.now).jobs.count,
-            expected_count
-        );
-        cluster.get_disk(2).set_full(false);
-    }
 }
 
 #[test]
@@ -438,13 +395,12 @@ fn admitted_request_runs_after_its_version_has_left_the_node_and_is_retired() {
     assert_eq!(cluster.get_reply(tokens[1]), cluster.get_reply(tokens[0]));
 }
 
-/// The copy has no header on the disk, so the restart drops it, and the cancellation ends only the call.
+/// Node 0 crashes when it has admitted the submit, and before any replica has heard of it.
 #[test]
-fn submission_without_a_header_does_not_run_after_a_restart_and_a_cancellation() {
+fn unaccepted_submit_does_not_run_after_a_restart_and_a_cancellation() {
     for delay_ms in (0..3000).step_by(100) {
         let mut cluster = Cluster::with_settings(create_settings());
         cluster.move_shards([1, 2]);
-        // Node 0 crashes after it has created its copy, and before any replica has one.
         cluster.delivers_executor_messages = false;
         let call = Call {
             method: Method::Submit,
@@ -453,7 +409,6 @@ fn submission_without_a_header_does_not_run_after_a_restart_and_a_cancellation()
         cluster.send_interest(0, &create_plain_identity(100));
         cluster.send_call(0, &create_plain_identity(0), call);
         cluster.advance_time(50);
-        assert_eq!(cluster.count_job_copies(), [1, 0, 0]);
         let disk = cluster.get_disk(0).clone();
         cluster.restart_node(0, disk);
         assert_eq!(cluster.count_job_copies(), [0; 3]);
@@ -471,145 +426,153 @@ fn submission_without_a_header_does_not_run_after_a_restart_and_a_cancellation()
     }
 }
 
-#[test]
-fn shard_keeps_a_disk_until_two_next_replicas_have_its_job() {
+/// Nodes 0 and 1 are the replicas of job 0, which node 0 runs.
+fn create_cluster_with_job() -> Cluster {
     let mut cluster = Cluster::with_settings(create_settings());
     cluster.move_shards([0, 1]);
-    cluster.submit_job(1, 1, 0);
-    assert_step_awaits_copies(&mut cluster, Phase::Copying, StepKind::Copied);
-    assert_eq!(cluster.count_job_copies(), [1; 3]);
+    cluster.submit_job(0, 1, 0);
+    cluster
+}
+
+#[track_caller]
+fn assert_step_awaits_copies(
+    cluster: &mut Cluster,
+    phase: Phase,
+    recovery: Recovery,
+    kind: StepKind,
+) {
+    cluster.delivers_replica_messages = false;
+    cluster.start_handover(phase, recovery);
+    cluster.advance_time(15_000);
+    assert!(!cluster.has_reported_step(2, kind));
+    cluster.delivers_replica_messages = true;
+    let deadline = cluster.now + Duration::from_secs(5);
+    while !cluster.has_reported_step(2, kind) {
+        assert!(cluster.now < deadline);
+        cluster.advance_time(1);
+    }
+}
+
+/// Cuts the power of node 2, and ends the handover with `disk` in node 1 and an empty one in node 0.
+/// Returns the number of later runs.
+fn count_runs_after_handover(cluster: &mut Cluster, disk: MemoryStorage) -> usize {
+    cluster.delivers_replica_messages = false;
+    let mut receiver_disk = cluster.get_disk(2).clone();
+    receiver_disk.lose_power(0);
+    cluster.edit_copysets(|copyset, _| (copyset.next, copyset.missing_disks) = (None, Vec::new()));
+    cluster.move_shards([1, 2]);
+    for (index, disk) in [MemoryStorage::new(), disk, receiver_disk]
+        .into_iter()
+        .enumerate()
+    {
+        cluster.restart_node(index, disk);
+    }
+    cluster.delivers_replica_messages = true;
+    cluster.advance_time(15_000);
+    cluster.count_executions()
 }
 
 #[test]
-fn shard_keeps_a_disk_until_two_next_replicas_have_its_cancellation() {
+fn receiver_has_synced_a_job_when_it_reports_its_copy() {
+    for recovery in [Recovery::Quorum, Recovery::Disks] {
+        let mut cluster = create_cluster_with_job();
+        assert_step_awaits_copies(&mut cluster, Phase::Copying, recovery, StepKind::Copied);
+        let run_count = count_runs_after_handover(&mut cluster, MemoryStorage::new());
+        assert_eq!(run_count, 1);
+    }
+}
+
+#[test]
+fn receiver_has_synced_a_cancellation_when_it_reports_its_copy() {
     let mut cluster = Cluster::with_settings(create_settings());
     cluster.move_shards([0, 1]);
     cluster.submit_queued_job();
+    let stale_disk = cluster.get_disk(1).clone();
     cluster.cancel_queued_job();
-    assert_step_awaits_copies(&mut cluster, Phase::Copying, StepKind::Copied);
+    let (phase, recovery) = (Phase::Copying, Recovery::Quorum);
+    assert_step_awaits_copies(&mut cluster, phase, recovery, StepKind::Copied);
+    assert_eq!(count_runs_after_handover(&mut cluster, stale_disk), 0);
 }
 
 #[test]
 fn returned_disk_stays_missing_until_the_replicas_have_its_job() {
-    let mut cluster = Cluster::with_settings(create_settings());
-    cluster.move_shards([0, 1]);
-    cluster.submit_job(1, 1, 0);
-    cluster.delivers_executor_messages = false;
+    let mut cluster = create_cluster_with_job();
+    cluster.delivers_replica_messages = false;
     cluster.move_shards([1, 2]);
+    cluster.restart_node(1, MemoryStorage::new());
     cluster.edit_copysets(|copyset, _| copyset.missing_disks = vec![NodeId(0)]);
     let disk = cluster.get_disk(0).clone();
     cluster.restart_node(0, disk);
-    assert_step_awaits_copies(&mut cluster, Phase::Sealing, StepKind::Merged);
-    assert_eq!(cluster.count_job_copies(), [1; 3]);
+    let (phase, recovery) = (Phase::Sealing, Recovery::Quorum);
+    assert_step_awaits_copies(&mut cluster, phase, recovery, StepKind::Merged);
+    let run_count = count_runs_after_handover(&mut cluster, MemoryStorage::new());
+    assert_eq!(run_count, 1);
 }
 
 #[test]
 fn draining_receiver_takes_the_job_that_a_handover_awaits() {
-    let mut cluster = Cluster::with_settings(create_settings());
-    cluster.move_shards([0, 1]);
-    cluster.submit_job(1, 1, 0);
+    let mut cluster = create_cluster_with_job();
     cluster.edit_map(|map, delta| {
         let mut node = map[NodeId(2)].clone();
         node.records[0].liveness = Liveness::Draining;
         delta.nodes.push(node.into());
     });
-    assert_step_awaits_copies(&mut cluster, Phase::Copying, StepKind::Copied);
-}
-
-#[track_caller]
-fn assert_step_awaits_copies(cluster: &mut Cluster, phase: Phase, kind: StepKind) {
-    cluster.delivers_executor_messages = false;
-    cluster.start_handover(phase, Recovery::Quorum);
-    cluster.advance_time(15_000);
-    assert!(!cluster.has_reported_step(kind));
-    cluster.delivers_executor_messages = true;
-    cluster.advance_time(5000);
-    assert!(cluster.has_reported_step(kind));
-}
-
-#[test]
-fn shard_without_a_quorum_reopens_only_with_two_copies_of_its_job() {
-    let mut cluster = Cluster::with_settings(create_settings());
-    cluster.move_shards([0, 1]);
-    cluster.submit_job(1, 1, 0);
-    cluster.delivers_executor_messages = false;
-    cluster.start_handover(Phase::Copying, Recovery::Disks);
-    cluster.advance_time(30_000);
-    assert!(!cluster.has_reported_step(StepKind::Copied));
-    cluster.delivers_executor_messages = true;
-    cluster.advance_time(5000);
-    assert!(cluster.has_reported_step(StepKind::Copied));
-    assert_eq!(cluster.count_job_copies(), [1; 3]);
+    let (phase, recovery) = (Phase::Copying, Recovery::Quorum);
+    assert_step_awaits_copies(&mut cluster, phase, recovery, StepKind::Copied);
+    let run_count = count_runs_after_handover(&mut cluster, MemoryStorage::new());
+    assert_eq!(run_count, 1);
 }
 
 #[test]
 fn shard_without_a_quorum_takes_its_job_from_a_source_that_leaves() {
-    let mut cluster = Cluster::with_settings(create_settings());
-    cluster.move_shards([0, 1]);
-    cluster.submit_job(0, 1, 0);
-    cluster.delivers_executor_messages = false;
-    cluster.start_next_incarnation(1, MemoryStorage::new());
-    cluster.advance_time(2500);
-    cluster.start_handover(Phase::Sealing, Recovery::Disks);
-    cluster.advance_time(15_000);
-    assert!(!cluster.has_reported_step(StepKind::Merged));
-    cluster.delivers_executor_messages = true;
-    cluster.advance_time(5000);
-    assert!(cluster.has_reported_step(StepKind::Merged));
-    assert_eq!(cluster.count_job_copies(), [1; 3]);
+    let mut cluster = create_cluster_with_job();
+    cluster.delivers_replica_messages = false;
+    cluster.restart_node(1, MemoryStorage::new());
+    let (phase, recovery) = (Phase::Sealing, Recovery::Disks);
+    assert_step_awaits_copies(&mut cluster, phase, recovery, StepKind::Merged);
+    let run_count = count_runs_after_handover(&mut cluster, MemoryStorage::new());
+    assert_eq!(run_count, 1);
 }
 
-/// No job of a closed shard can end, so the receiver would never gain memory.
+/// No job of a closed shard can end, so the receiver would never gain capacity.
 #[test]
-fn receiver_exceeds_its_memory_limit_only_for_a_shard_without_a_quorum() {
-    for (recovery, expected_count) in [(Recovery::Quorum, 0), (Recovery::Disks, 1)] {
-        let mut cluster = Cluster::with_settings(create_settings());
-        cluster.move_shards([0, 1]);
-        cluster.submit_job(1, 1, 0);
+fn receiver_copies_a_job_beyond_its_capacity() {
+    for recovery in [Recovery::Quorum, Recovery::Disks] {
+        let mut cluster = create_cluster_with_job();
         let settings = ComputeSettings {
             submission_memory_bytes: 1024,
             ..create_settings()
         };
         cluster.start_with_settings(2, MemoryStorage::new(), settings);
         cluster.advance_time(2500);
-        cluster.start_handover(Phase::Copying, recovery);
-        cluster.advance_time(3000);
-        assert_eq!(cluster.count_job_copies(), [1, 1, expected_count]);
-        assert_eq!(
-            cluster.has_reported_step(StepKind::Copied),
-            expected_count == 1
-        );
+        assert_step_awaits_copies(&mut cluster, Phase::Copying, recovery, StepKind::Copied);
+        let run_count = count_runs_after_handover(&mut cluster, MemoryStorage::new());
+        assert_eq!(run_count, 1);
     }
 }
 
 #[test]
-fn submit_during_a_handover_needs_two_next_replicas() {
+fn job_that_is_accepted_during_a_handover_reaches_the_receiver() {
     let mut cluster = Cluster::with_settings(create_settings());
     cluster.move_shards([0, 1]);
-    cluster.start_handover(Phase::Copying, Recovery::Quorum);
-    cluster.submit_job(1, 1, 0);
-    assert_eq!(cluster.count_job_copies(), [1; 3]);
-    cluster.get_disk(2).set_full(true);
-    assert_eq!(Some(cluster.send_method(1, Method::Submit, 1, 1)), BUSY);
+    let recovery = Recovery::Quorum;
+    assert_step_awaits_copies(&mut cluster, Phase::Copying, recovery, StepKind::Copied);
+    cluster.submit_job(0, 1, 0);
+    assert_step_awaits_copies(&mut cluster, Phase::Sealing, recovery, StepKind::Merged);
+    let run_count = count_runs_after_handover(&mut cluster, MemoryStorage::new());
+    assert_eq!(run_count, 1);
 }
 
 /// A cluster of over 256 nodes dials only on demand. Node 0 does so too, as it has the lowest index.
 #[test]
-fn former_replica_dials_the_replicas_that_need_its_job_or_cancellation() {
-    for is_cancelled in [false, true] {
-        let mut cluster = Cluster::with_settings(create_settings());
-        cluster.move_shards([0, 1]);
-        cluster.submit_queued_job();
-        match is_cancelled {
-            true => cluster.cancel_queued_job(),
-            false => cluster.finish_execution(0, Ok(b"")),
-        }
-        cluster.move_shards([1, 2]);
-        cluster.close_faces_to_node(2);
-        cluster.advance_time(2000);
-        let expected = (get_name(2), Some(get_name(2)));
-        assert!(cluster.hosts[0].out.dials.contains(&expected));
-    }
+fn executor_dials_the_replicas_of_its_job() {
+    let mut cluster = Cluster::with_settings(create_settings());
+    cluster.move_shards([1, 2]);
+    cluster.submit_job(0, 1, 0);
+    cluster.close_faces_to_node(2);
+    cluster.advance_time(2000);
+    let expected = (get_name(2), Some(get_name(2)));
+    assert!(cluster.hosts[0].out.dials.contains(&expected));
 }
 
 #[test]
@@ -662,12 +625,12 @@ mod known_issues {
         let disks = [0, 1, 2].map(|index| cluster.get_disk(index).clone());
         cluster.cancel_queued_job();
         // No record passes from a current disk to a restored one.
-        cluster.delivers_executor_messages = false;
+        cluster.delivers_replica_messages = false;
         for (index, disk) in disks.into_iter().enumerate() {
             cluster.restart_node(index, disk);
         }
-        cluster.delivers_executor_messages = true;
-        cluster.advance_time(5000);
+        cluster.delivers_replica_messages = true;
+        cluster.advance_time(15_000);
         assert_eq!(
             cluster.count_executions(),
             0,
@@ -691,7 +654,7 @@ fn second_submitter_is_accepted_only_after_the_sharing_is_synced() {
     cluster.advance_time(500);
     assert_eq!(cluster.get_reply(token), None);
     cluster.hosts[2].are_syncs_paused = false;
-    cluster.advance_time(10);
+    cluster.advance_time(500);
     let expected = Reply::Status(RequestState::Queued, None);
     assert_eq!(cluster.get_reply(token), Some(expected));
 }
@@ -701,23 +664,28 @@ fn second_submitter_is_accepted_only_after_the_sharing_is_synced() {
 fn job_is_not_reported_as_gone_until_its_cancellation_is_synced() {
     let mut cluster = Cluster::with_settings(create_settings());
     cluster.submit_queued_job();
-    for (stalled_count, expected_code) in [
-        (3, ErrorCode::Unavailable),
-        (2, ErrorCode::Unavailable),
-        (1, ErrorCode::NotFound),
-    ] {
+    let mut send_request = |stalled_count, method| {
         (cluster.hosts.iter_mut())
             .for_each(|host| host.are_syncs_paused = host.index < stalled_count);
-        for method in [Method::Cancel, Method::Cancel, Method::Lookup] {
-            let call = Call {
-                method,
-                ..Call::new()
-            };
-            let token = cluster.send_call(1, &create_plain_identity(0), call);
-            cluster.advance_time(if method == Method::Lookup { 2500 } else { 400 });
-            let expected = Some(Reply::Failure(expected_code));
-            assert_eq!(cluster.get_reply(token), expected, "{method:?}");
-            assert_eq!(cluster.count_job_copies(), [0; 3]);
+        let call = Call {
+            method,
+            ..Call::new()
+        };
+        let token = cluster.send_call(1, &create_plain_identity(0), call);
+        cluster.advance_time(5000);
+        cluster.get_reply(token).unwrap()
+    };
+    for stalled_count in [3, 2] {
+        for _ in 0..2 {
+            let reply = send_request(stalled_count, Method::Cancel);
+            assert_eq!(reply, Reply::Failure(ErrorCode::Unavailable));
         }
+        let reply = send_request(stalled_count, Method::Lookup);
+        assert_eq!(reply, Reply::Status(RequestState::Queued, None));
+    }
+    let reply = send_request(1, Method::Cancel);
+    assert_eq!(reply, Reply::Status(RequestState::Cancelled, None));
+    for method in [Method::Cancel, Method::Lookup] {
+        assert_eq!(send_request(1, method), Reply::Failure(ErrorCode::NotFound));
     }
 }

@@ -121,27 +121,30 @@ fn no_node_caches_the_referenced_input_of_a_handed_off_job() {
 #[test]
 fn no_node_caches_the_referenced_input_of_a_submission_that_another_holder_hands_off() {
     let (mut cluster, content) = (Cluster::new(), vec![7; 700_000]);
+    cluster.move_shards([0, 1]);
     let reference = save_result(&mut cluster, &content);
     let digest = reference.content.sha256;
-    for node_index in 0..3 {
-        let json = format!(r#"{{"node":{node_index}}}"#);
+    let occupy_slot = |cluster: &mut Cluster, node_index, number: usize| {
+        let json = format!(r#"{{"number":{number}}}"#);
         cluster.send_interest(node_index, &create_json_identity(WITH_BLOBS, &json));
-    }
-    let identity = create_blob_identity(&[digest]);
-    for (node_index, references) in [(0, &[reference][..]), (1, &[])] {
-        let submit = Call {
-            method: Method::Submit,
-            references,
-            ..Call::new()
-        };
-        cluster.send_call(node_index, &identity, submit);
-        cluster.advance_time(40);
-    }
-    cluster.hosts[0].is_paused = true;
+    };
+    (0..3).for_each(|index| occupy_slot(&mut cluster, index, index));
+    let submit = Call {
+        method: Method::Submit,
+        references: &[reference],
+        ..Call::new()
+    };
+    cluster.send_call(0, &create_blob_identity(&[digest]), submit);
+    cluster.advance_time(40);
+    // Only the job's record has the input from here on.
+    let disk = cluster.get_disk(0).clone();
+    cluster.start_next_incarnation(0, disk);
+    cluster.advance_time(1000);
+    occupy_slot(&mut cluster, 0, 3);
+    cluster.advance_time(4000);
     cluster.finish_execution(2, Ok(b""));
     cluster.advance_time(200);
     assert!(cluster.hosts[2].executions[1].blobs == [(digest, content.into())]);
-    cluster.hosts[0].is_paused = false;
     cluster.finish_execution(2, Ok(b"moved"));
     let token = cluster.send_interest(2, &create_blob_identity(&[digest; 2]));
     assert_eq!(

@@ -1,8 +1,8 @@
 //! A copy on the disk of a returning node runs only if its job is still pending, and then it does.
 
 use nearfield_replication::MemoryStorage;
-use nearfield_wire::Method;
 use nearfield_wire::link::RequestState;
+use nearfield_wire::{ErrorCode, Method};
 
 use crate::cluster::*;
 
@@ -82,43 +82,47 @@ fn copy_that_no_peer_has_synced_does_not_outlast_its_process() {
     assert_eq!(cluster.count_job_copies(), [0; 3]);
 }
 
-/// Node 0, which is no replica, returns with the last copy of job 0, and no message reaches it yet.
-/// Every slot is in use, and a call of the same request is queued.
+/// Node 0 returns with the last copy of job 0, which has not spread yet. Every slot is in use, and a
+/// call of the same request is queued.
 fn load_last_copy(cluster: &mut Cluster) {
-    cluster.move_shards([1, 2]);
+    occupy_slots(cluster, 100);
     submit_job(cluster, 0);
-    cluster.delivers_executor_messages = false;
-    restart_node(cluster, 0);
+    cluster.delivers_replica_messages = false;
     for index in [1, 2] {
         stop_node(cluster, index);
         start_node(cluster, index, MemoryStorage::new());
     }
+    let disk = stop_node(cluster, 0);
+    drop(cluster.network.hold_inputs(0));
+    cluster.start_next_incarnation(0, disk);
+    cluster.advance_time(10);
     assert_eq!(cluster.count_job_copies(), [1, 0, 0]);
-    occupy_slots(cluster, 100);
+    cluster.delivers_replica_messages = true;
+    occupy_slots(cluster, 200);
     send_request(cluster, 1, Method::Call, 0);
-    cluster.delivers_executor_messages = true;
 }
 
 /// Returns the number of later runs of job 0.
 fn cancel_and_count_runs(cluster: &mut Cluster) -> usize {
-    let token = send_request(cluster, 1, Method::Cancel, 0);
+    let mut token = send_request(cluster, 1, Method::Cancel, 0);
     cluster.advance_time(50);
+    // The job has appeared between the read of its register and the update.
+    if cluster.get_reply(token) == Some(Reply::Failure(ErrorCode::Unavailable)) {
+        token = send_request(cluster, 1, Method::Cancel, 0);
+    }
+    cluster.advance_time(500);
     assert_eq!(cluster.get_reply(token), CANCELLED);
     (0..NODE_COUNT).for_each(|index| cluster.finish_execution(index, Ok(b"")));
     cluster.advance_time(8000);
     count_runs(cluster)
 }
 
-/// Node 0 reviews the replicas' answers after 740 ms, and its announcement after 990 ms spreads the copy.
-/// An earlier cancellation is an open bug: see `cancellation_ends_a_job_that_only_an_unreachable_disk_has`.
 #[test]
-fn cancellation_after_the_answers_ends_a_copy_that_has_not_spread() {
-    for delay_ms in (740..1000).step_by(10).chain((1000..3000).step_by(100)) {
+fn cancellation_ends_a_job_that_only_a_returning_disk_has() {
+    for delay_ms in (0..1000).step_by(20).chain((1000..5000).step_by(250)) {
         let mut cluster = Cluster::new();
         load_last_copy(&mut cluster);
         cluster.advance_time(delay_ms);
-        let expected = if delay_ms < 990 { [1, 0, 0] } else { [1; 3] };
-        assert_eq!(cluster.count_job_copies(), expected, "{delay_ms} ms");
         assert_eq!(cancel_and_count_runs(&mut cluster), 0, "{delay_ms} ms");
         assert_eq!(cluster.count_job_copies(), [0; 3], "{delay_ms} ms");
         assert_eq!(cluster.count_executions(), 3, "{delay_ms} ms");
@@ -142,20 +146,20 @@ fn earlier_cancellation_does_not_end_the_last_copy_of_a_later_job() {
 
     drop(cluster.network.hold_inputs(2));
     cluster.hosts[2].is_paused = false;
-    cluster.delivers_executor_messages = false;
+    cluster.delivers_replica_messages = false;
     restart_node(&mut cluster, 0);
     stop_node(&mut cluster, 1);
     start_node(&mut cluster, 1, MemoryStorage::new());
     assert_eq!(cluster.count_job_copies(), [1, 0, 0]);
-    cluster.delivers_executor_messages = true;
+    cluster.delivers_replica_messages = true;
     cluster.advance_time(8000);
     assert_eq!(cluster.count_job_copies(), [1; 3]);
     assert_eq!(count_runs(&cluster), 1);
 }
 
-/// Node 1 runs more jobs than the table of recent tombstones holds.
+/// No bounded table may hold the ends of jobs.
 fn run_other_jobs(cluster: &mut Cluster) {
-    for number in 1000..67_000 {
+    for number in 1000..3000 {
         send_request(cluster, 1, Method::Submit, number);
         let host = &mut cluster.hosts[1];
         let (id, result) = (host.executions.pop().unwrap().id, Default::default());
@@ -167,14 +171,10 @@ fn run_other_jobs(cluster: &mut Cluster) {
 }
 
 #[test]
-fn tombstone_that_a_holder_has_missed_outlasts_later_jobs() {
+fn end_that_a_replica_has_missed_outlasts_later_jobs() {
     for ends_before_close in [false, true] {
         let mut cluster = Cluster::new();
-        cluster.move_shards([1, 2]);
         submit_job(&mut cluster, 1);
-        cluster.move_shards([0, 1]);
-        cluster.advance_time(1500);
-        cluster.move_shards([1, 2]);
         assert_eq!(cluster.count_job_copies(), [1; 3]);
         cluster.hosts[0].is_paused = true;
         if !ends_before_close {
@@ -182,86 +182,83 @@ fn tombstone_that_a_holder_has_missed_outlasts_later_jobs() {
         }
         cluster.finish_execution(1, Err("error"));
         let disk = stop_node(&mut cluster, 0);
+        cluster.advance_time(500);
         reset_outcome(&mut cluster);
         run_other_jobs(&mut cluster);
 
         start_node(&mut cluster, 0, disk.clone());
         assert_eq!(cluster.count_job_copies(), [0; 3]);
-        // The tombstone is also on the disks.
+        // The end is also on the disks.
         (1..NODE_COUNT).for_each(|index| restart_node(&mut cluster, index));
         stop_node(&mut cluster, 0);
         start_node(&mut cluster, 0, disk);
+        cluster.advance_time(8000);
         assert_eq!(cluster.count_job_copies(), [0; 3]);
+        assert_eq!(cluster.count_executions(), 0);
     }
 }
 
-mod known_issues {
-    use super::*;
-
-    /// An open bug: see `journal/finished-job-ran-again.md`.
-    #[test]
-    #[should_panic(expected = "the finished job has run again")]
-    fn tombstone_of_a_finished_job_outlasts_the_disks_of_its_holders() {
-        let mut cluster = Cluster::new();
-        submit_job(&mut cluster, 1);
-        let disk = cluster.get_disk(0).clone();
-        cluster.finish_execution(1, Err("error"));
-        reset_outcome(&mut cluster);
-        for index in [1, 2] {
-            stop_node(&mut cluster, index);
-            start_node(&mut cluster, index, MemoryStorage::new());
-        }
-        stop_node(&mut cluster, 0);
-        start_node(&mut cluster, 0, disk);
-        cluster.advance_time(8000);
-        assert_eq!(count_runs(&cluster), 0, "the finished job has run again");
+#[test]
+fn end_of_a_finished_job_outlasts_the_disks_that_stored_it() {
+    let mut cluster = Cluster::new();
+    submit_job(&mut cluster, 1);
+    let disk = cluster.get_disk(0).clone();
+    cluster.finish_execution(1, Err("error"));
+    reset_outcome(&mut cluster);
+    for index in [1, 2] {
+        stop_node(&mut cluster, index);
+        start_node(&mut cluster, index, MemoryStorage::new());
     }
+    stop_node(&mut cluster, 0);
+    start_node(&mut cluster, 0, disk);
+    cluster.advance_time(8000);
+    assert_eq!(count_runs(&cluster), 0, "the finished job has run again");
+}
 
-    /// An open bug: see `journal/old-cancel-dropped-later-job.md`.
-    #[test]
-    #[should_panic(expected = "the cancelled job has run")]
-    fn cancellation_ends_a_job_that_only_an_unreachable_disk_has() {
-        let mut cluster = Cluster::new();
-        load_last_copy(&mut cluster);
-        let run_count = cancel_and_count_runs(&mut cluster);
-        assert_eq!(run_count, 0, "the cancelled job has run");
-    }
+#[test]
+fn cancellation_ends_a_job_that_only_an_unreachable_disk_has() {
+    let mut cluster = Cluster::new();
+    load_last_copy(&mut cluster);
+    let disk = stop_node(&mut cluster, 0);
+    assert_eq!(cluster.count_job_copies(), [1, 0, 0]);
+    let token = send_request(&mut cluster, 1, Method::Cancel, 0);
+    cluster.advance_time(1000);
+    assert_eq!(cluster.get_reply(token), CANCELLED);
+    (1..NODE_COUNT).for_each(|index| cluster.finish_execution(index, Ok(b"")));
 
-    /// An open bug: see `journal/unaccepted-copy-ran.md`. Nodes 0 and 1 share a host. Node 1 with an
-    /// empty disk stands for the replica that replaces it during the outage.
-    #[test]
-    #[should_panic(expected = "the cancelled job has run")]
-    fn cancellation_ends_a_submission_that_only_a_failed_host_has() {
-        let mut cluster = Cluster::new();
-        cluster.move_shards([1, 2]);
-        occupy_slots(&mut cluster, 100);
-        cluster.delivers_executor_messages = false;
-        send_request(&mut cluster, 0, Method::Submit, 0);
-        cluster.advance_time(50);
-        cluster.hosts[2].is_paused = true;
-        cluster.delivers_executor_messages = true;
-        cluster.advance_time(1500);
-        assert_eq!(cluster.count_job_copies(), [1, 1, 0]);
-        drop(cluster.network.hold_inputs(2));
-        cluster.hosts[2].is_paused = false;
-        cluster.delivers_executor_messages = false;
-        stop_node(&mut cluster, 1);
-        start_node(&mut cluster, 1, MemoryStorage::new());
-        let disk = stop_node(&mut cluster, 0);
-        assert_eq!(cluster.count_job_copies(), [1, 0, 0]);
-        cluster.delivers_executor_messages = true;
+    start_node(&mut cluster, 0, disk);
+    cluster.advance_time(8000);
+    assert_eq!(count_runs(&cluster), 0, "the cancelled job has run");
+    assert_eq!(cluster.count_job_copies(), [0; 3]);
+}
 
-        cluster.send_interest(1, &create_plain_identity(200));
-        submit_job(&mut cluster, 2);
-        let token = send_request(&mut cluster, 2, Method::Cancel, 0);
-        cluster.advance_time(1000);
-        assert_eq!(cluster.get_reply(token), CANCELLED);
-        assert_eq!(cluster.count_job_copies()[1..], [0, 0]);
-        (1..NODE_COUNT).for_each(|index| cluster.finish_execution(index, Ok(b"")));
-        assert_eq!(count_runs(&cluster), 0);
+/// Nodes 0 and 1 share a host. Node 1 with an empty disk stands for the replica that replaces it
+/// during the outage.
+#[test]
+fn cancellation_ends_a_submission_that_only_a_failed_host_has() {
+    let mut cluster = Cluster::new();
+    occupy_slots(&mut cluster, 100);
+    cluster.hosts[2].is_paused = true;
+    send_request(&mut cluster, 0, Method::Submit, 0);
+    cluster.advance_time(1500);
+    assert_eq!(cluster.count_job_copies(), [1, 1, 0]);
+    drop(cluster.network.hold_inputs(2));
+    let disk = stop_node(&mut cluster, 0);
+    stop_node(&mut cluster, 1);
+    cluster.hosts[2].is_paused = false;
+    start_node(&mut cluster, 1, MemoryStorage::new());
+    assert_eq!(cluster.count_job_copies(), [1, 0, 0]);
 
-        start_node(&mut cluster, 0, disk);
-        cluster.advance_time(8000);
-        assert_eq!(count_runs(&cluster), 0, "the cancelled job has run");
-    }
+    cluster.send_interest(1, &create_plain_identity(200));
+    submit_job(&mut cluster, 2);
+    let token = send_request(&mut cluster, 2, Method::Cancel, 0);
+    cluster.advance_time(1000);
+    assert_eq!(cluster.get_reply(token), CANCELLED);
+    assert_eq!(cluster.count_job_copies()[1..], [0, 0]);
+    (1..NODE_COUNT).for_each(|index| cluster.finish_execution(index, Ok(b"")));
+    assert_eq!(count_runs(&cluster), 0);
+
+    start_node(&mut cluster, 0, disk);
+    cluster.advance_time(8000);
+    assert_eq!(count_runs(&cluster), 0, "the cancelled job has run");
 }

@@ -161,16 +161,6 @@ impl Copyset {
             .chain(self.missing_disks.iter().copied())
     }
 
-    /// Returns the pending reconfiguration if it is a *handover*: it drops one of [`Self::iter_disks`].
-    pub fn find_handover(&self) -> Option<&Reconfiguration> {
-        self.next.as_ref().filter(|next| {
-            self.iter_disks().any(|id| {
-                !next.missing_disks.contains(&id)
-                    && next.receivers.iter().all(|receiver| receiver.node != id)
-            })
-        })
-    }
-
     /// Returns whether a member of the current configuration has yet to copy the outcomes.
     pub fn has_deferred_copy(&self) -> bool {
         // The other reasons for being incomplete arise only among three voters.

@@ -125,6 +125,7 @@ impl<S: Storage> Database<S> {
         });
         lineage.drain(..lineage.len().saturating_sub(MAX_LINEAGE_LENGTH));
         database.write(Table::Metadata, &FORMAT_VERSION_KEY, &FORMAT_VERSION)?;
+        database.import_jobs(incarnation)?;
         // Controllers with an old map would assign the generation again if the disk lacked its map.
         database.store_map(map, None)?;
         database.write(Table::Metadata, &HEADER_KEY, &database.header.clone())?;

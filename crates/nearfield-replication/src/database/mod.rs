@@ -4,6 +4,7 @@ mod change_log;
 mod identity;
 mod indexes;
 mod jobs;
+mod migration;
 mod outcomes;
 mod recent_writes;
 mod salvage;
@@ -53,6 +54,8 @@ pub(crate) enum MetadataTag {
     LatestExpiry = 13,
     /// The outcomes that await a time mark.
     ProvisionalOutcomes = 14,
+    /// Present once the jobs of releases 0.5.0 and 0.6.0 are converted.
+    JobsImported = 30,
 }
 
 #[derive(Clone, Debug)]

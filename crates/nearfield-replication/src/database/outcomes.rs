@@ -8,7 +8,7 @@ use crate::outcome::{OutcomeHeader, OutcomeRecord};
 use crate::{Storage, Table};
 
 /// In [`Table::Segments`], it follows the results' keys, which begin with a shard, and precedes those
-/// of submitted requests.
+/// of the submissions of earlier releases.
 const REPLACED_RESET_PREFIX: u8 = 0xe0;
 
 /// Returns the lowest key of `shard`. For `SHARD_COUNT` it is above every key.

@@ -4,9 +4,9 @@ use std::ops::ControlFlow;
 
 use nearfield_wire::Key;
 
+use super::migration::jobs::is_submission_key;
 use super::segments::encode_segment_key;
 use super::{MetadataTag, StorageResult, read_value};
-use crate::engine::submissions::is_submission_key;
 use crate::outcome::OutcomeRecord;
 use crate::{Storage, Table};
 
@@ -41,7 +41,7 @@ pub fn repair_salvaged_outcomes<S: Storage>(
         Ok(())
     })?;
     visit_keys(storage, Table::Segments, &mut sync, |storage, key| {
-        // The executor deletes the chunks of an incomplete submission when it loads them.
+        // The import deletes the chunks of an incomplete submission.
         if is_submission_key(key) || is_segment_referenced(storage, key)? {
             return Ok(());
         }

@@ -72,16 +72,20 @@ impl<S: Storage> Engine<S> {
             self.process_input(now, |engine| {
                 let sync =
                     (engine.acceptor.replica.database).write_left_generation(local.generation)?;
-                (engine.departure.leave_sync, engine.awaited_sync) = (Some(sync), sync);
+                engine.departure.leave_sync = Some(sync);
                 // The next batch flushes the record.
                 engine.shared.wakeup.schedule(now + LEAVE_FLUSH_DELAY);
                 Ok(())
             });
         }
         // A node that a controller has just drained waits 5 s for its answer, which covers the sync.
-        self.is_drained(local)
-            || self.has_overdue_sync()
-            || (self.departure.leave_sync).is_none_or(|sync| self.is_synced(sync))
+        self.is_drained(local) || self.has_overdue_sync() || self.has_synced_leave()
+    }
+
+    /// Also returns true before [`prepare_leave`](Self::prepare_leave).
+    pub(super) fn has_synced_leave(&self) -> bool {
+        (self.departure.leave_sync)
+            .is_none_or(|sync| self.acceptor.replica.database.is_synced(sync))
     }
 
     /// Returns whether another node still holds a claim from before the end of this node's drain,

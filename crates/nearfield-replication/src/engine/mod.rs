@@ -23,7 +23,6 @@ mod repair;
 mod report;
 mod search;
 mod shared;
-pub(crate) mod submissions;
 mod uploads;
 mod wakeup;
 
@@ -77,8 +76,6 @@ pub struct Engine<S> {
     /// The other nodes whose lookups and claims the acceptor has answered in this batch.
     requesters: Vec<(Key, NodeId)>,
     departure: Departure,
-    /// The latest sync that the executor waits for.
-    awaited_sync: SyncId,
     next_maintenance: Time,
     next_deletion: Time,
     storage_error: Option<StorageError>,
@@ -117,7 +114,6 @@ impl<S: Storage> Engine<S> {
             clocks: Clocks::default(),
             requesters: Vec::new(),
             departure: Departure::default(),
-            awaited_sync: SyncId::default(),
             next_maintenance: maintenance_time,
             next_deletion: maintenance_time,
             storage_error: None,
@@ -179,7 +175,7 @@ impl<S: Storage> Engine<S> {
                 .is_some_and(|operation| operation.awaits_first_remote_vote(local)),
             _ => false,
         };
-        !self.is_synced(self.awaited_sync)
+        !self.has_synced_leave()
             || self.repair.has_steps()
             || !self.acceptor.iter_unsynced_messages().all(can_wait)
     }

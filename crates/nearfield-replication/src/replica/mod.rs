@@ -160,7 +160,10 @@ impl<S: Storage> Replica<S> {
 
     /// Stores a copy of another replica's outcome, unless this one has a higher ballot.
     pub fn merge_outcome(&mut self, key: Key, outcome: &Arc<OutcomeRecord>) -> StorageResult {
-        self.update_entry(key, |entry, _| entry.merge_outcome(outcome))
+        let ended = self.database.supersede_imported_job(outcome)?.map(Arc::new);
+        self.update_entry(key, |entry, _| {
+            entry.merge_outcome(ended.as_ref().unwrap_or(outcome))
+        })
     }
 
     /// Marks the result under `ballot` as committed, if this replica has it.

@@ -60,6 +60,11 @@ impl<S: Storage> Replica<S> {
             }
             return Ok(Some((create_reply(VoterSet::ALL, vote), SyncId::default())));
         }
+        if let Request::Store { record, .. } = request
+            && let Some(ended) = self.database.supersede_imported_job(record)?
+        {
+            self.merge_outcome(key, &Arc::new(ended))?;
+        }
         // The vote may acknowledge such a record without storing it.
         if let Request::Store { record, .. } = request
             && self.lifetimes.has_ended(record)

@@ -46,6 +46,9 @@ bitflags::bitflags! {
         /// The device has named no version, so its lookup or cancellation also finds pending work
         /// of the function's other versions and bindings.
         const ANY_VERSION = 1 << 15;
+        /// In a hand-off: only a submitted job needs the work, so it runs only while that is pending.
+        /// No hand-off passes a router, so it shares a bit.
+        const SUBMITTED = Self::SUSPECTED.bits();
     }
 }
 

@@ -120,20 +120,6 @@ fn healthy_request_survives_a_hung_member_of_its_batch() {
 
 #[test]
 #[should_panic(expected = "the request has no result")]
-fn job_is_cancelled_while_one_replica_is_down() {
-    assert_result("unavailable", |project| {
-        project.deploy_serial_program("/job", "touch $SHARED/started; wait_for_file never")?;
-        project.run_command("submit /job --params {}")?;
-        project.wait_for_file("started")?;
-        project
-            .cluster
-            .apply_fault(FaultAction::Kill, "compute-2")?;
-        project.send_request("cancel/job", "{}")
-    });
-}
-
-#[test]
-#[should_panic(expected = "the request has no result")]
 fn recursion_deeper_than_concurrency_finishes() {
     assert_result("deadline-exceeded", |project| {
         let script = r#"[ "$params" = {} ] || { touch $SHARED/started; call_http /recursive {}; }"#;

@@ -345,3 +345,15 @@ fn copies_of_jobs_leave_the_disk_space_that_the_jobs_need() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn job_is_cancelled_while_one_replica_is_down() -> Result<()> {
+    let project = Project::start(&[])?;
+    project.deploy_serial_program("/job", "touch $SHARED/started; wait_for_file never")?;
+    project.run_command("submit /job --params {}")?;
+    project.wait_for_file("started")?;
+    (project.cluster).apply_fault(FaultAction::Kill, "compute-2")?;
+    assert_eq!(project.send_request("cancel/job", "{}")?.status, 200);
+    assert_failure(&project.send_request("lookup/job", "{}")?, "not-found", "");
+    Ok(())
+}

@@ -34,13 +34,8 @@ pub(super) async fn create_report(arguments: Arguments) -> anyhow::Result<String
     let (config, client) = common.load_cluster()?;
     let start = Instant::now();
     let (responses, overview) = loop {
-        let elapsed = start.elapsed();
         let responses = poll_nodes(&client, &config.nodes, STATUS_PATH).await;
-        // A wait covers all that was confirmed before the command started.
-        let mut overview = match wait {
-            Some(_) => Overview::with_min_record_age(&responses, elapsed),
-            None => Overview::new(&responses),
-        };
+        let mut overview = Overview::new(&responses);
         overview.outages.extend(find_unused_zone_router(&responses));
         if is_healthy(&overview) || start.elapsed() >= wait.unwrap_or_default() {
             break (responses, overview);

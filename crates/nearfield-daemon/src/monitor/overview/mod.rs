@@ -4,7 +4,6 @@ mod health;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use nearfield_membership::{HEARTBEAT_INTERVAL, QUORUM, REPLICA_COUNT};
 use nearfield_transport::AdminError;
@@ -23,8 +22,6 @@ use crate::monitor::versions::{VersionSummary, summarize_versions};
 const MAX_RECENT_FAILURE_COUNT: usize = 100;
 const SLOW_REQUESTS_PER_FUNCTION: usize = 5;
 const SECONDS_PER_DAY: f64 = 86_400.0;
-/// The copies of a younger job or cancellation are normally still in transfer.
-const MIN_REPORTED_RECORD_AGE: Duration = Duration::from_secs(2);
 
 pub(crate) type StatusResponse<'a> = (&'a NodeConfig, Result<NodeStatus, AdminError>);
 
@@ -46,7 +43,7 @@ pub(crate) struct Overview {
     unreachable_shards: u64,
     /// Each cause for which shards wait, with the command that ends the wait.
     pub shard_waits: Vec<String>,
-    /// Describes the accepted jobs, cancellations and packages that lack synced copies.
+    /// Describes the packages that lack synced copies.
     pub copy_waits: Vec<String>,
     /// The controller that reports that it leads a quorum.
     pub leader: Option<String>,
@@ -169,14 +166,10 @@ fn is_uninstalled(function: &str, responses: &[StatusResponse<'_>]) -> bool {
     nodes.peek().is_some() && nodes.flatten().all(|status| status.function != function)
 }
 
-fn list_copy_waits(
-    responses: &[StatusResponse<'_>],
-    controller: &ControllerStatus,
-    min_record_age: Duration,
-) -> Vec<String> {
+fn list_copy_waits(responses: &[StatusResponse<'_>], controller: &ControllerStatus) -> Vec<String> {
     let statuses = (responses.iter()).filter_map(|(_, response)| response.as_ref().ok());
-    let mut waits = RedundancyReports::new(statuses.clone())
-        .describe_record_waits(controller.map_version, min_record_age);
+    let mut waits =
+        RedundancyReports::new(statuses.clone()).describe_map_waits(controller.map_version);
     let active = statuses.filter(|status| !controller.inactive_nodes.contains_key(&status.name));
     let reports = RedundancyReports::new(active);
     waits.extend(reports.iter_packages().filter_map(|(digest, version)| {
@@ -187,25 +180,12 @@ fn list_copy_waits(
 
 impl Overview {
     pub fn new(responses: &[StatusResponse<'_>]) -> Self {
-        Self::with_min_record_age(responses, MIN_REPORTED_RECORD_AGE)
+        Self::with_earlier_failures(responses, Vec::new())
     }
 
     /// `failures` are those of edge routers that no longer answer.
     pub fn with_earlier_failures(
         responses: &[StatusResponse<'_>],
-        failures: Vec<RequestRecord>,
-    ) -> Self {
-        Self::build(responses, MIN_REPORTED_RECORD_AGE, failures)
-    }
-
-    /// `copy_waits` omits the jobs and cancellations that are younger than `min_record_age`.
-    pub fn with_min_record_age(responses: &[StatusResponse<'_>], min_record_age: Duration) -> Self {
-        Self::build(responses, min_record_age, Vec::new())
-    }
-
-    fn build(
-        responses: &[StatusResponse<'_>],
-        min_record_age: Duration,
         recent_failures: Vec<RequestRecord>,
     ) -> Self {
         let mut overview = Self {
@@ -238,7 +218,7 @@ impl Overview {
             .map(|(_, controller)| controller);
         if let Some(controller) = controller {
             overview.apply_cluster_map(controller, responses);
-            overview.copy_waits = list_copy_waits(responses, controller, min_record_age);
+            overview.copy_waits = list_copy_waits(responses, controller);
         }
         overview
             .executions

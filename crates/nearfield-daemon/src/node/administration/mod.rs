@@ -20,7 +20,7 @@ use nearfield_wire::limits::{MAX_BOUND_VERSION_BYTES, MAX_INLINE_PARAMS_BYTES};
 use nearfield_wire::{ErrorCode, Failure, FunctionName, Identity, IdentityRef};
 use tokio::sync::oneshot;
 
-use crate::cancelled_jobs::{CANCELLED_JOBS_PATH, CancelledJobs};
+use crate::cancelled_jobs::{CANCELLED_JOBS_PATH, CancelledJobs, MAX_CANCELLATION_RECORDS};
 use crate::monitor::functions::{
     CHUNKS_PATH, FUNCTIONS_PATH, PACKAGES_PATH, RETIREMENT_LEASE_PATH, START_WORKERS_PATH,
 };
@@ -40,7 +40,7 @@ use crate::process::NodeContext;
 const RESET_RETRY_INTERVAL: Duration = Duration::from_millis(5);
 const RESET_RETRY_COUNT: u32 = 200;
 
-const SYNC_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const CANCELLATION_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(crate) async fn handle_request(
     context: Rc<NodeContext>,
@@ -97,8 +97,13 @@ async fn handle_retirement_lease(
 }
 
 fn list_cancelled_jobs(reactor: &Reactor<Driver>) -> Result<Response, Failure> {
-    let records = reactor.inspect(|driver| Some(driver.node.get_executor()?.list_cancellations()));
-    let jobs = CancelledJobs(records.ok_or_else(create_unregistered_error)?);
+    let records = reactor.inspect(|driver| {
+        let engine = driver.node.get_executor()?.get_engine();
+        Some(engine.list_cancellations(MAX_CANCELLATION_RECORDS))
+    });
+    let records = (records.ok_or_else(create_unregistered_error)?)
+        .map_err(|error| Failure::new(ErrorCode::Unavailable, error.to_string()))?;
+    let jobs = CancelledJobs(records);
     Ok(create_json_response(StatusCode::OK, &jobs))
 }
 
@@ -107,14 +112,15 @@ async fn restore_cancelled_jobs(
     request: Request,
 ) -> Result<Response, Failure> {
     let CancelledJobs(records) = read_json(request).await?;
-    let sync = reactor.with(|driver, now, links| {
-        Some((driver.node.get_executor_mut()?).restore_cancellations(now, &records, links))
+    let is_registered = reactor.with(|driver, now, _| {
+        let executor = driver.node.get_executor_mut();
+        executor.map(|executor| executor.restore_cancellations(now, &records))
     });
-    let sync = sync.ok_or_else(create_unregistered_error)?;
-    while !reactor.inspect(|driver| {
-        (driver.node.get_executor()).is_some_and(|executor| executor.get_engine().is_synced(sync))
+    is_registered.ok_or_else(create_unregistered_error)?;
+    while reactor.inspect(|driver| {
+        (driver.node.get_executor()).is_some_and(|executor| executor.has_restored_cancellation())
     }) {
-        tokio::time::sleep(SYNC_POLL_INTERVAL).await;
+        tokio::time::sleep(CANCELLATION_POLL_INTERVAL).await;
     }
     Ok(create_json_response(StatusCode::OK, &()))
 }

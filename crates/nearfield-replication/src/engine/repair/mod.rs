@@ -4,9 +4,7 @@ mod catch_up;
 mod reconfiguration;
 mod removal;
 
-use std::collections::BTreeSet;
-
-use nearfield_membership::{ClusterMap, Incarnation, NodeId, Step};
+use nearfield_membership::{ClusterMap, Incarnation, NodeId};
 
 use self::catch_up::{CatchUp, Pacer};
 use self::reconfiguration::Steps;
@@ -33,8 +31,6 @@ pub(super) struct Repair {
     catch_up: CatchUp,
     pub pacer: Pacer,
     steps: Steps,
-    /// The merges whose requests this node ignores. Their receivers repeat them.
-    pub withheld_snapshots: BTreeSet<Step>,
     pub polls: Polls,
     removal: Removal,
 }
@@ -45,7 +41,6 @@ impl Repair {
             catch_up: CatchUp::new(local),
             pacer: Pacer::default(),
             steps: Steps::default(),
-            withheld_snapshots: BTreeSet::new(),
             polls,
             removal: Removal::default(),
         }

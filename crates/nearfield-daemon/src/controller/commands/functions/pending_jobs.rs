@@ -3,12 +3,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use futures_util::{StreamExt, stream};
 use nearfield_executor::RetirementLease;
 use nearfield_membership::{ClusterMap, FunctionChange};
-use nearfield_transport::AdminError;
-use nearfield_wire::ErrorCode;
 use tokio::time::{Instant, timeout_at};
 
 use super::ControllerClient;
@@ -18,7 +16,7 @@ use crate::monitor::functions::RETIREMENT_LEASE_PATH;
 const LEASE_DURATION: Duration = Duration::from_secs(60);
 /// Leaves the rest of the lease for the new map to reach the nodes.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(30);
-/// The copies of a job that has just finished end within this time.
+/// The record of a job that has just finished ends within this time, and so does an unused reservation.
 const JOB_END_TIMEOUT: Duration = Duration::from_secs(4);
 /// Covers the eviction of a node that does not answer.
 const NODE_TIMEOUT: Duration = Duration::from_secs(20);
@@ -153,18 +151,10 @@ impl ControllerClient {
         let requests = stream::iter(nodes).map(async |node| {
             let config = (self.config.find_node(&node.name))
                 .with_context(|| format!("the cluster file lacks {}", node.name))?;
-            match self
+            Ok(self
                 .admin
                 .post_json(config, RETIREMENT_LEASE_PATH, lease)
-                .await
-            {
-                Err(AdminError::Refused { node, failure, .. })
-                    if failure.code == ErrorCode::UnknownFunction =>
-                {
-                    bail!("{node} runs a release before 0.6.0")
-                }
-                response => Ok(response?),
-            }
+                .await?)
         });
         let responses: Vec<anyhow::Result<Vec<String>>> =
             requests.buffered(MAX_CONCURRENT_REQUESTS).collect().await;

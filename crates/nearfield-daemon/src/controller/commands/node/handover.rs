@@ -14,7 +14,7 @@ use crate::monitor::status::{NodeStatus, STATUS_PATH};
 /// Covers a restarted node's verification of its packages, which it reports only afterwards.
 const MISSING_PACKAGE_TIMEOUT: Duration = Duration::from_secs(15);
 
-/// The state beside the shards that lacks copies on the active nodes.
+/// The packages that lack copies on the active nodes.
 struct MissingCopies {
     waits: Vec<String>,
     /// Describes a version whose package no active node has.
@@ -42,20 +42,18 @@ impl ControllerClient {
         };
         let mut lines = [vec![progress], causes].concat();
         if node.get_liveness() == Some(Liveness::Drained) {
-            lines.extend(self.poll_missing_copies(map, 0, Duration::ZERO).await.waits);
+            lines.extend(self.poll_missing_copies(map, 0).await.waits);
         }
         lines.join("\n  ")
     }
 
-    /// Waits until no job, cancellation or package needs the disk of the removed node `name`, which
+    /// Waits until no package needs the disk of the removed node `name`, which
     /// has no shard from `map_version` on. That node may have stopped without a handover.
     pub(super) async fn wait_for_copies(&self, name: &str, map_version: u64) -> anyhow::Result<()> {
         let start = Instant::now();
         loop {
             let map = self.read_map().await?;
-            let missing = self
-                .poll_missing_copies(&map, map_version, start.elapsed())
-                .await;
+            let missing = self.poll_missing_copies(&map, map_version).await;
             if missing.waits.is_empty() {
                 return Ok(());
             } else if let Some(version) = missing.lost_version
@@ -71,12 +69,7 @@ impl ControllerClient {
         }
     }
 
-    async fn poll_missing_copies(
-        &self,
-        map: &ClusterMap,
-        map_version: u64,
-        min_record_age: Duration,
-    ) -> MissingCopies {
+    async fn poll_missing_copies(&self, map: &ClusterMap, map_version: u64) -> MissingCopies {
         let nodes = self.config.list_nodes(Role::Compute).filter(|node| {
             (map.find_node(&node.name)).is_some_and(|node| node.get_live_incarnation().is_some())
         });
@@ -87,10 +80,7 @@ impl ControllerClient {
                 Err(error) => waits.push(error.to_string()),
             }
         }
-        waits.extend(
-            RedundancyReports::new(statuses.iter())
-                .describe_record_waits(map_version, min_record_age),
-        );
+        waits.extend(RedundancyReports::new(statuses.iter()).describe_map_waits(map_version));
         statuses.retain(|status| map.find_node(&status.name).is_some_and(Node::is_active));
         let (reports, mut lost_version) = (RedundancyReports::new(statuses.iter()), None);
         for (digest, version) in reports.iter_packages() {

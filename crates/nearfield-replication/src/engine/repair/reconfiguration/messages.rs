@@ -60,9 +60,6 @@ impl Repair {
         receiver: NodeId,
         step: Step,
     ) {
-        if self.withheld_snapshots.contains(&step) {
-            return;
-        }
         let map = &context.shared.topology.map;
         if let Some((copyset, _)) = find_reconfiguration(map, step) {
             let records = context

@@ -1,0 +1,233 @@
+//! The submits that this node has admitted and not yet answered.
+//!
+//! Two replicas reserve capacity, and then sync the pending record. If the register has an ended one,
+//! the submit may be a delayed copy of the job that it has ended. It then replaces that record only
+//! once its device has confirmed that it still waits.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use nearfield_membership::{NodeId, QUORUM};
+use nearfield_replication::{Ballot, JobDescription, JobInputs, JobRequest, JobUpdate};
+use nearfield_wire::{ErrorCode, FaceId, Identity, Key, Time};
+use serde::{Deserialize, Serialize};
+
+use super::SubmissionMessage;
+use crate::reply::{Refusal, Reply};
+
+/// How long a submit waits for its reservations, and for its device's confirmation.
+const STEP_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, thiserror::Error)]
+pub(crate) enum Rejection {
+    #[error("{}", Refusal::NoSubmissionMemory)]
+    NoCapacity,
+    #[error("the version, or one that it calls, is being retired and accepts no job")]
+    Retiring,
+    #[error("this node's map does not publish the version, or one that it calls")]
+    Unpublished,
+    #[error("fewer than two replicas of the request have answered")]
+    NoQuorum,
+    #[error("an earlier job of the request has ended, and the device has not confirmed this one")]
+    Unconfirmed,
+}
+
+impl From<Rejection> for Reply {
+    fn from(rejection: Rejection) -> Self {
+        match rejection {
+            Rejection::NoCapacity => Refusal::NoSubmissionMemory.into(),
+            _ => Reply::new_failure(ErrorCode::Unavailable, rejection.to_string()),
+        }
+    }
+}
+
+/// The faces and tokens of waiters.
+pub(crate) type Submitters = Vec<(FaceId, u64)>;
+
+/// One update of a register, for all the submitters that a job has at its start.
+pub(crate) struct Submit {
+    pub identity: Identity,
+    pub id: u64,
+    pub description: JobDescription,
+    pub inputs: JobInputs,
+    pub submitters: Submitters,
+}
+
+enum Step {
+    Reserving {
+        submit: Box<Submit>,
+        ended_generation: Option<Ballot>,
+        answers: BTreeMap<NodeId, Result<(), Rejection>>,
+    },
+    Storing,
+    /// Waits until a device confirms, and then until its job may continue.
+    Confirming {
+        ended_generation: Ballot,
+        confirmed_submitters: Submitters,
+    },
+}
+
+struct Acceptance {
+    submitters: Submitters,
+    step: Step,
+    deadline: Time,
+}
+
+#[derive(Default)]
+pub(crate) struct Acceptances {
+    entries: BTreeMap<Key, Acceptance>,
+    rejections: Vec<(Key, Submitters, Rejection)>,
+}
+
+impl Acceptances {
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    pub fn iter_keys(&self) -> impl Iterator<Item = Key> {
+        self.entries.keys().copied()
+    }
+
+    /// Returns whether a further submit of `key` has to wait for the one in progress.
+    pub fn is_busy(&self, key: Key) -> bool {
+        self.entries.get(&key).is_some_and(|entry| {
+            !matches!(&entry.step, Step::Confirming { confirmed_submitters, .. }
+                if !confirmed_submitters.is_empty())
+        })
+    }
+
+    pub(super) fn start_acceptance(&mut self, now: Time, key: Key, submit: Submit) {
+        let ended_generation = match self.entries.remove(&key).map(|entry| entry.step) {
+            Some(Step::Confirming {
+                ended_generation,
+                confirmed_submitters,
+            }) if (confirmed_submitters.iter()).any(|id| submit.submitters.contains(id)) => {
+                Some(ended_generation)
+            }
+            _ => None,
+        };
+        let acceptance = Acceptance {
+            submitters: submit.submitters.clone(),
+            step: Step::Reserving {
+                submit: Box::new(submit),
+                ended_generation,
+                answers: BTreeMap::new(),
+            },
+            deadline: now + STEP_TIMEOUT,
+        };
+        self.entries.insert(key, acceptance);
+    }
+
+    /// Returns whether there was a submit of `key` whose store had not started.
+    pub(super) fn abort_acceptance(&mut self, key: Key) -> bool {
+        (self.entries.get(&key)).is_some_and(|entry| !matches!(entry.step, Step::Storing))
+            && self.entries.remove(&key).is_some()
+    }
+
+    /// Returns the request to the register, once a quorum of the `replica_count` has reserved capacity.
+    pub(super) fn record_reservation(
+        &mut self,
+        key: Key,
+        replica: NodeId,
+        result: Result<(), Rejection>,
+        replica_count: usize,
+    ) -> Option<(Identity, JobRequest)> {
+        let entry = self.entries.get_mut(&key)?;
+        let Step::Reserving { answers, .. } = &mut entry.step else {
+            return None;
+        };
+        answers.insert(replica, result);
+        let reserved_count = answers.values().filter(|answer| answer.is_ok()).count();
+        if reserved_count < QUORUM {
+            let silent_count = replica_count.saturating_sub(answers.len());
+            if reserved_count + silent_count < QUORUM {
+                self.reject_submitters(key);
+            }
+            return None;
+        }
+        let Step::Reserving {
+            submit,
+            ended_generation,
+            ..
+        } = std::mem::replace(&mut entry.step, Step::Storing)
+        else {
+            unreachable!("the step is matched above");
+        };
+        entry.deadline = Time::MAX;
+        let update = JobUpdate::Submit {
+            id: submit.id,
+            description: submit.description,
+            ended_generation,
+        };
+        Some((submit.identity, JobRequest::Update(update, submit.inputs)))
+    }
+
+    /// The store of `key` has ended. Returns its submitters.
+    pub fn finish_store(&mut self, key: Key) -> Submitters {
+        let entry = self.entries.remove(&key);
+        entry.expect("a store ends only here").submitters
+    }
+
+    /// The register has `ended_generation`, and `submitters` have been asked for a confirmation.
+    pub fn await_confirmation(
+        &mut self,
+        now: Time,
+        key: Key,
+        ended_generation: Ballot,
+        submitters: Submitters,
+    ) {
+        let acceptance = Acceptance {
+            submitters,
+            step: Step::Confirming {
+                ended_generation,
+                confirmed_submitters: Vec::new(),
+            },
+            deadline: now + STEP_TIMEOUT,
+        };
+        self.entries.insert(key, acceptance);
+    }
+
+    pub fn record_confirmation(&mut self, key: Key, face: FaceId, token: u64) {
+        if let Some(entry) = self.entries.get_mut(&key)
+            && let Step::Confirming {
+                confirmed_submitters,
+                ..
+            } = &mut entry.step
+        {
+            confirmed_submitters.push((face, token));
+            entry.deadline = Time::MAX;
+        }
+    }
+
+    /// Rejects the submits whose step is overdue, and returns the requests for reservations to repeat.
+    pub(super) fn expire_steps(&mut self, now: Time) -> Vec<(Key, SubmissionMessage)> {
+        let overdue = (self.entries.iter()).filter(|(_, entry)| entry.deadline <= now);
+        for key in Vec::from_iter(overdue.map(|(key, _)| *key)) {
+            self.reject_submitters(key);
+        }
+        let requests = self.entries.iter().filter_map(|(key, entry)| {
+            let Step::Reserving { submit, .. } = &entry.step else {
+                return None;
+            };
+            let (identity, description) = (submit.identity.clone(), submit.description.clone());
+            Some((*key, SubmissionMessage::Reserve(identity, description)))
+        });
+        requests.collect()
+    }
+
+    pub fn poll_rejection(&mut self) -> Option<(Key, Submitters, Rejection)> {
+        self.rejections.pop()
+    }
+
+    fn reject_submitters(&mut self, key: Key) {
+        if let Some(entry) = self.entries.remove(&key) {
+            let rejection = match entry.step {
+                Step::Reserving { answers, .. } => {
+                    (answers.into_values().find_map(Result::err)).unwrap_or(Rejection::NoQuorum)
+                }
+                _ => Rejection::Unconfirmed,
+            };
+            self.rejections.push((key, entry.submitters, rejection));
+        }
+    }
+}

@@ -1,0 +1,3 @@
+//! Converts what earlier releases stored.
+
+pub(super) mod jobs;
