@@ -427,19 +427,32 @@ fn commands_use_the_cluster_time_instead_of_their_own_clock() -> Result<()> {
     assert_eq!(read_execution_ids(&cluster)?, result_ids);
     let output = run_with_clock_offset(&cluster, DAY_SECONDS, &["reset", FUNCTION, "--since=1h"])?;
     assert_eq!(output.trim(), "cleared 1 request");
+    Ok(())
+}
 
-    // `restore` deletes up to the logged time.
-    for offset_seconds in [-DAY_SECONDS, DAY_SECONDS] {
-        let start_seconds = UNIX_EPOCH.elapsed()?.as_secs();
+#[test]
+fn a_restored_deletion_does_not_depend_on_the_operators_clock() -> Result<()> {
+    for offset_seconds in [-86_400, 86_400] {
+        let (_file, mut cluster) = start_cluster()?;
+        let directory = tempfile::tempdir()?;
+        let [disks, backup] = ["disks", "backup"].map(|name| directory.path().join(name));
+        let backup = backup.to_str().unwrap();
+        let deleted_ids = read_execution_ids(&cluster)?;
+        cluster.run_command(&["backup", backup])?;
+        cluster.copy_disks_to(&disks)?;
         let delete = ["delete", FUNCTION, "--function-version=1", "--yes"];
         run_with_clock_offset(&cluster, offset_seconds, &delete)?;
-        let expected_seconds = start_seconds..UNIX_EPOCH.elapsed()?.as_secs();
-        let entries = RestoreLog::read_entries(&cluster.load_config()?)?;
-        let logged = entries.last().unwrap().as_deletion().unwrap();
-        assert!(
-            expected_seconds.contains(&logged.unix_seconds),
-            "{logged:?}"
+
+        cluster.roll_back_disks(&disks)?;
+        let call_later_request =
+            || (cluster.call(EDGES[0], FUNCTION, &format_params(5, "result"))?).into_result();
+        let later_result = call_later_request()?;
+        run_with_clock_offset(&cluster, offset_seconds, &["restore", backup])?;
+        assert_eq!(
+            list_changes(&deleted_ids, &read_execution_ids(&cluster)?),
+            [true; 5]
         );
+        assert_eq!(call_later_request()?, later_result);
     }
     Ok(())
 }
