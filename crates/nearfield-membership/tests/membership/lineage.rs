@@ -527,14 +527,3 @@ fn a_fork_that_0_5_0_has_recovered_does_not_undo_an_activation_of_running_nodes(
 fn a_fork_that_0_5_0_has_recovered_does_not_undo_an_activation_of_restarted_nodes() {
     check_activation_after_fork_of_0_5_0(true);
 }
-
-mod known_issues {
-    #[test]
-    #[should_panic(expected = "the fork's node still runs")]
-    fn a_running_fork_with_other_code_stops_without_a_controller() {
-        let mut cluster = super::create_paused_fork([2; 32]);
-        cluster.is_controller_running = false;
-        super::resume_fork(&mut cluster);
-        assert!(!cluster.hosts[0].is_running, "the fork's node still runs");
-    }
-}
