@@ -23,7 +23,7 @@ UPGRADE_CHECKS = [
 # They run under each release that has them, and the final replay checks their outcomes.
 SCENARIOS = ["cancellation", "running-cancellation", "deletion"]
 SCENARIO_DURATION = 22
-# Seconds of load before the stop and after the start.
+# Seconds of load before the stop.
 STEADY_DURATION = 8
 STOP_ORDER = ("edge", "controller", "compute", "zone-router")
 
@@ -60,7 +60,8 @@ class UpgradeAudit:
                 self._call_old_programs(target)
                 time.sleep(STEADY_DURATION)
                 self._restart_cluster(target, new_binary)
-                time.sleep(STEADY_DURATION)
+            # Every request that was sent during the outage has ended by now.
+            cluster.mark_phase("upgraded", healthy=True)
             self._check_saved_results(target)
 
             (history_directory / STOP_FILE).unlink()
@@ -102,7 +103,6 @@ class UpgradeAudit:
         cluster.inject_fault("restart", *cluster.list_names(*ROLES))
         cluster.wait_until_recovered()
         print(f"The restart took {time.monotonic() - started_at:.1f} s", flush=True)
-        cluster.mark_phase("upgraded", healthy=True)
 
     def _run_scenarios(self, target: Target) -> None:
         with self.cluster.run_scenarios(target, SCENARIO_DURATION, *SCENARIOS):

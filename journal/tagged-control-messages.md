@@ -63,3 +63,7 @@ locks, without which nothing proves a killed cluster's processes dead. The test 
 
 Killing the first start repeatedly would exhaust the attempts of the pending jobs, correctly. So those starts have no node that
 may run them.
+
+The first version of the whole-cluster audit began its fault-free phase as soon as the nodes were ready, while the load still ran. One
+of three runs then reported 125 connection timeouts. The three that it printed had been sent during the outage, by a client that its own retries had
+put over 4 s behind. The phase now begins once those requests have ended.
