@@ -10,7 +10,8 @@ use crate::limits::SHARD_COUNT;
 use crate::{FunctionName, IdentityRef, Sha256Digest, Shard};
 
 /// The outcomes that share a retention.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
 pub enum OutcomeClass {
     Results,
     Errors,
@@ -18,27 +19,23 @@ pub enum OutcomeClass {
     Attempts,
 }
 
-impl OutcomeClass {
-    /// Returns the encoding of this class in [`Selector::version`].
-    fn get_version_suffix(self) -> &'static str {
-        match self {
-            Self::Results => ",results",
-            Self::Errors => ",errors",
-            Self::Attempts => ",failures",
-        }
-    }
-}
-
 /// Selects the outcomes of one function that satisfy every condition. Times are Unix seconds.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Selector {
     pub function: FunctionName,
-    /// Selects every binding that it [covers](covers_version). It may end with an [`OutcomeClass`].
+    /// Selects every binding that it [covers](covers_version).
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub version: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub class: Option<OutcomeClass>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub params_sha256: Option<Sha256Digest>,
     /// The shard of those parameters, if it is known. It only shortens a search.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub shard: Option<Shard>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub saved_since: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub saved_before: Option<u64>,
     /// Whether the outcomes of release 0.3.0, which have no time, satisfy the conditions on it.
     pub includes_undated: bool,
@@ -50,6 +47,7 @@ impl Selector {
         Self {
             function,
             version: None,
+            class: None,
             params_sha256: None,
             shard: None,
             saved_since: None,
@@ -60,9 +58,9 @@ impl Selector {
 
     /// Selects the outcomes of `version` of `function`, or only those of `class`.
     pub fn for_version(function: FunctionName, version: &str, class: Option<OutcomeClass>) -> Self {
-        let suffix = class.map_or("", OutcomeClass::get_version_suffix);
         Self {
-            version: Some(format!("{version}{suffix}")),
+            version: Some(version.into()),
+            class,
             ..Self::new(function)
         }
     }
@@ -93,11 +91,11 @@ impl Selector {
         };
         matches_time
             && identity.function == self.function.as_bytes()
-            && self.version.as_ref().is_none_or(|version| {
-                let suffix = class.map_or("", OutcomeClass::get_version_suffix);
-                let version = version.strip_suffix(suffix).unwrap_or(version);
-                covers_version(version.as_bytes(), identity.version)
-            })
+            && (self.class.is_none() || self.class == class)
+            && self
+                .version
+                .as_ref()
+                .is_none_or(|version| covers_version(version.as_bytes(), identity.version))
             && self.params_sha256.is_none_or(|digest| {
                 digest == *params_sha256.get_or_init(|| identity.compute_params_sha256())
             })
@@ -111,6 +109,7 @@ impl Selector {
                 (other.version.as_ref())
                     .is_some_and(|other| covers_version(version.as_bytes(), other.as_bytes()))
             })
+            && (self.class.is_none() || self.class == other.class)
             && (self.params_sha256.is_none() || self.params_sha256 == other.params_sha256)
             && times.start <= other_times.start
             && other_times.end <= times.end

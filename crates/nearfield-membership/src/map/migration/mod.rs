@@ -11,7 +11,7 @@ mod tests;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use nearfield_wire::Selector;
+use nearfield_wire::{OutcomeClass, Selector};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
@@ -119,6 +119,15 @@ fn convert_declaration(old: &str) -> String {
         members.extend(is_set.then(|| format!(r#""{key}":true"#)));
     }
     format!("{{{}}}", members.join(","))
+}
+
+/// Separates the class of outcomes from the end of a selector's `version`.
+fn split_class(version: &str) -> (String, Option<OutcomeClass>) {
+    match version.rsplit_once(',') {
+        Some((version, "results")) => (version.into(), Some(OutcomeClass::Results)),
+        Some((version, "failures")) => (version.into(), Some(OutcomeClass::Attempts)),
+        _ => (version.into(), None),
+    }
 }
 
 impl From<released::Command> for Command {
@@ -230,9 +239,11 @@ impl From<released::FormerRetention> for FormerRetention {
 
 impl From<released::Deletion> for Deletion {
     fn from(released::Deletion { number, selector }: released::Deletion) -> Self {
+        let (version, class) = selector.version.as_deref().map(split_class).unzip();
         let selector = Selector {
             function: selector.function,
-            version: selector.version,
+            version,
+            class: class.flatten(),
             params_sha256: selector.params_sha256,
             shard: selector.shard,
             saved_since: selector.saved_since,

@@ -154,3 +154,19 @@ fn a_record_inherits_nodes_and_deletions_only_from_its_own_base() {
     let numbers = map.get_deletions().iter().map(|deletion| deletion.number);
     assert_eq!(Vec::from_iter(numbers), [3, 4]);
 }
+
+#[test]
+fn the_suffix_of_a_deleted_version_becomes_its_class() {
+    for (old_version, version, class) in [
+        ("1,results", "1", Some(OutcomeClass::Results)),
+        ("1,failures", "1", Some(OutcomeClass::Attempts)),
+        ("1,/results@2", "1,/results@2", None),
+        ("results", "results", None),
+    ] {
+        let selector = json!({"function": "/f", "version": old_version, "includes_undated": false});
+        let old: released::Deletion =
+            serde_json::from_value(json!({"number": 1, "selector": selector})).unwrap();
+        let expected = Selector::for_version("/f".parse().unwrap(), version, class);
+        assert_eq!(Deletion::from(old).selector, expected);
+    }
+}
