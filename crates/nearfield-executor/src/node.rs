@@ -1,13 +1,12 @@
 //! The endpoint that joins the membership agent to the executor, and dispatches frames by role.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
+use std::collections::VecDeque;
 
 use nearfield_membership::function::FunctionConfig;
-use nearfield_membership::{Agent, AgentAction, AgentConfig, ControlMessage, VersionProposal};
+use nearfield_membership::{Agent, AgentAction, AgentConfig, VersionProposal};
 use nearfield_replication::{
-    Engine, OpenError, Storage, TimeBounds, is_salvaged, read_disk_label, read_left_generation,
-    read_stored_map,
+    Engine, OpenError, Storage, is_salvaged, read_age_report, read_disk_label,
+    read_left_generation, read_stored_map,
 };
 use nearfield_wire::{Channel, Endpoint, FaceId, Outbox, Packet, Peer, Role, Sha256Digest, Time};
 
@@ -22,11 +21,6 @@ struct Startup<S> {
     storage: S,
     catalog: Catalog,
     scheduler: Scheduler,
-    /// A monotonic time, and the time since the Unix epoch at that instant.
-    unix_time: Option<(Time, Duration)>,
-    /// The latest reading of each controller's wall clock, with its arrival time.
-    controller_clocks: BTreeMap<String, (Time, TimeBounds)>,
-    configured_controllers: BTreeMap<String, String>,
 }
 
 /// One incarnation of a compute node.
@@ -38,7 +32,6 @@ pub struct ComputeNode<S> {
     executor: Option<Executor<S>>,
     peers: Peers,
     kill_timer: Option<Time>,
-    is_clock_query_due: bool,
     has_moved_shards: bool,
     has_exited: bool,
     actions: VecDeque<Action>,
@@ -55,7 +48,7 @@ impl<S: Storage> ComputeNode<S> {
             is_salvaged: disk_label.is_none() && is_salvaged(&storage)?,
             left_generation: read_left_generation(&storage).map_err(convert_open_error)?,
             disk_label,
-            stored_age: None,
+            stored_age: read_age_report(&storage).map_err(convert_open_error)?,
             stored_map: read_stored_map(&storage).map_err(convert_open_error)?,
         };
         Ok(Self {
@@ -63,9 +56,6 @@ impl<S: Storage> ComputeNode<S> {
                 storage,
                 catalog: Catalog::with_functions(&config.functions, &config.descriptor.name),
                 scheduler: Scheduler::new(&config.settings),
-                unix_time: None,
-                controller_clocks: BTreeMap::new(),
-                configured_controllers: BTreeMap::new(),
             }),
             config,
             agent: Agent::new(agent_config, now),
@@ -73,7 +63,6 @@ impl<S: Storage> ComputeNode<S> {
             executor: None,
             peers: Peers::default(),
             kill_timer: None,
-            is_clock_query_due: false,
             has_moved_shards: false,
             has_exited: false,
             actions: VecDeque::new(),
@@ -91,24 +80,6 @@ impl<S: Storage> ComputeNode<S> {
     pub fn start_drain(&mut self, now: Time, out: &mut impl Outbox) {
         self.agent.start_drain(now);
         self.process_agent_actions(now, out);
-    }
-
-    /// Relates `now` to the wall clock, which only retention needs. The node then reads the controllers'.
-    pub fn set_unix_time(&mut self, now: Time, since_epoch: Duration) {
-        self.is_clock_query_due = true;
-        if let Some(startup) = &mut self.startup {
-            startup.unix_time = Some((now, since_epoch));
-        } else if let Some(executor) = &mut self.executor {
-            executor.engine.set_unix_time(now, since_epoch);
-        }
-    }
-
-    /// Sets the controllers' `addresses` in the cluster file, by name, which assign their clocks to
-    /// hosts. The driver calls it before it dials them.
-    pub fn set_configured_controllers(&mut self, addresses: BTreeMap<String, String>) {
-        if let Some(startup) = &mut self.startup {
-            startup.configured_controllers = addresses;
-        }
     }
 
     /// Returns the function index of a version that the driver can run. The node must be registered.
@@ -219,23 +190,6 @@ impl<S: Storage> ComputeNode<S> {
         .find_map(|(applies, reason)| applies.then_some(reason))
     }
 
-    fn handle_control_message(&mut self, now: Time, face: FaceId, message: ControlMessage) {
-        let name = self.peers.select_control_face(face);
-        let ControlMessage::ClockReading {
-            sent_at_nanos,
-            unix_time,
-        } = message
-        else {
-            return self.agent.handle_message(now, name, message);
-        };
-        let clock = TimeBounds::from_reading(unix_time, now - Time::from_nanos(sent_at_nanos));
-        if let Some(startup) = &mut self.startup {
-            startup.controller_clocks.insert(name.into(), (now, clock));
-        } else if let Some(executor) = &mut self.executor {
-            executor.engine.set_controller_clock(now, name, clock);
-        }
-    }
-
     fn process_agent_actions(&mut self, now: Time, out: &mut impl Outbox) {
         while let Some(action) = self.agent.poll_action() {
             match action {
@@ -257,12 +211,12 @@ impl<S: Storage> ComputeNode<S> {
         self.announce_lease_expiry(now, out);
         let (claim_deadline, is_draining) =
             (self.agent.get_claim_deadline(), self.agent.is_draining());
+        let age_bounds = self.agent.get_age_bounds();
         if let Some(executor) = self.get_executor_mut() {
+            if let Some(bounds) = age_bounds {
+                executor.engine.set_age_bounds(now, bounds);
+            }
             executor.set_lease(now, claim_deadline, is_draining, out);
-            let latest_expiry = executor.engine.get_latest_expiry();
-            let time_report = executor.engine.create_time_report(now);
-            self.agent.set_latest_expiry(latest_expiry);
-            self.agent.set_time_report(time_report);
         }
     }
 
@@ -283,15 +237,12 @@ impl<S: Storage> ComputeNode<S> {
             storage,
             catalog,
             scheduler,
-            unix_time,
-            controller_clocks,
-            configured_controllers,
         }) = self.startup.take()
         {
             let settings = nearfield_replication::Settings {
                 hedge_delay: self.config.settings.hedge_delay,
             };
-            let mut engine = Engine::new(
+            let engine = Engine::new(
                 now,
                 storage,
                 incarnation,
@@ -299,13 +250,6 @@ impl<S: Storage> ComputeNode<S> {
                 settings,
                 self.config.seed,
             )?;
-            if let Some((time, since_epoch)) = unix_time {
-                engine.set_unix_time(time, since_epoch);
-            }
-            engine.set_configured_controllers(now, configured_controllers);
-            for (name, (time, clock)) in controller_clocks {
-                engine.set_controller_clock(now, &name, clock.advance_by(now - time));
-            }
             let executor =
                 self.executor
                     .insert(Executor::new(&self.config, catalog, scheduler, engine));
@@ -335,15 +279,6 @@ impl<S: Storage> ComputeNode<S> {
     }
 }
 
-fn query_controller_clock(now: Time, face: FaceId, peer: &Peer, out: &mut impl Outbox) {
-    if peer.role == Role::Controller {
-        let query = ControlMessage::ClockQuery {
-            sent_at_nanos: now.as_nanos(),
-        };
-        out.send_message(face, Channel::Control, &query);
-    }
-}
-
 impl<S: Storage> Endpoint for ComputeNode<S> {
     fn handle_open(&mut self, now: Time, face: FaceId, peer: &Peer, out: &mut impl Outbox) {
         if !matches!(
@@ -353,8 +288,6 @@ impl<S: Storage> Endpoint for ComputeNode<S> {
             return out.close(face);
         }
         self.peers.add_face(face, peer);
-        // The reading then precedes the reply to the registration, and so every outcome.
-        query_controller_clock(now, face, peer, out);
         self.agent.handle_peer_up(now, &peer.name);
         // After a pause of the process, this event can precede every timer.
         self.announce_lease_expiry(now, out);
@@ -382,7 +315,8 @@ impl<S: Storage> Endpoint for ComputeNode<S> {
             }
             (Role::Compute | Role::Controller, Packet::Message(Channel::Control, payload), _) => {
                 if let Ok(message) = Channel::Control.decode_message(payload) {
-                    self.handle_control_message(now, face, message);
+                    let name = self.peers.select_control_face(face);
+                    self.agent.handle_message(now, name, message);
                     self.process_agent_actions(now, out);
                 }
             }
@@ -419,10 +353,6 @@ impl<S: Storage> Endpoint for ComputeNode<S> {
     fn handle_batch_end(&mut self, now: Time, out: &mut impl Outbox) {
         if self.has_exited {
             return;
-        }
-        if std::mem::take(&mut self.is_clock_query_due) {
-            (self.peers.iter_faces())
-                .for_each(|(face, peer)| query_controller_clock(now, face, peer, out));
         }
         if let Some(executor) = &mut self.executor {
             executor.handle_batch_end(now, out);

@@ -120,37 +120,6 @@ pub struct Heartbeat {
     /// The sender's disk is too full or too slow to receive shards.
     pub is_copy_stalled: bool,
     pub age_report: Option<AgeReport>,
-    /// The Unix second up to which the sender has applied expiries, or 0.
-    pub latest_expiry: u64,
-    pub time_report: TimeReport,
-}
-
-/// What a node knows of the cluster time.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum TimeReport {
-    /// The node dates its outcomes by its own clock, for good, as releases up to 0.5.0 do.
-    #[default]
-    LocalClock,
-    /// The node's outcomes get provisional dates.
-    Unknown,
-    Known {
-        /// The last Unix second that may have begun.
-        unix_seconds: u64,
-        /// How far this incarnation's time was behind while no second clock confirmed it.
-        lag_seconds: u64,
-        provisional_outcomes: Option<ProvisionalOutcomes>,
-        /// The map version at which this incarnation began to measure `lag_seconds`, or 0.
-        lag_start_version: u64,
-    },
-}
-
-/// Describes the outcomes on one disk that await a [`TimeMark`](crate::TimeMark).
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct ProvisionalOutcomes {
-    /// The highest of their map versions.
-    pub map_version: u64,
-    /// The executors that knew no second clock.
-    pub unconfirmed_executors: Vec<Incarnation>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -199,14 +168,5 @@ pub enum ControlMessage {
     WitnessRenewal {
         request: LeaseRequest,
         witness: Incarnation,
-    },
-
-    /// Asks a controller for its wall clock.
-    ClockQuery {
-        sent_at_nanos: u64,
-    },
-    ClockReading {
-        sent_at_nanos: u64,
-        unix_time: Duration,
     },
 }

@@ -49,7 +49,9 @@ pub enum Rule {
     ResumeAgeFromNodes,
     /// It ignores the values of epochs other than its map's.
     IgnoreOtherAgeEpochs,
-    /// The map version that lengthens a retention begins an epoch of the age counter.
+    /// The map version that lengthens a retention deletes what has expired by then.
+    LengtheningDeletesExpired,
+    /// That version also begins an epoch of the age counter.
     LengtheningEndsAgeEpoch,
     /// A node whose map a recovery has left out does not register.
     RefuseForks,

@@ -9,9 +9,9 @@
 
 #![deny(clippy::disallowed_methods)]
 
+mod age;
 mod ballot;
 mod claim_record;
-mod cluster_time;
 mod database;
 mod engine;
 mod event;
@@ -23,6 +23,7 @@ mod map_index;
 mod message;
 #[cfg(feature = "simulation")]
 mod message_kind;
+mod migration;
 #[cfg(test)]
 mod model;
 mod operation;
@@ -34,7 +35,6 @@ mod storage;
 mod topology;
 
 pub use ballot::Ballot;
-pub use cluster_time::{ClockReadings, TimeBounds};
 pub use database::{
     OpenError, is_salvaged, read_disk_label, read_left_generation, read_stored_map,
     repair_salvaged_outcomes,
@@ -53,7 +53,9 @@ pub use limits::MAX_ATTEMPTS;
 pub use message::describe_message;
 #[cfg(feature = "simulation")]
 pub use message_kind::{MessageKind, classify_message};
+pub use migration::record_last_write_time;
 pub use outcome::{Outcome, OutcomeKind};
+pub use replica::read_age_report;
 #[cfg(feature = "simulation")]
 pub use rule::REMOVED_RULE;
 pub use rule::Rule;

@@ -63,12 +63,8 @@ pub const DELETE_BATCH_SIZE: usize = 128;
 pub const SCAN_BATCH_SIZE: usize = 512;
 /// The number of outcomes that a sweep prefetches after each batch, so that reads overlap its pauses.
 pub const SWEEP_READ_AHEAD_COUNT: usize = 2 * SCAN_BATCH_SIZE;
-/// A result that expires this soon is read from a quorum. It bounds the tolerated clock offset.
+/// A result that expires this soon is read from a quorum, and is not cached.
 pub const EXPIRY_MARGIN: Duration = Duration::from_secs(10);
-/// A replica stores the cluster time this often, as a lower bound for its next start.
-pub const TIME_STORE_INTERVAL: Duration = Duration::from_secs(10);
-/// A smaller change of the wall clock against the monotonic clock is ignored.
-pub const MIN_CLOCK_STEP: Duration = Duration::from_millis(1);
 /// The pause between two batches of background deletes or copied segments.
 pub const BACKGROUND_PAUSE: Duration = Duration::from_millis(2);
 /// A node keeps a shard that has moved away for this long, since that shortens a move back.

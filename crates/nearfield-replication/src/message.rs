@@ -11,6 +11,7 @@ use nearfield_wire::{Key, Priority, Shard, decode_message};
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
+use crate::age::AgeNotice;
 use crate::ballot::Reassertion;
 use crate::claim_record::ClaimRecord;
 use crate::listing::{Listing, LogPosition};
@@ -40,7 +41,7 @@ pub(crate) enum Message {
     Notice(Key, Notice),
     /// The read of a referenced result.
     Read(Key, ReadMessage),
-    Clock(ClockMessage),
+    Age(AgeNotice),
     /// Precedes a draining node's reply to `QueryHolder`.
     Draining,
     /// The sender has reset the identity, which the receiver may have in its index of failures without
@@ -49,14 +50,6 @@ pub(crate) enum Message {
     /// Precedes the reply to `QueryHolder` if the execution may call a function that its node does not
     /// run.
     RemoteCallee(Key, Ballot),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) enum ClockMessage {
-    /// Asks for the wall clock, at this time on the sender's monotonic clock.
-    Query(Duration),
-    /// The time of the query, the wall clock's time since the Unix epoch, and the holdover time.
-    Reading(Duration, Duration, Option<crate::TimeBounds>),
 }
 
 /// A [`TransferMessage`](nearfield_wire::link::TransferMessage) that owns its bytes.
@@ -379,7 +372,8 @@ pub(crate) fn covers_range(shards: &ShardSet, range: &Range<Shard>) -> bool {
 mod tests {
     use super::*;
     use crate::OutcomeKind;
-    use crate::outcome::{OutcomeHeader, ProvisionalDate, Stamp};
+    use crate::migration::ProvisionalDate;
+    use crate::outcome::{OutcomeHeader, Stamp};
 
     fn create_messages(header: OutcomeHeader) -> [Message; 5] {
         let identity = nearfield_wire::IdentityRef {

@@ -23,7 +23,6 @@ pub enum MessageKind {
     /// Any other message of a reconfiguration.
     Step,
     CatchUp,
-    Clock,
     Other,
 }
 
@@ -35,7 +34,6 @@ pub fn classify_message(payload: &[u8]) -> (MessageKind, Option<Key>) {
         Ok(Message::Step(_, StepMessage::Reassert(..))) => (MessageKind::Reassert, None),
         Ok(Message::Step(..)) => (MessageKind::Step, None),
         Ok(Message::CatchUp(..)) => (MessageKind::CatchUp, None),
-        Ok(Message::Clock(_)) => (MessageKind::Clock, None),
         _ => (MessageKind::Other, None),
     }
 }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use nearfield_membership::{ClockLag, Deletion, Incarnation, TimeMark};
+use nearfield_membership::{AgeOrigin, Deletion};
 use nearfield_wire::{Identity, OutcomeClass};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -11,7 +11,8 @@ use smallvec::SmallVec;
 use crate::Ballot;
 use crate::ballot::HeldClaim;
 use crate::job::JobBody;
-use crate::limits::{EXPIRY_MARGIN, MAX_INLINE_BYTES, SEGMENT_BYTES};
+use crate::limits::{MAX_INLINE_BYTES, SEGMENT_BYTES};
+use crate::migration::ProvisionalDate;
 use crate::rule::Rule;
 
 /// What an execution produced.
@@ -68,7 +69,7 @@ pub(crate) struct OutcomeHeader {
     pub tombstone_ballot: Option<Ballot>,
 }
 
-/// When an outcome was produced. Times are Unix seconds in the executor's cluster time.
+/// When an outcome was produced. Times are seconds of the age counter.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Stamp {
     /// Release 0.3.0 stored none.
@@ -77,90 +78,9 @@ pub(crate) struct Stamp {
     pub expires_at: Option<u64>,
     /// The executor's map version, or its grantors' latest deletion. Only later deletions apply.
     pub map_version: u64,
-    /// Set if `saved_at` holds only until a [`TimeMark`] corrects it.
+    /// Set only by release 0.6.0, if `saved_at` must be [corrected](Self::finalize_date).
     #[serde(skip)]
     pub provisional_date: Option<ProvisionalDate>,
-}
-
-/// Why an executor did not know the cluster time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) enum ProvisionalDate {
-    /// The clocks disagreed. The date is the later one's, so it can only be too late.
-    UpperBound,
-    /// This executor knew no second clock, so the date can also be too early.
-    Unconfirmed(Incarnation),
-    /// Replaces `UpperBound` in new outcomes. The other clock was earlier by `difference_seconds`.
-    Disputed { difference_seconds: u32 },
-}
-
-impl ProvisionalDate {
-    /// Returns the latest Unix second at which an outcome with the date `saved_at` can have been saved.
-    fn correct_date(self, saved_at: u64, mark: TimeMark) -> u64 {
-        let is_in_future = saved_at.saturating_sub(mark.unix_seconds) > EXPIRY_MARGIN.as_secs();
-        let date = match self {
-            Self::Unconfirmed(executor) => match mark.find_lag(executor) {
-                Some(lag) if lag.is_measured => saved_at.saturating_add(lag.seconds),
-                _ => mark.unix_seconds,
-            },
-            // The later clock was wrong, so the earlier one was right, unless a node has found its own slow.
-            Self::Disputed { difference_seconds } if is_in_future => (saved_at
-                .saturating_sub(difference_seconds.into()))
-            .saturating_add(mark.max_lag_seconds),
-            Self::Disputed { .. } | Self::UpperBound => saved_at,
-        };
-        date.min(mark.unix_seconds)
-    }
-}
-
-impl Stamp {
-    /// Returns the Unix second by which deletions select the outcome. An unconfirmed date stands unless a
-    /// process has found that clock slow, since a later one would hide the outcome although no clock was wrong.
-    pub fn get_selection_time(self, deletions: &[Deletion]) -> Option<u64> {
-        let corrected = self.apply_time_mark(deletions).saved_at;
-        let Some(ProvisionalDate::Unconfirmed(executor)) = self.provisional_date else {
-            return corrected;
-        };
-        let lag = TimeMark::find(deletions, self.map_version).and_then(|mark| {
-            mark.find_lag(executor)
-                .filter(|lag| !self.predates_lag(*lag, mark))
-        });
-        let lag_seconds = match lag {
-            Some(lag) if lag.is_measured => return corrected,
-            Some(lag) if lag.seconds > EXPIRY_MARGIN.as_secs() => lag.seconds,
-            _ => 0,
-        };
-        corrected.min(self.saved_at.map(|date| date.saturating_add(lag_seconds)))
-    }
-
-    /// Returns whether the clock acquired the estimated `lag` only after the save: the processes that
-    /// measured it started later, and it would move the date past `mark`.
-    fn predates_lag(self, lag: ClockLag, mark: TimeMark) -> bool {
-        let max_date = mark.unix_seconds.saturating_add(EXPIRY_MARGIN.as_secs());
-        !lag.is_measured
-            && self.map_version < lag.start_version
-            && (self.saved_at).is_some_and(|date| date.saturating_add(lag.seconds) > max_date)
-    }
-
-    /// Returns the stamp that retentions apply to, given the time marks in `deletions`.
-    /// An unconfirmed date without a mark is later than any time.
-    pub fn apply_time_mark(self, deletions: &[Deletion]) -> Self {
-        let Some((provisional_date, saved_at)) = self.provisional_date.zip(self.saved_at) else {
-            return self;
-        };
-        let mark = TimeMark::find(deletions, self.map_version);
-        let corrected = match (provisional_date, mark) {
-            (_, Some(mark)) => provisional_date.correct_date(saved_at, mark),
-            (ProvisionalDate::Unconfirmed(_), None) => u64::MAX - 1,
-            (_, None) => saved_at,
-        };
-        Self {
-            saved_at: Some(corrected),
-            expires_at: (self.expires_at)
-                .map(|expires_at| corrected.saturating_add(expires_at.saturating_sub(saved_at))),
-            map_version: self.map_version,
-            provisional_date: None,
-        }
-    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -336,9 +256,9 @@ impl OutcomeRecord {
     }
 
     /// Returns whether any of `deletions`, which are ordered by number, applies to this record.
-    pub fn is_deleted_by(&self, deletions: &[Deletion]) -> bool {
+    pub fn is_deleted_by(&self, deletions: &[Deletion], origin: Option<AgeOrigin>) -> bool {
         let stamp = self.header.stamp;
-        let saved_at = stamp.get_selection_time(deletions);
+        let get_date = stamp.get_selection_dates(deletions, origin);
         let (identity, params_sha256) = (self.identity.as_ref(), std::cell::OnceCell::new());
         let class = Some(match self.header.kind {
             OutcomeKind::Result => OutcomeClass::Results,
@@ -352,7 +272,12 @@ impl OutcomeRecord {
             .take_while(|deletion| deletion.number > stamp.map_version)
             .filter(|deletion| deletion.get_end_version() > stamp.map_version)
             .any(|deletion| {
-                (deletion.selector).matches_with_digest(identity, class, saved_at, &params_sha256)
+                (deletion.selector).matches_with_digest(
+                    identity,
+                    class,
+                    get_date(deletion),
+                    &params_sha256,
+                )
             })
     }
 

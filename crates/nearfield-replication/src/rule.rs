@@ -95,6 +95,8 @@ pub enum Rule {
     ExpiredErrorSupersedesFailures,
     /// The grant of a holder that has left after a drain is no attempt.
     LeaveReleasesGrants,
+    /// A node sends the age counter to a peer that still has an expired outcome.
+    UpdateLaggingPeers,
     /// The completion or the cancel of a job ends only the generation that it has read.
     EndOnlyNamedGeneration,
     /// A submit that joins a pending job gives it a new generation.

@@ -1,4 +1,4 @@
-//! A host's clocks.
+//! A host's monotonic clock. No state machine reads a wall clock.
 
 use std::time::Duration;
 
@@ -10,15 +10,12 @@ use crate::timeline::Timeline;
 const MILLION: u128 = 1_000_000;
 /// The largest rate correction that NTP applies.
 const MAX_DRIFT_PPM: u128 = 500;
-const INITIAL_UNIX_TIME: Duration = Duration::from_secs(1_800_000_000);
-pub const MAX_WALL_CLOCK_STEP: Duration = Duration::from_hours(48);
 
-/// `CLOCK_BOOTTIME`, which drifts and restarts at each boot, and a wall clock, which also steps.
+/// `CLOCK_BOOTTIME`, which drifts and restarts at each boot.
 pub struct Clock {
     /// A simulated time, and this clock's reading at that time.
     origin: (Time, Time),
     rate_ppm: u128,
-    unix_offset: Duration,
 }
 
 impl Clock {
@@ -26,7 +23,6 @@ impl Clock {
     pub const EXACT: Self = Self {
         origin: (Time::ZERO, Time::ZERO),
         rate_ppm: MILLION,
-        unix_offset: INITIAL_UNIX_TIME,
     };
 
     pub fn generate_random(timeline: &mut Timeline) -> Self {
@@ -38,7 +34,6 @@ impl Clock {
             rate_ppm: timeline
                 .rng
                 .random_range(MILLION - MAX_DRIFT_PPM..=MILLION + MAX_DRIFT_PPM),
-            ..Self::EXACT
         }
     }
 
@@ -51,17 +46,5 @@ impl Clock {
     pub fn to_simulated_time(&self, local_time: Time) -> Time {
         let elapsed = ((local_time - self.origin.1).as_nanos() * MILLION).div_ceil(self.rate_ppm);
         self.origin.0 + Duration::from_nanos_u128(elapsed)
-    }
-
-    pub fn to_unix_time(&self, time: Time) -> Duration {
-        self.unix_offset + (time - Time::ZERO)
-    }
-
-    /// Steps the wall clock forwards or backwards.
-    pub fn step_wall_clock(&mut self, timeline: &mut Timeline) {
-        let bound = MAX_WALL_CLOCK_STEP / 2;
-        self.unix_offset = timeline
-            .rng
-            .random_range(INITIAL_UNIX_TIME - bound..=INITIAL_UNIX_TIME + bound);
     }
 }

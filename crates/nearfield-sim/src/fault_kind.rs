@@ -40,7 +40,6 @@ pub enum FaultKind {
     Reconnection,
     /// Some segments between any two hosts wait for a retransmission.
     PacketLoss,
-    ClockStep,
     SlowDisk,
     FullDisk,
     WriteError,

@@ -14,7 +14,6 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use serde_json::json;
 
-use crate::clock::MAX_WALL_CLOCK_STEP;
 use crate::scenario::choose_value;
 use crate::simulation::retention::Retentions;
 use crate::timeline::Timeline;
@@ -42,10 +41,10 @@ pub fn list_functions(retentions: Option<Retentions>) -> Vec<FunctionConfig> {
         class,
         progress: ProgressMode::Reported,
         blobs: vec!["image".into()],
-        // No step of a wall clock may expire an outcome.
-        retention: (class == FunctionClass::Long).then_some(2 * MAX_WALL_CLOCK_STEP),
         // An identity has one outcome in the history.
         error_retention: Some(FunctionConfig::FOREVER),
+        // No run is long enough to expire an outcome.
+        retention: (class == FunctionClass::Long).then_some(Duration::from_hours(96)),
         ..FunctionConfig::new(
             name.parse().expect("the name is valid"),
             FUNCTION_VERSION,

@@ -29,7 +29,7 @@ impl PathCost {
             Ok(Packet::Message(Channel::Control, _)) => return,
             Ok(Packet::Message(Channel::Replica, payload)) => match classify_message(payload) {
                 (kind, Some(_)) => format!("{kind:?}"),
-                (MessageKind::CatchUp | MessageKind::Clock, None) => return,
+                (MessageKind::CatchUp, None) => return,
                 _ => "other replica message".into(),
             },
             Ok(Packet::Message(Channel::Link, payload)) => match LinkMessage::decode(payload) {

@@ -44,7 +44,7 @@ pub enum Suite {
     JobFaults,
     /// Calls from several devices, cancelled around one fault and then repeated
     Cancellations,
-    /// Random faults and wall clocks, while outcomes expire and retentions are lengthened
+    /// Random faults, while outcomes expire and retentions are lengthened
     Retention,
     /// Joins, removals and a rolling restart, which may fail no call and rerun nothing
     Planned,

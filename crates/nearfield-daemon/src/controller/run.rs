@@ -4,7 +4,6 @@ use std::cell::{OnceCell, RefCell};
 use std::process::ExitCode;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Context;
 use futures_util::{StreamExt, stream};
@@ -27,7 +26,6 @@ use crate::process::NodeContext;
 
 /// The limit on queued jobs, and on running ones.
 const MAX_JOBS: usize = 256;
-const WALL_CLOCK_INTERVAL: Duration = Duration::from_secs(1);
 const RAFT_STOPPED: &str = "Raft has stopped; the log has its error";
 
 pub async fn run_controller(
@@ -61,20 +59,10 @@ pub async fn run_controller(
     tokio::select! {
         outcome = run_raft(&process, trust_disk) => return outcome,
         () = jobs.for_each_concurrent(MAX_JOBS, |job| run_job(&process, job)) => {}
-        () = forward_wall_clock(&process) => {}
         () = process.replacement_check.replaced.notified() => return Ok(REFUSED_EXIT_CODE.into()),
         () = termination => {}
     }
     Ok(ExitCode::SUCCESS)
-}
-
-async fn forward_wall_clock(process: &Process) {
-    loop {
-        process.reactor.with(|endpoint, now, _| {
-            (endpoint.controller).set_unix_time(now, UNIX_EPOCH.elapsed().unwrap_or_default())
-        });
-        tokio::time::sleep(WALL_CLOCK_INTERVAL).await;
-    }
 }
 
 /// Returns only if Raft fails, or another process has this controller's name.

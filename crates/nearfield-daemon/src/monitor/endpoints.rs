@@ -1,18 +1,15 @@
 //! The monitoring endpoints that every role serves.
 
-use std::time::UNIX_EPOCH;
-
 use hyper::{Method, StatusCode};
 use nearfield_transport::http::{Request, Response, create_json_response, create_response};
 
 use crate::monitor::metrics::{METRICS_CONTENT_TYPE, encode_metrics};
-use crate::monitor::search::WALL_CLOCK_PATH;
 use crate::monitor::status::{NodeStatus, STATUS_PATH};
 use crate::process::NodeContext;
 
 const TEXT: &str = "text/plain; charset=utf-8";
 
-/// Answers `/healthz`, `/readyz`, `/metrics`, `/v1/status` and `/v1/admin/wall-clock`.
+/// Answers `/healthz`, `/readyz`, `/metrics` and `/v1/status`.
 /// Returns `None` for other requests.
 pub fn serve_node_endpoint(
     request: &Request,
@@ -34,9 +31,6 @@ pub fn serve_node_endpoint(
             encode_metrics(context, get_status()),
         ),
         STATUS_PATH => create_json_response(StatusCode::OK, &get_status()),
-        WALL_CLOCK_PATH => {
-            create_json_response(StatusCode::OK, &UNIX_EPOCH.elapsed().unwrap_or_default())
-        }
         _ => return None,
     })
 }

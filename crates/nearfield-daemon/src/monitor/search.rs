@@ -16,9 +16,8 @@ use crate::request_arguments::RequestArguments;
 pub const SEARCH_PATH: &str = "/v1/admin/search";
 /// Returns the version of the map whose deletions the node applies.
 pub const MAP_VERSION_PATH: &str = "/v1/admin/map-version";
-pub const CLUSTER_TIME_PATH: &str = "/v1/admin/cluster-time";
-/// Every role answers with its wall clock's time since the Unix epoch.
-pub const WALL_CLOCK_PATH: &str = "/v1/admin/wall-clock";
+/// Returns the latest committed value of the age counter that a compute node knows.
+pub const AGE_PATH: &str = "/v1/admin/age";
 /// A node answers with a partial page after this long.
 pub const PAGE_DURATION: Duration = Duration::from_millis(250);
 

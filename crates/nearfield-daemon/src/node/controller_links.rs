@@ -18,7 +18,6 @@ pub(crate) async fn maintain_controller_links(context: Rc<NodeContext>, reactor:
     let configured: BTreeMap<_, _> = (context.config.list_nodes(Role::Controller))
         .map(|node| (node.name.clone(), node.ndn_address.clone()))
         .collect();
-    reactor.with(|driver, _, _| driver.node.set_configured_controllers(configured.clone()));
     let mut dialed_names = BTreeSet::<String>::new();
     for round in 0_usize.. {
         reactor.with(|driver, _, links| {

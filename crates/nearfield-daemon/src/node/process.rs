@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use std::process::ExitCode;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use nearfield_executor::{ComputeConfig, ComputeNode, ComputeSettings};
 use nearfield_membership::{HostLockId, Launch, NodeDescriptor};
@@ -28,9 +28,6 @@ use crate::node::store::{SyncStatus, open_store};
 use crate::node::systemd::extend_stop_timeout;
 use crate::process::NodeContext;
 use crate::topology::{connect_upstreams, watch_nodes};
-
-/// How often the node reads the wall clock, which it needs only for retention.
-const WALL_CLOCK_INTERVAL: Duration = Duration::from_secs(10);
 
 const STORE_SIZE_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -102,7 +99,6 @@ pub(crate) async fn run_process(
     spawn_task(forward_syncs(context.clone(), reactor.clone(), syncs));
     spawn_task(maintain_controller_links(context.clone(), reactor.clone()));
     spawn_task(sample_store_size(reactor.clone()));
-    spawn_task(forward_wall_clock(reactor.clone()));
     let dialer = reactor.clone();
     let gateway = reactor.inspect(|driver| driver.gateway.clone());
     watch_nodes(context.clone(), move |context, nodes| {
@@ -237,16 +233,5 @@ async fn sample_store_size(reactor: Reactor<Driver>) {
                     .record_size(now, storage.get_usage().used_bytes);
             }
         });
-    }
-}
-
-async fn forward_wall_clock(reactor: Reactor<Driver>) {
-    loop {
-        reactor.with(|driver, now, _| {
-            driver
-                .node
-                .set_unix_time(now, UNIX_EPOCH.elapsed().unwrap_or_default())
-        });
-        tokio::time::sleep(WALL_CLOCK_INTERVAL).await;
     }
 }

@@ -1,13 +1,16 @@
 //! Opens a node's store, and sets a corrupt one aside.
 
+use std::fs::Metadata;
 use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
+use std::time::UNIX_EPOCH;
 
-use nearfield_replication::{StorageError, SyncId};
+use nearfield_replication::{StorageError, SyncId, record_last_write_time};
 use nearfield_store::{DiskStorage, StoreSettings, salvage_stores};
 use tokio::sync::Notify;
+use walkdir::WalkDir;
 
 pub(crate) const STORE_DIRECTORY_NAME: &str = "store";
 
@@ -66,17 +69,30 @@ pub(crate) fn open_store(
     settings: StoreSettings,
 ) -> Result<(DiskStorage, Arc<SyncStatus>), StorageError> {
     let directory = node_directory.join(STORE_DIRECTORY_NAME);
+    let last_write_time = find_last_write_time(&directory);
     salvage_stores(&directory, &settings)?;
     let status = Arc::new(SyncStatus::default());
     let (sync_status, read_status) = (status.clone(), status.clone());
-    let storage = DiskStorage::open(
+    let mut storage = DiskStorage::open(
         &directory,
         settings,
         move |result| sync_status.record_result(result),
         // The node handles the latest sync again, in an event batch that also retries its reads.
         move || read_status.changed.notify_one(),
     )?;
+    if let Some(unix_seconds) = last_write_time {
+        record_last_write_time(&mut storage, unix_seconds)?;
+    }
     Ok((storage, status))
+}
+
+/// Returns the latest modification time of the files in `directory`, in Unix seconds.
+fn find_last_write_time(directory: &Path) -> Option<u64> {
+    let times = WalkDir::new(directory).into_iter().filter_map(|entry| {
+        let metadata = entry.ok()?.metadata().ok().filter(Metadata::is_file)?;
+        metadata.modified().ok()?.duration_since(UNIX_EPOCH).ok()
+    });
+    Some(times.max()?.as_secs())
 }
 
 /// Renames the store. The next incarnation salvages its outcomes and catches up from its peers.

@@ -1,7 +1,5 @@
 //! A request that arrives after a deletion never gets a result that the node had already asked for.
 
-use std::time::Duration;
-
 use nearfield_membership::{ControlMessage, Deletion, MapDelta};
 use nearfield_wire::Selector;
 
@@ -61,33 +59,4 @@ fn large_result_that_was_being_hashed_is_not_delivered() {
     cluster.advance_time(100);
     cluster.finish_execution(0, Ok(b"new"));
     assert_eq!(cluster.get_reply(token), Some(Reply::Result(b"new".into())));
-}
-
-/// Node 2 has no wall clock, so only the controller's can break the tie between nodes 0 and 1.
-#[test]
-fn fast_clock_postdates_no_result_before_the_map_lists_the_controllers() {
-    let (mut cluster, identity) = (Cluster::new(), create_plain_identity(1));
-    let (now, unix_time) = (cluster.now, Duration::from_secs(1_800_000_000));
-    for (host, offset_seconds) in cluster.hosts.iter_mut().zip([86_400, 0]) {
-        (host.node).set_unix_time(now, unix_time + Duration::from_secs(offset_seconds));
-        host.push_control_message(&ControlMessage::ClockReading {
-            sent_at_nanos: now.as_nanos(),
-            unix_time,
-        });
-    }
-    cluster.advance_time(3000);
-    cluster.send_call(0, &identity, Call::new());
-    cluster.advance_time(10);
-    cluster.finish_execution(0, Ok(b"deleted"));
-    cluster.advance_time(100);
-
-    let selector = Selector {
-        saved_before: Some(unix_time.as_secs() + 60),
-        ..Selector::new(PLAIN.parse().unwrap())
-    };
-    apply_deletion(&mut cluster, selector);
-    let token = cluster.send_call(0, &identity, Call::new());
-    cluster.advance_time(100);
-    assert_eq!(cluster.get_reply(token), None);
-    assert_eq!(cluster.count_executions(), 2);
 }

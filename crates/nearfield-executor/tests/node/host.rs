@@ -148,8 +148,6 @@ impl Host {
             range_requests: Vec::new(),
             scripted_frames: Vec::new(),
         };
-        let controller = (get_name(CONTROLLER), get_name(CONTROLLER));
-        host.node.set_configured_controllers([controller].into());
         let roles = [Role::Compute; NODE_COUNT]
             .into_iter()
             .chain([Role::ZoneRouter, Role::Controller]);

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use nearfield_wire::limits::MAX_CLOCK_RATIO;
 use nearfield_wire::link::Announcement;
 use nearfield_wire::{FunctionName, Time, Trace};
 
@@ -100,7 +101,9 @@ pub(super) fn compute_cache_expiry(
 ) -> Option<Time> {
     let retention = get_retention_seconds(fib, target);
     let age = age_seconds.or((retention == u32::MAX).then_some(0))?;
-    (age < retention).then(|| now + Duration::from_secs((retention - age).into()))
+    // The age counter may advance faster than this router's clock.
+    let lifetime_seconds = (f64::from(retention.saturating_sub(age)) / MAX_CLOCK_RATIO) as u64;
+    (lifetime_seconds > 0).then(|| now + Duration::from_secs(lifetime_seconds))
 }
 
 /// Returns an upper bound on the age of a result that is cached until `expiry`.

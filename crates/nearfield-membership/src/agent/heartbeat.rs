@@ -50,8 +50,6 @@ impl Agent {
             steps: self.steps.iter().copied().collect(),
             is_copy_stalled: self.is_copy_stalled,
             age_report: self.age.create_report(now),
-            latest_expiry: self.latest_expiry,
-            time_report: self.time_report.clone(),
         })));
         if !self.proposals.is_empty() {
             self.send_to_leader(ControlMessage::Proposals(self.proposals.clone()));

@@ -86,8 +86,6 @@ pub struct Agent {
     intent: Intent,
     has_work: bool,
     is_copy_stalled: bool,
-    latest_expiry: u64,
-    time_report: TimeReport,
     is_drained: bool,
     has_exited: bool,
     /// The index of the controller that last acted as the leader, unless it has missed a heartbeat.
@@ -123,8 +121,6 @@ impl Agent {
             intent: Intent::Serve,
             has_work: false,
             is_copy_stalled: false,
-            latest_expiry: 0,
-            time_report: TimeReport::Unknown,
             is_drained: false,
             has_exited: false,
             leader_index: None,
@@ -229,16 +225,6 @@ impl Agent {
     /// Records whether the node's disk is too full or too slow to receive shards.
     pub fn set_copy_stalled(&mut self, is_copy_stalled: bool) {
         self.is_copy_stalled = is_copy_stalled;
-    }
-
-    /// Records the Unix second of the latest expiry that the node's disk has applied.
-    pub fn set_latest_expiry(&mut self, unix_seconds: u64) {
-        self.latest_expiry = unix_seconds;
-    }
-
-    /// Records what the node knows of the cluster time.
-    pub fn set_time_report(&mut self, report: TimeReport) {
-        self.time_report = report;
     }
 
     /// Asks the controllers to declare this incarnation dead. The node must hold no claim.

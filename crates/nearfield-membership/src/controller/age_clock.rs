@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use nearfield_wire::Time;
 
-use super::Command;
+use super::{Command, cutoffs};
 use crate::AgeReport;
 use crate::map::*;
 use crate::rules::Rule;
@@ -104,8 +104,7 @@ impl AgeClock {
             (now, reports.find_start_seconds(map))
         });
         let seconds = start_seconds.saturating_add((now - started_at).as_secs());
-        let lengthens_retention = (map.get_functions().iter())
-            .any(|(name, previous)| draft.get_functions()[name].lengthens_retention(previous));
+        let lengthens_retention = cutoffs::plan_cutoffs(seconds, draft);
         let epoch = match map.get_age() {
             Some(age)
                 if age.epoch.branch == self.branch

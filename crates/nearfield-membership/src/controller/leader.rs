@@ -7,7 +7,6 @@ use std::time::Duration;
 use nearfield_wire::Time;
 
 use super::age_clock::{AgeClock, AgeReports};
-use super::expiries::{Expiries, deletes_by_age, lengthens_retention};
 use super::observations::Observations;
 use super::proposals::Proposals;
 use super::protocol_versions::ProtocolVersions;
@@ -55,7 +54,6 @@ pub(super) struct Leader {
     registrations: Registrations,
     operations: Vec<Operation>,
     proposals: Proposals,
-    expiries: Expiries,
     age_clock: AgeClock,
     unpublished_controllers: Option<BTreeMap<String, String>>,
     /// The start of the latest successful quorum confirmation.
@@ -80,7 +78,6 @@ impl Leader {
             registrations: Registrations::default(),
             operations: Vec::new(),
             proposals: Proposals::default(),
-            expiries: Expiries::default(),
             age_clock: AgeClock::new(branch),
             unpublished_controllers: None,
             confirmed_at: None,
@@ -178,7 +175,6 @@ impl Leader {
         }
         self.reconfigurator
             .record_steps(sender, &heartbeat.steps, map);
-        self.expiries.record_heartbeat(heartbeat);
         if self.observations.record_heartbeat(now, heartbeat) {
             self.schedule_plan(now);
         }
@@ -348,29 +344,6 @@ impl Leader {
             .for_each(|operation| operation.apply_to(draft));
     }
 
-    /// Applies the nodes' proposals and the operators' operations.
-    fn apply_requests(&mut self, now: Time, draft: &mut Draft) {
-        let awaits_reports = self.expiries.awaits_reports(now, draft);
-        let awaits_time_mark = self.expiries.awaits_time_mark(now, &self.operations, draft);
-        let delayed_operations = Vec::from_iter(self.operations.extract_if(.., |operation| {
-            awaits_reports && lengthens_retention(operation, draft)
-                || awaits_time_mark && deletes_by_age(operation)
-        }));
-        let restored_functions =
-            Vec::from_iter(
-                self.operations
-                    .iter()
-                    .filter_map(|operation| match operation {
-                        Operation::RestoreRetention { function, .. } => Some(function.clone()),
-                        _ => None,
-                    }),
-            );
-        self.proposals.plan_versions(now, !awaits_reports, draft);
-        self.apply_operations(draft);
-        self.operations = delayed_operations;
-        self.expiries.plan_deletions(draft, &restored_functions);
-    }
-
     /// Computes the next version of the map.
     fn plan_changes(
         &mut self,
@@ -390,7 +363,8 @@ impl Leader {
                         _ => None,
                     }),
             );
-        self.apply_requests(now, draft);
+        self.proposals.plan_versions(now, draft);
+        self.apply_operations(draft);
         self.observations.refresh(now, map);
         incarnations::update_liveness(
             now,

@@ -7,9 +7,9 @@
 mod age_clock;
 mod balancer;
 mod command;
+mod cutoffs;
 mod drain;
 mod endpoint;
-mod expiries;
 mod functions;
 mod incarnations;
 mod leader;
@@ -90,8 +90,6 @@ pub struct Controller {
     protocol_versions: ProtocolVersions,
     /// The names of the connected compute nodes.
     peers: BTreeSet<String>,
-    /// A monotonic time, and the time since the Unix epoch at that instant.
-    unix_time: Option<(Time, Duration)>,
     actions: Actions,
 }
 
@@ -108,7 +106,6 @@ impl Controller {
             age_reports: AgeReports::default(),
             protocol_versions: ProtocolVersions::default(),
             peers: BTreeSet::new(),
-            unix_time: None,
             actions: Actions::default(),
         }
     }
@@ -116,11 +113,6 @@ impl Controller {
     /// Returns the committed map, or `None` before bootstrap.
     pub fn get_map(&self) -> Option<&Arc<ClusterMap>> {
         self.map.as_ref()
-    }
-
-    /// Relates `now` to the wall clock, which only compute nodes read, for the cluster time.
-    pub fn set_unix_time(&mut self, now: Time, unix_time: Duration) {
-        self.unix_time = Some((now, unix_time));
     }
 
     pub fn is_leader(&self) -> bool {
@@ -233,9 +225,6 @@ impl Controller {
         }
         let position = match message {
             ControlMessage::MapReport(report) => return self.recovery.handle_report(from, report),
-            ControlMessage::ClockQuery { sent_at_nanos } => {
-                return self.send_clock_reading(now, from, sent_at_nanos);
-            }
             ControlMessage::Register(ref registration) => {
                 self.age_reports
                     .record_report(from, registration.age_report);
@@ -425,16 +414,6 @@ impl Controller {
 
     pub fn poll_action(&mut self) -> Option<ControllerAction> {
         self.actions.0.pop_front()
-    }
-
-    fn send_clock_reading(&mut self, now: Time, to: &str, sent_at_nanos: u64) {
-        if let Some((reference, unix_time)) = self.unix_time {
-            let reading = ControlMessage::ClockReading {
-                sent_at_nanos,
-                unix_time: unix_time + (now - reference),
-            };
-            self.actions.send(to, reading);
-        }
     }
 
     fn find_new_controllers(&self, previous_map: Option<&ClusterMap>) -> Option<ControllerSet> {

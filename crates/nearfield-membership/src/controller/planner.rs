@@ -130,8 +130,6 @@ impl Planner {
             steps: Vec::new(),
             is_copy_stalled,
             age_report: None,
-            latest_expiry: 0,
-            time_report: Default::default(),
         }
     }
 

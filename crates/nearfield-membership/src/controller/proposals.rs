@@ -58,7 +58,7 @@ impl Proposals {
         has_changed
     }
 
-    pub fn plan_versions(&mut self, now: Time, may_lengthen_retention: bool, draft: &mut Draft) {
+    pub fn plan_versions(&mut self, now: Time, draft: &mut Draft) {
         self.0
             .retain(|_, entry| now < entry.received_at + PROPOSAL_LIFETIME);
         let nodes = draft.get_nodes().iter();
@@ -107,12 +107,6 @@ impl Proposals {
                     function.bare_digests = (proposals.filter(|other| other.function == *name))
                         .map(|other| other.version.digest)
                         .collect();
-                }
-                if !may_lengthen_retention
-                    && (draft.get_functions().get(name))
-                        .is_some_and(|previous| function.lengthens_retention(previous))
-                {
-                    continue;
                 }
                 if let Err(error) = draft.check_function_size(name, &function) {
                     tracing::warn!(error, "cannot pin an installed version");

@@ -79,10 +79,6 @@ impl Function {
             (self.find_version(&old.version)).is_some_and(|new| old.shortens_retention(new))
         })
     }
-
-    pub(crate) fn lengthens_retention(&self, previous: &Self) -> bool {
-        self.iter_lengthened_versions(previous).next().is_some()
-    }
 }
 
 impl ClusterMap {

@@ -1,13 +1,7 @@
-//! The dates of outcomes that were saved while the clocks left the cluster time open.
-//!
-//! A time mark is stored as a [`Deletion`] that selects nothing, so that controllers of releases up to
-//! 0.5.0 keep it, and replicas sweep their outcomes as after any deletion.
+//! Reads the time marks by which release 0.6.0 corrected provisional dates. Each is a [`Deletion`] that
+//! selects nothing.
 
-use std::collections::BTreeMap;
-
-use nearfield_wire::Selector;
-
-use super::{Deletion, Incarnation, NodeId};
+use crate::{Deletion, Incarnation, NodeId};
 
 /// Followed by `max_lag_seconds`, a semicolon and the executors' lags. No outcome has a version that begins with a comma.
 const VERSION_PREFIX: &str = ",time-mark=";
@@ -74,30 +68,12 @@ impl<'a> TimeMark<'a> {
             })
         })
     }
-
-    pub(crate) fn create_selector(
-        unix_seconds: u64,
-        max_lag_seconds: u64,
-        lags: &BTreeMap<Incarnation, ClockLag>,
-    ) -> Selector {
-        let function = "/nearfield".parse().expect("the name is valid");
-        let entries = Vec::from_iter(lags.iter().map(|(executor, lag)| {
-            let Incarnation { node, generation } = executor;
-            format!(
-                "{}:{generation}:{}:{}:{}",
-                node.0, lag.seconds, lag.is_measured, lag.start_version
-            )
-        }));
-        let version = format!("{VERSION_PREFIX}{max_lag_seconds};{}", entries.join(";"));
-        Selector {
-            saved_since: Some(unix_seconds),
-            ..Selector::for_version(function, &version, None)
-        }
-    }
 }
 
 #[cfg(test)]
 mod tests {
+    use nearfield_wire::Selector;
+
     use super::*;
 
     #[test]
@@ -123,7 +99,8 @@ mod tests {
         for (lag_seconds, expected) in [(7, Some(7)), (u64::MAX, None)] {
             let selector = Selector {
                 version: Some(format!(",time-mark={lag_seconds}")),
-                ..TimeMark::create_selector(100, 0, &BTreeMap::new())
+                saved_since: Some(100),
+                ..Selector::new("/nearfield".parse().unwrap())
             };
             let deletion = Deletion::new(1, selector);
             let mark = TimeMark::from_deletion(&deletion).unwrap();

@@ -7,10 +7,10 @@ use nearfield_wire::{Identity, Key};
 use super::{Database, StorageResult};
 use crate::{Storage, Table};
 
-/// Follows every expiry key, whose first byte is the highest of big-endian Unix seconds.
+/// Follows every expiry key, whose first byte is the highest of big-endian seconds.
 const FAILURE_PREFIX: u8 = 0xfe;
 
-/// An identity that crashed nodes have exhausted or may exhaust, with the Unix second at which it
+/// An identity that crashed nodes have exhausted or may exhaust, with the date at which it
 /// was refused or its last attempt began. Claim records hold no identity, so the coordinator keeps this.
 pub(crate) type Exhaustion = (Identity, Option<u64>);
 

@@ -48,11 +48,13 @@ pub(crate) enum MetadataTag {
     Salvaged = 17,
     /// The latest incarnation that has exited after a drain, as its generation.
     LeftGeneration = 23,
-    /// Followed by an outcome kind and a version's digest: the latest outcomes that have expired.
+    /// The latest committed value that the node has received.
+    AgeCounter = 32,
+    /// Present unless the disk must refetch outcomes. Release 0.6.0 also stored longer keys.
     Expirations = 12,
-    /// A Unix second up to which the disk has applied expiries.
+    /// This and the next two are only [migrated](crate::migration).
     LatestExpiry = 13,
-    /// The outcomes that await a time mark.
+    LastWriteTime = 31,
     ProvisionalOutcomes = 14,
     /// Present once the jobs of releases 0.5.0 and 0.6.0 are converted.
     JobsImported = 30,
@@ -173,7 +175,7 @@ impl<S: Storage> Database<S> {
     }
 }
 
-fn read_value<T: DeserializeOwned>(
+pub(crate) fn read_value<T: DeserializeOwned>(
     storage: &impl Storage,
     table: Table,
     key: &[u8],

@@ -83,6 +83,18 @@ impl<S: Storage> Engine<S> {
             {
                 Event::NotFound { key }
             }
+            // A replica has sent the age counter with its acknowledgement of this outcome.
+            OperationResult::Saved {
+                outcome,
+                is_own: false,
+            } if replica.lifetimes.has_ended(&outcome.record) => Event::NotFound { key },
+            OperationResult::Saved {
+                outcome,
+                is_own: false,
+            } if replica.lifetimes.is_expiry_undecidable(&outcome.record) => Event::Failed {
+                key,
+                reason: FailureReason::Unavailable,
+            },
             OperationResult::Saved { outcome, is_own } => {
                 if is_own && outcome.record.header.attempt == MAX_ATTEMPTS {
                     self.remove_exhaustion(key)?;

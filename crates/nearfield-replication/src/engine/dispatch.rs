@@ -21,7 +21,10 @@ impl<S: Storage> Engine<S> {
     ) -> StorageResult {
         let shared = &mut self.shared;
         match message {
-            Message::Claim(key, message) => self.dispatch_claim_message(sender, key, message)?,
+            Message::Claim(key, message) => {
+                self.update_lagging_peer(sender.node, &message);
+                self.dispatch_claim_message(sender, key, message)?
+            }
             Message::Progress { key, fraction } => {
                 self.coordinator
                     .handle_progress(shared, sender.node, key, fraction)
@@ -41,7 +44,7 @@ impl<S: Storage> Engine<S> {
                     .handle_upload_message(shared, sender.node, key, message)
             }
             Message::Read(key, message) => self.dispatch_read_message(sender.node, key, message)?,
-            Message::Clock(message) => self.handle_clock_message(sender.node, message),
+            Message::Age(notice) => self.handle_age_notice(notice)?,
             Message::Draining => _ = self.departure.draining_holders.insert(sender),
             Message::RemoteCallee(key, ballot) if self.departure.claims_at_drain.is_some() => {
                 self.departure.remote_callers.insert((key, ballot));
@@ -105,9 +108,9 @@ impl<S: Storage> Engine<S> {
         match message {
             ClaimMessage::Request(request) => self.dispatch_request(sender.node, key, request)?,
             ClaimMessage::Reply(mut reply) => {
-                // The replica had not applied a deletion that this node has.
+                // The replica had not applied a deletion or an expiry that this node has.
                 if let Vote::Committed(record) | Vote::Outcome { record, .. } = &reply.vote
-                    && replica.lifetimes.is_deleted(record)
+                    && replica.lifetimes.has_ended(record)
                 {
                     reply.vote = Vote::Abstained;
                 }

@@ -62,7 +62,6 @@ impl<S: Storage> Engine<S> {
 
     fn resolve_faces(&mut self) -> StorageResult {
         let nodes = self.shared.links.resolve_faces(&self.shared.topology.map);
-        self.update_cluster_time(self.shared.now);
         nodes
             .into_iter()
             .try_for_each(|node| self.retransmit_to_node(node))
@@ -70,8 +69,6 @@ impl<S: Storage> Engine<S> {
 
     /// Repeats every request that `node` may have missed while it had no working face.
     fn retransmit_to_node(&mut self, node: NodeId) -> StorageResult {
-        // The reading then precedes the node's first vote, so no outcome is dated by one clock.
-        self.query_clock(node);
         self.coordinator.handle_reconnection(&mut self.shared, node);
         self.acceptor.query_holder(&mut self.shared, node);
         self.reads

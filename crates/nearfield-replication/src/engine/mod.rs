@@ -4,8 +4,8 @@
 //! engine routes inputs and timers to them, and their results to each other.
 
 mod acceptor;
+mod age;
 mod calls;
-mod clocks;
 mod completions;
 mod coordinator;
 mod departure;
@@ -36,7 +36,6 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use self::acceptor::Acceptor;
-use self::clocks::Clocks;
 use self::coordinator::Coordinator;
 use self::departure::Departure;
 use self::downloads::Downloads;
@@ -72,7 +71,6 @@ pub struct Engine<S> {
     uploads: Uploads,
     reads: Reads,
     parking: Parking,
-    clocks: Clocks,
     /// The other nodes whose lookups and claims the acceptor has answered in this batch.
     requesters: Vec<(Key, NodeId)>,
     departure: Departure,
@@ -111,7 +109,6 @@ impl<S: Storage> Engine<S> {
             uploads: Uploads::default(),
             reads: Reads::new(None),
             parking: Parking::default(),
-            clocks: Clocks::default(),
             requesters: Vec::new(),
             departure: Departure::default(),
             next_maintenance: maintenance_time,
@@ -135,16 +132,10 @@ impl<S: Storage> Engine<S> {
 
     /// Handles the payload of a message on the Replica channel.
     pub fn handle_message(&mut self, now: Time, face: FaceId, payload: &[u8]) {
-        let decoded = decode_message(payload);
-        let node = match decoded {
-            // It is no sign that the peer receives or answers requests.
-            Ok((_, Message::Clock(_))) => self.shared.links.find_node(face),
-            _ => self.shared.links.record_arrival(face),
-        };
-        let Some(node) = node else {
+        let Some(node) = self.shared.links.record_arrival(face) else {
             return;
         };
-        let Ok((generation, message)) = decoded else {
+        let Ok((generation, message)) = decode_message(payload) else {
             self.shared.counters.malformed_messages += 1;
             return;
         };
@@ -303,8 +294,6 @@ impl<S: Storage> Engine<S> {
                 });
             self.acceptor.run_maintenance(shared);
             self.query_dependent_holders();
-            self.query_next_clock();
-            self.run_repair(|repair, context| repair.refetch_live_outcomes(context))?;
         }
         if self.shared.wakeup.check_deadline(now, self.next_deletion) {
             let has_more = self

@@ -182,7 +182,7 @@ impl<S: Storage> Engine<S> {
 
     fn match_outcome(&self, selector: &Selector, key: Key, record: OutcomeRecord) -> Option<Match> {
         let topology = &self.shared.topology;
-        let saved_at = (record.header.stamp).get_selection_time(topology.map.get_deletions());
+        let saved_at = self.acceptor.replica.lifetimes.get_stamp(&record).saved_at;
         if !selector.matches(record.identity.as_ref(), saved_at)
             || record.is_permanent()
             || !topology.is_replica(key.get_shard())

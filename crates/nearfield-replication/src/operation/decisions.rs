@@ -264,7 +264,7 @@ impl Operation {
             && Rule::DeletedStoreKeepsAttempts.is_enforced()
         {
             let map = &context.topology.map;
-            if record.is_deleted_by(map.get_deletions()) {
+            if record.is_deleted_by(map.get_deletions(), map.get_age_origin()) {
                 let stamp = Stamp {
                     map_version: map.get_version(),
                     ..record.header.stamp

@@ -1,7 +1,7 @@
 //! The acceptor: the claim records and outcomes of the shards that a node replicates.
 
-mod expirations;
 mod removal;
+mod stored_age;
 mod sweep;
 mod voting;
 
@@ -12,7 +12,8 @@ use std::sync::Arc;
 use nearfield_membership::{ClusterMap, ConfigurationNumber};
 use nearfield_wire::{Key, Shard};
 
-use self::expirations::Expirations;
+use self::stored_age::StoredAge;
+pub use self::stored_age::read_age_report;
 use crate::claim_record::ClaimRecord;
 use crate::database::{Database, StorageResult};
 use crate::lifetimes::Lifetimes;
@@ -85,11 +86,11 @@ pub(crate) struct Replica<S> {
     /// change log at its latest change.
     tracked_claims: BTreeMap<Key, LogPosition>,
     /// The highest counter of any expired or deleted outcome. New claims must exceed it, so that a copy on a
-    /// replica with a slow clock cannot override their outcomes.
+    /// replica that lags cannot override their outcomes.
     expired_counter: u64,
-    /// The Unix second below which the expiry index is empty. Scans skip its deleted entries.
+    /// The second of the age counter below which the expiry index is empty. Scans skip its deleted entries.
     expiry_start: u64,
-    expirations: Expirations,
+    stored_age: StoredAge,
 }
 
 impl<S: Storage> Replica<S> {
@@ -97,7 +98,7 @@ impl<S: Storage> Replica<S> {
         database.load_pending_jobs()?;
         let records = database.read_range(Table::Claims, &[0], &[u8::MAX], usize::MAX)?;
         let mut replica = Self {
-            expirations: Expirations::load(&database)?,
+            stored_age: StoredAge::load(&database)?,
             database,
             lifetimes: Lifetimes::default(),
             entries: KeyMap::default(),

@@ -22,10 +22,9 @@ impl<S: Storage> Replica<S> {
 
     /// Deletes one batch of expired outcomes, and returns whether more remain.
     pub fn expire_outcomes(&mut self) -> StorageResult<bool> {
-        let Some(now) = self.lifetimes.get_unix_seconds() else {
+        let Some(now) = self.lifetimes.age.get_seconds() else {
             return Ok(false);
         };
-        self.record_expiry_pass(now)?;
         if !(self.database).prefetch_expiries(self.expiry_start, DELETE_BATCH_SIZE) {
             return Ok(true);
         }
@@ -77,7 +76,6 @@ impl<S: Storage> Replica<S> {
     }
 
     pub(super) fn index_expiry(&mut self, key: Key, record: &OutcomeRecord) -> StorageResult {
-        self.record_provisional_date(record.header.stamp)?;
         let Some(expires_at) = self.lifetimes.get_expiry(record) else {
             return Ok(());
         };
@@ -91,7 +89,7 @@ impl<S: Storage> Replica<S> {
         key: Key,
         record: &OutcomeRecord,
     ) -> StorageResult<bool> {
-        self.record_expiration(record)?;
+        self.sync_age();
         self.expired_counter = self.expired_counter.max(record.header.ballot.counter);
         let tombstone = self.create_tombstone(key, record)?.map(Arc::new);
         if let Some(entry) = self.entries.get_mut(&key) {
@@ -108,7 +106,6 @@ impl<S: Storage> Replica<S> {
 
     /// Stores what must remain of another replica's outcome `ended`, whose lifetime has ended.
     pub fn merge_ended_outcome(&mut self, key: Key, ended: &OutcomeRecord) -> StorageResult {
-        self.record_expiration(ended)?;
         match self.create_tombstone(key, ended)? {
             Some(tombstone) => self.merge_outcome(key, &Arc::new(tombstone)),
             None => Ok(()),

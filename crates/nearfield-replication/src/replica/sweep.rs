@@ -59,20 +59,27 @@ impl<S: Storage> Replica<S> {
             _ => Vec::from([ALL_SHARDS]),
         };
         for shards in ranges {
-            let added = Progress {
-                next_key: get_first_key(shards.start),
-                end_shard: shards.end,
-                is_first: previous.is_none(),
-            };
-            let progress = self.read_progress()?.map_or(added, |pending| Progress {
-                next_key: pending.next_key.min(added.next_key),
-                end_shard: pending.end_shard.max(added.end_shard),
-                ..pending
-            });
-            self.database
-                .write(Table::Metadata, &PROGRESS_KEY, &progress)?;
+            self.extend_sweep(shards, previous.is_none())?;
         }
         self.database.write(Table::Metadata, &RULES_KEY, &rules)
+    }
+
+    pub(super) fn start_full_sweep(&mut self) -> StorageResult {
+        self.extend_sweep(ALL_SHARDS, false)
+    }
+
+    fn extend_sweep(&mut self, shards: Range<Shard>, is_first: bool) -> StorageResult {
+        let added = Progress {
+            next_key: get_first_key(shards.start),
+            end_shard: shards.end,
+            is_first,
+        };
+        let progress = self.read_progress()?.map_or(added, |pending| Progress {
+            next_key: pending.next_key.min(added.next_key),
+            end_shard: pending.end_shard.max(added.end_shard),
+            ..pending
+        });
+        (self.database).write(Table::Metadata, &PROGRESS_KEY, &progress)
     }
 
     /// Converts the rules of a release up to 0.6.0. That disk has no outcome to which the retention of

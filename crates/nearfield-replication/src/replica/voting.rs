@@ -65,12 +65,6 @@ impl<S: Storage> Replica<S> {
         {
             self.merge_outcome(key, &Arc::new(ended))?;
         }
-        // The vote may acknowledge such a record without storing it.
-        if let Request::Store { record, .. } = request
-            && self.lifetimes.has_ended(record)
-        {
-            self.record_expiration(record)?;
-        }
         let is_full = self.database.is_full();
         let cast_vote = |entry: &mut Entry, expiries: Expiries| {
             let conditions = Conditions {

@@ -118,7 +118,7 @@ fn deletion_by_digest_or_age_spares_the_other_results() {
     delete_outcomes(
         &mut cluster,
         Selector {
-            saved_before: Some(1_800_000_005),
+            saved_before: Some(5),
             ..select_all()
         },
     );

@@ -1,5 +1,6 @@
 //! Engines, with the real agents and controller, on a simulated network and simulated disks.
 
+mod ages;
 mod catch_up;
 mod claims;
 mod cold_reads;
@@ -13,8 +14,8 @@ mod history;
 mod known_issues;
 mod lagging_maps;
 mod large_outcomes;
+mod lost_counter;
 mod node;
-mod provisional_dates;
 mod random_faults;
 mod removed_rules;
 mod replaced_disks;

@@ -86,10 +86,6 @@ pub struct Node {
     pub is_sync_stalled: bool,
     /// If set, syncs complete only at multiples of this many milliseconds.
     pub sync_interval_ms: Option<u64>,
-    /// How far the node's wall clock is ahead.
-    pub clock_offset_seconds: i64,
-    /// The node whose host this one shares from its next start.
-    pub shared_host_index: Option<usize>,
 }
 
 impl Node {

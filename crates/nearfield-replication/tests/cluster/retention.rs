@@ -1,19 +1,16 @@
-//! Changes of retention that some replicas miss, and retention under wrong wall clocks.
+//! Changes of retention that some replicas miss.
 
 use std::time::Duration;
 
 use nearfield_membership::{FunctionChange, FunctionVersion, Operation};
-use nearfield_replication::{
-    Event, FailureReason, MemoryStorage, Outcome, Settings, Storage, Table,
-};
+use nearfield_replication::{Event, FailureReason, MemoryStorage, Outcome, Storage, Table};
 
 use crate::harness::{Call, Cluster};
-use crate::node::{Node, compute_key};
+use crate::node::compute_key;
 use crate::scenario::Scenario;
 
 const SHORT_RETENTION: Option<Duration> = Some(Duration::from_secs(2));
 const LONG_RETENTION: Option<Duration> = Some(Duration::from_secs(40));
-const CLOCK_OFFSETS_SECONDS: [i64; 2] = [-86_400, 86_400];
 
 /// Node 2 never applies the short retention, under which the others run the request again.
 #[test]
@@ -58,14 +55,15 @@ fn replicas_that_have_missed_a_longer_retention_keep_a_newer_result() {
     assert!(matches!(event, Event::Saved { .. }), "{event:?}");
 }
 
-fn has_copy(cluster: &mut Cluster, node: usize) -> bool {
+pub fn has_copy(cluster: &mut Cluster, node: usize) -> bool {
     let storage = cluster.get_engine(node).get_storage();
     let value = storage.get(Table::Outcomes, &compute_key(0).0);
     value.unwrap().is_some()
 }
 
-/// Leaves the survivor cut off, after it has expired request 0, which the others keep for ever.
-fn expire_under_outdated_retention() -> Scenario {
+/// Leaves the survivor cut off for longer than the only retention that it knows. The others keep
+/// request 0 for ever.
+fn miss_longer_retention() -> Scenario {
     let mut scenario = Scenario::start();
     let (cluster, survivor) = (&mut scenario.cluster, scenario.survivor);
     cluster.function.retention = SHORT_RETENTION;
@@ -73,14 +71,15 @@ fn expire_under_outdated_retention() -> Scenario {
     cluster.expect_outcome(Call::Claim, survivor, 0);
     cluster.run_for_millis(1500);
     cluster.set_isolated(survivor, true);
-    cluster.set_retention(None);
-    cluster.wait_until(5, |cluster| !has_copy(cluster, survivor));
+    remove_retention(cluster);
+    cluster.run_for_millis(5000);
+    assert!(has_copy(cluster, survivor));
     scenario
 }
 
 #[test]
-fn replica_refetches_what_it_expired_under_an_outdated_retention() {
-    let mut scenario = expire_under_outdated_retention();
+fn replica_that_has_missed_a_longer_retention_survives_with_its_results() {
+    let mut scenario = miss_longer_retention();
     scenario.cluster.set_isolated(scenario.survivor, false);
     scenario.cluster.run_for_millis(5000);
     scenario.kill_lost_nodes();
@@ -89,10 +88,9 @@ fn replica_refetches_what_it_expired_under_an_outdated_retention() {
 }
 
 #[test]
-fn replica_refetches_after_a_restart_with_the_longer_retention() {
-    let mut scenario = expire_under_outdated_retention();
+fn replica_keeps_its_results_through_a_restart_with_the_longer_retention() {
+    let mut scenario = miss_longer_retention();
     let (cluster, survivor) = (&mut scenario.cluster, scenario.survivor);
-    cluster.run_for_millis(200);
     cluster.kill_node(survivor);
     cluster.set_isolated(survivor, false);
     cluster.start_node(survivor);
@@ -101,58 +99,7 @@ fn replica_refetches_after_a_restart_with_the_longer_retention() {
 }
 
 #[test]
-fn replica_that_has_yet_to_refetch_is_no_survivor() {
-    let mut scenario = expire_under_outdated_retention();
-    scenario.kill_lost_nodes();
-    scenario.cluster.set_isolated(scenario.survivor, false);
-    scenario.expect_wait_for_lost_nodes(40);
-}
-
-#[test]
-fn one_of_two_voters_continues_alone_only_once_it_has_refetched() {
-    for (has_refetched, is_removed) in [(true, false), (false, false), (false, true)] {
-        let mut cluster = Cluster::start(6);
-        let [survivor, holder, placeholder] = cluster.get_replicas(0)[..] else {
-            panic!("request 0 does not have three replicas");
-        };
-        cluster.kill_node(placeholder);
-        cluster.run_for_millis(15_000);
-        cluster.restart_node(holder);
-        cluster.run_for_millis(3000);
-        assert_eq!(cluster.get_copyset(0).iter_voters().count(), 2);
-        cluster.function.retention = SHORT_RETENTION;
-        cluster.set_retention(SHORT_RETENTION);
-        cluster.expect_outcome(Call::Claim, survivor, 0);
-        cluster.run_for_millis(1500);
-        cluster.set_isolated(survivor, true);
-        cluster.set_retention(None);
-        cluster.wait_until(5, |cluster| !has_copy(cluster, survivor));
-        cluster.set_isolated(survivor, false);
-        if has_refetched {
-            cluster.run_for_millis(5000);
-        }
-        cluster.kill_node(holder);
-        cluster.run_for_millis(20_000);
-        if !has_refetched {
-            cluster.expect_failure(survivor, 0, FailureReason::Unavailable);
-            if is_removed {
-                cluster.force_removal(holder);
-                cluster.force_removal(placeholder);
-                cluster.wait_until(20, |cluster| {
-                    cluster.get_map().count_unavailable_shards() == 0
-                });
-                continue;
-            }
-            cluster.start_node(holder);
-            cluster.start_node(placeholder);
-            cluster.run_for_millis(5000);
-        }
-        cluster.expect_outcome(Call::Lookup, survivor, 0);
-    }
-}
-
-#[test]
-fn replica_refetches_what_its_catch_up_skipped_as_expired() {
+fn replica_that_has_missed_a_longer_retention_copies_older_results() {
     let mut cluster = Cluster::start(6);
     let replicas = cluster.get_replicas(0);
     cluster.function.retention = SHORT_RETENTION;
@@ -160,15 +107,13 @@ fn replica_refetches_what_its_catch_up_skipped_as_expired() {
     cluster.run_for_millis(100);
     cluster.set_isolated(replicas[0], true);
     cluster.expect_outcome(Call::Claim, replicas[1], 0);
-    cluster.set_retention(None);
+    remove_retention(&mut cluster);
     cluster.run_for_millis(3500);
     cluster.network.close_connections(replicas[0]);
     // The node stays cut off from the controller.
     cluster.network.blocked_links.clear();
     cluster.run_for_millis(2500);
-    assert!(!has_copy(&mut cluster, replicas[0]));
-    cluster.set_isolated(replicas[0], false);
-    cluster.wait_until(5, |cluster| has_copy(cluster, replicas[0]));
+    assert!(has_copy(&mut cluster, replicas[0]));
 }
 
 #[test]
@@ -185,129 +130,6 @@ fn disk_of_an_earlier_release_refetches_its_missing_outcomes() {
     cluster.start_node(0);
     cluster.wait_until_replicated();
     assert!(has_copy(&mut cluster, 0));
-}
-
-/// Node 2 keeps its copy, because it hears of no other clock meanwhile.
-#[test]
-fn replicas_refetch_what_they_expired_while_their_clocks_were_ahead() {
-    let mut cluster = Cluster::start(3);
-    cluster.function.retention = LONG_RETENTION;
-    cluster.set_retention(LONG_RETENTION);
-    cluster.expect_outcome(Call::Claim, 0, 0);
-    cluster.run_for_millis(3000);
-    cluster.nodes[2].is_paused = true;
-    (0..2).for_each(|node| cluster.nodes[node].clock_offset_seconds = 86_400);
-    cluster.wait_until(4, |cluster| (0..2).all(|node| !has_copy(cluster, node)));
-    (0..2).for_each(|node| cluster.nodes[node].clock_offset_seconds = 0);
-    cluster.nodes[2].is_paused = false;
-    cluster.wait_until(4, |cluster| (0..2).all(|node| has_copy(cluster, node)));
-}
-
-/// Node 0 executes the request and is one of its replicas.
-#[test]
-fn clock_that_is_wrong_from_the_start_does_not_shift_retention() {
-    for offset_seconds in CLOCK_OFFSETS_SECONDS {
-        let mut cluster = Cluster::start(3);
-        cluster.function.retention = LONG_RETENTION;
-        cluster.set_retention(LONG_RETENTION);
-        cluster.expect_outcome(Call::Claim, 1, 0);
-        cluster.run_for_millis(100);
-        cluster.nodes[0].clock_offset_seconds = offset_seconds;
-        cluster.restart_node(0);
-        cluster.wait_until_replicated();
-        cluster.expect_outcome(Call::Claim, 0, 1);
-        cluster.run_for_millis(38_000);
-        assert!(has_copy(&mut cluster, 0));
-        (0..3).for_each(|node| cluster.expect_outcomes(Call::Lookup, node, 0..2));
-        cluster.run_for_millis(5000);
-        for node in 0..3 {
-            let storage = cluster.get_engine(node).get_storage();
-            assert_eq!(storage.get_entry_count(Table::Outcomes), 0);
-        }
-    }
-}
-
-#[test]
-fn neither_of_two_clocks_shortens_retention() {
-    for offset_seconds in CLOCK_OFFSETS_SECONDS {
-        let mut cluster = Cluster::start(2);
-        cluster.function.retention = LONG_RETENTION;
-        cluster.set_retention(LONG_RETENTION);
-        cluster.expect_outcome(Call::Claim, 0, 0);
-        cluster.nodes[0].clock_offset_seconds = offset_seconds;
-        cluster.run_for_millis(15_000);
-        cluster.expect_outcome(Call::Claim, 0, 1);
-        cluster.expect_outcome(Call::Claim, 1, 2);
-        cluster.nodes[0].clock_offset_seconds = 0;
-        cluster.run_for_millis(15_000);
-        assert!(has_copy(&mut cluster, 0) && has_copy(&mut cluster, 1));
-        (0..2).for_each(|node| cluster.expect_outcomes(Call::Lookup, node, 0..3));
-    }
-}
-
-#[test]
-fn step_of_one_of_two_clocks_does_not_shift_retention() {
-    for offset_seconds in CLOCK_OFFSETS_SECONDS {
-        for restarts_node in [false, true] {
-            let mut cluster = Cluster::start(2);
-            cluster.set_retention(LONG_RETENTION);
-            cluster.run_for_millis(2000);
-            cluster.nodes[0].clock_offset_seconds = offset_seconds;
-            if restarts_node {
-                cluster.restart_node(0);
-                cluster.wait_until_replicated();
-            }
-            cluster.expect_outcome(Call::Claim, 0, 0);
-            cluster.run_for_millis(38_000);
-            assert!((0..2).all(|node| has_copy(&mut cluster, node)));
-            cluster.wait_until(5, |cluster| (0..2).all(|node| !has_copy(cluster, node)));
-        }
-    }
-}
-
-#[test]
-fn neither_of_two_clocks_that_have_never_agreed_shortens_retention() {
-    for offset_seconds in CLOCK_OFFSETS_SECONDS {
-        let mut cluster = Cluster::start(2);
-        cluster.set_retention(LONG_RETENTION);
-        cluster.expect_outcome(Call::Claim, 0, 0);
-        cluster.nodes[0].clock_offset_seconds = offset_seconds;
-        (0..2).for_each(|node| cluster.restart_node(node));
-        cluster.run_for_millis(15_000);
-        cluster.expect_outcome(Call::Claim, 0, 1);
-        cluster.expect_outcome(Call::Claim, 1, 2);
-        cluster.nodes[0].clock_offset_seconds = 0;
-        cluster.run_for_millis(15_000);
-        (0..2).for_each(|node| cluster.expect_outcomes(Call::Lookup, node, 0..3));
-    }
-}
-
-/// Nodes 0 to 3 share a host, and restart with its clock behind while the only other host is down.
-#[test]
-fn only_reachable_clock_dates_no_result_before_the_stored_time() {
-    let mut cluster = Cluster::bootstrap(5, Settings::default(), 0);
-    cluster.set_retention(Some(Duration::from_secs(3600)));
-    for node in 0..5 {
-        cluster.nodes.push(Node {
-            shared_host_index: (node < 4).then_some(0),
-            ..Node::default()
-        });
-        cluster.start_node(node);
-    }
-    cluster.run_for_millis(20_000);
-    cluster.kill_node(4);
-    cluster.run_for_millis(20_000);
-    cluster.wait_until_replicated();
-    for node in 0..4 {
-        cluster.nodes[node].clock_offset_seconds = -86_400;
-        cluster.restart_node(node);
-        cluster.run_for_millis(5000);
-    }
-    cluster.expect_outcome(Call::Claim, 1, 0);
-    (0..4).for_each(|node| cluster.nodes[node].clock_offset_seconds = 0);
-    cluster.start_node(4);
-    cluster.run_for_millis(20_000);
-    cluster.expect_outcome(Call::Lookup, 0, 0);
 }
 
 /// Returns version 1 of the function with `retention` and `error_retention`.
@@ -364,7 +186,7 @@ fn longer_retention_does_not_revive_a_superseded_result() {
         if restarts_cluster {
             cluster.restart_controller(cluster.get_map().clone());
             (0..3).for_each(|node| cluster.restart_node(node));
-            // Without a second clock, node 0 cannot expire its copy.
+            // Node 0 cannot catch up before the change.
             cluster.network.blocked_links.extend([(1, 0), (2, 0)]);
         }
         remove_retention(&mut cluster);
@@ -486,7 +308,6 @@ fn longer_retention_of_one_class_deletes_only_that_class() {
 #[test]
 fn longer_retention_keeps_every_live_result() {
     let mut cluster = Cluster::start(3);
-    cluster.nodes[0].clock_offset_seconds = 86_400;
     cluster.function.retention = SHORT_RETENTION;
     cluster.set_retention(SHORT_RETENTION);
     for request in 0..30 {

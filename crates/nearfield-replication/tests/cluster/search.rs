@@ -114,7 +114,7 @@ fn errors_and_exhausted_identities_are_found_until_they_are_reset() {
     );
 
     let recent = Selector {
-        saved_since: Some(1_800_000_002),
+        saved_since: Some(2),
         ..select_all()
     };
     assert_eq!(

@@ -291,11 +291,6 @@ impl Simulation {
         };
         match (input, process) {
             (None, process) => {
-                if let Process::Compute(process) = process {
-                    process
-                        .node
-                        .set_unix_time(now, self.hosts[host].clock.to_unix_time(time));
-                }
                 with_endpoint!(process, |endpoint| {
                     if endpoint
                         .poll_timeout()

@@ -11,6 +11,7 @@ use nearfield_membership::{FunctionChange, FunctionVersion, Operation};
 use nearfield_wire::{ErrorCode, Failure, Key, Method, Role, Time};
 use rand::Rng;
 use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
 
 use super::Simulation;
 use super::workload::to_wire_identity;
@@ -34,6 +35,14 @@ const MAX_RETENTION: Duration = Duration::from_secs(40);
 const MIN_CLOCK_RATE: f64 = 0.999;
 /// How long an outcome may outlive its retention, counted from the recovery.
 const MAX_EXPIRY_DELAY: Duration = Duration::from_secs(10);
+
+/// The faults that stop the age counter, roll it back or hide it from some nodes.
+const COUNTER_FAULT_KINDS: &[FaultKind] = &[
+    FaultKind::ControllerPartition,
+    FaultKind::OldControllerDisks,
+    FaultKind::LeaderChange,
+    FaultKind::Kill,
+];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Retentions {
@@ -156,10 +165,11 @@ pub fn generate_scenario(rng: &mut SmallRng) -> Scenario {
     });
     scenario.duration = Duration::from_secs(40);
     scenario.identity_count = 2;
-    scenario
-        .fault_kinds
-        .retain(|kind| *kind != FaultKind::ClockStep);
-    scenario.fault_kinds.push(FaultKind::LeaderChange);
+    if scenario.fault_count > 0 {
+        scenario
+            .fault_kinds
+            .extend(COUNTER_FAULT_KINDS.choose_multiple(rng, 2));
+    }
     scenario
 }
 
@@ -195,7 +205,7 @@ impl Simulation {
             return;
         }
         if let Some(version) = version.cloned() {
-            if self.scenario.fault_count == 0 && self.timeline.rng.random_ratio(1, 400) {
+            if self.timeline.rng.random_ratio(1, 500) {
                 self.lengthen_retention(version);
             }
             self.start_expiring_call();

@@ -8,10 +8,9 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use nearfield_daemon::controller::RestoreLog;
-use nearfield_daemon::monitor::search::CLUSTER_TIME_PATH;
 use nearfield_testkit::local::FaultAction::{Heal, Isolate, Kill, Restart};
 use nearfield_testkit::local::harness::{
-    LocalCluster, compute_params_sha256, send_get, wait_for_value, wait_until,
+    LocalCluster, compute_params_sha256, wait_for_value, wait_until,
 };
 use serde_json::Value;
 use tempfile::{NamedTempFile, TempPath};
@@ -222,7 +221,6 @@ fn build_clock_library(offset_seconds: i64) -> Result<TempPath> {
     Ok(library)
 }
 
-/// The controllers' host is the third clock.
 #[test]
 fn fast_clock_of_one_of_two_compute_hosts_hides_no_result_from_a_deletion() -> Result<()> {
     let listener = TcpListener::bind("127.0.0.1:0")?;
@@ -294,11 +292,10 @@ fn deletion_by_age_directly_after_the_correction_of_a_clock_reports_what_it_dele
         let output = cluster.run_command(&["delete", FUNCTION, "--older-than=1s", "--yes"])?;
         let changes = list_changes(&result_ids, &read_execution_ids(&cluster)?);
         let deleted_count = changes.iter().filter(|is_changed| **is_changed).count();
-        // On a loaded machine the count can be partial, or the mark late. The command must then say so.
+        // On a loaded machine the count can be partial, which the command must say.
         ensure!(
             output.starts_with(&format!("deleted {deleted_count} "))
-                || output.starts_with("deleted at least ")
-                || output.contains("the count may be wrong"),
+                || output.starts_with("deleted at least "),
             "{deleted_count} results were deleted, but the command printed {output:?}"
         );
         Ok(())
@@ -325,7 +322,6 @@ fn run_with_slow_host(
     std::fs::remove_file(RestoreLog::get_path(&config))?;
     cluster.call(EDGES[0], FUNCTION, &format_params(0, "error"))?;
     let error_time = UNIX_EPOCH.elapsed()?;
-    wait_for_cluster_time(&cluster, "compute-1")?;
     for name in other_nodes.iter().chain(&["compute-0"]) {
         cluster.apply_fault(Kill, name)?;
     }
@@ -353,71 +349,36 @@ fn run_with_slow_host(
     result
 }
 
-fn wait_for_cluster_time(cluster: &LocalCluster, name: &str) -> Result<()> {
-    wait_until(
-        "the node has the cluster time",
-        Duration::from_secs(60),
-        || Ok(send_get(&cluster.get_node(name)?.http_address, CLUSTER_TIME_PATH)?.status == 200),
-    )
+fn check_commands_by_age(cluster: &LocalCluster) -> Result<()> {
+    for (since, expected) in [("1s", "cleared 0 requests"), ("10m", "cleared 1 request")] {
+        let output = cluster.run_command(&["reset", FUNCTION, "--since", since])?;
+        ensure!(output.trim() == expected, "{output}");
+    }
+    let result_ids = read_execution_ids(cluster)?;
+    cluster.run_command(&["delete", FUNCTION, "--older-than=10m", "--yes"])?;
+    ensure!(read_execution_ids(cluster)? == result_ids);
+    wait_until("the results are deleted", Duration::from_secs(60), || {
+        cluster.run_command(&["delete", FUNCTION, "--older-than=1s", "--yes"])?;
+        Ok(list_changes(&result_ids, &read_execution_ids(cluster)?) == [true; 5])
+    })
 }
 
 #[test]
-fn commands_that_need_the_time_fail_if_the_only_two_clocks_have_never_agreed() -> Result<()> {
+fn commands_select_by_age_although_the_only_two_clocks_have_never_agreed() -> Result<()> {
     run_with_slow_host(&["compute-1", "compute-2"], |cluster| {
         let path = cluster.get_directory().join("backup");
-        for arguments in [
-            &["delete", FUNCTION, "--older-than=1s", "--yes"][..],
-            &["reset", FUNCTION, "--since=1s"],
-        ] {
-            let result = cluster.run_command(arguments);
-            ensure!(
-                (result.as_ref())
-                    .is_err_and(|error| error.to_string().contains("needs the cluster time")),
-                "{arguments:?} returned {result:?}"
-            );
-        }
         cluster.run_command(&["backup", path.to_str().unwrap()])?;
-        cluster.run_command(&["delete", FUNCTION, "--function-version=1", "--yes"])?;
-        Ok(())
-    })
-}
-
-/// The command runs on the only host that any running node has reached.
-#[test]
-fn clock_of_a_command_does_not_confirm_that_of_its_host() -> Result<()> {
-    let listener = TcpListener::bind("127.0.0.1:0")?;
-    let port = listener.local_addr()?.port();
-    let address = format!("--set=node.compute-0.ndn_address='127.0.0.2:{port}'");
-    let (_file, cluster) = start_cluster_with_arguments(&["--compute-nodes=3", &address])?;
-    wait_for_cluster_time(&cluster, "compute-1")?;
-    cluster.apply_fault(Kill, "compute-0")?;
-    let delete = ["delete", FUNCTION, "--older-than=1s", "--yes"];
-    // compute-1 still has the stopped host's vote.
-    cluster.run_command(&delete)?;
-    for name in ["compute-1", "compute-2"] {
-        cluster.apply_fault(Restart, name)?;
-    }
-    let message = cluster.run_command(&delete).unwrap_err().to_string();
-    assert!(message.contains("needs the cluster time"), "{message}");
-    Ok(())
-}
-
-#[test]
-fn commands_use_the_nodes_time_after_one_of_two_clocks_has_stepped_back() -> Result<()> {
-    run_with_slow_host(&[], |cluster| {
-        wait_for_cluster_time(cluster, "compute-0")?;
-        let output = cluster.run_command(&["reset", FUNCTION, "--since=1s"])?;
-        ensure!(output.trim() == "cleared 0 requests", "{output}");
-        let result_ids = read_execution_ids(cluster)?;
-        wait_until("the results are deleted", Duration::from_secs(60), || {
-            cluster.run_command(&["delete", FUNCTION, "--older-than=1s", "--yes"])?;
-            Ok(list_changes(&result_ids, &read_execution_ids(cluster)?) == [true; 5])
-        })
+        check_commands_by_age(cluster)
     })
 }
 
 #[test]
-fn commands_use_the_cluster_time_instead_of_their_own_clock() -> Result<()> {
+fn commands_select_by_age_after_one_of_two_clocks_has_stepped_back() -> Result<()> {
+    run_with_slow_host(&[], check_commands_by_age)
+}
+
+#[test]
+fn commands_use_the_age_counter_instead_of_their_own_clock() -> Result<()> {
     const DAY_SECONDS: i64 = 86_400;
     let (_file, cluster) = start_cluster()?;
     let result_ids = read_execution_ids(&cluster)?;

@@ -6,12 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anstream::{eprint, eprintln};
 use anyhow::{Context, ensure};
 use futures_util::future::join_all;
-use hyper::StatusCode;
-use nearfield_membership::{
-    ClusterMap, DeletionRecord, HEARTBEAT_INTERVAL, NodeState, Operation, TimeMark,
-};
-use nearfield_replication::TimeBounds;
-use nearfield_transport::AdminError;
+use nearfield_membership::{ClusterMap, DeletionRecord, NodeState, Operation};
 use nearfield_wire::binding::get_own_version;
 use nearfield_wire::config::NodeConfig;
 use nearfield_wire::{Role, Selector};
@@ -21,18 +16,13 @@ use tokio::time::{Instant, timeout};
 use super::functions::bindings::CallGraph;
 use super::pending_deletion::PendingDeletion;
 use super::{ControllerClient, DatedDeletion, LogEntry, RestoreLog};
-use crate::monitor::search::{
-    CLUSTER_TIME_PATH, MAP_VERSION_PATH, SearchKind, TargetArguments, search_node,
-};
+use crate::monitor::search::{MAP_VERSION_PATH, SearchKind, TargetArguments, search_node};
 
 const CLEAR_CACHE_PATH: &str = "/v1/admin/clear-cache";
 /// With `--yes` nobody reads the count first, so a large store is counted for this long only.
 const NONINTERACTIVE_COUNT_TIMEOUT: Duration = Duration::from_secs(10);
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(15);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
-const TIME_MARK_TIMEOUT: Duration = Duration::from_secs(15);
-/// How long after the last node has learned the time the leader has normally added a time mark.
-const TIME_MARK_DELAY: Duration = HEARTBEAT_INTERVAL.saturating_mul(2);
 
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("target").required(true).multiple(true)))]
@@ -66,17 +56,16 @@ struct Counts {
 impl Arguments {
     pub(super) async fn run(self, client: &ControllerClient) -> anyhow::Result<String> {
         let (_, mut selector) = self.target.parse_target(self.function_version)?;
-        // Times are whole seconds, so only an age of zero includes the current one.
+        let map = client.read_map().await?;
+        // Dates are whole seconds, so only an age of zero includes the current one.
         if let Some(age) = self.older_than.filter(|age| !age.is_zero()) {
-            let now = client.read_precise_clock().await?.get_bounds().earliest;
-            selector.saved_before = Some(now.saturating_sub(age).as_secs());
+            let counter =
+                (map.get_age()).context("nothing was deleted: the cluster has not started")?;
+            let end = Duration::from_secs(counter.seconds).saturating_sub(age);
+            selector.saved_before = Some(end.as_secs());
         }
         selector.includes_undated = self.include_undated;
 
-        let map = match selector.saved_before {
-            Some(_) => client.wait_for_time_mark().await?,
-            None => client.read_map().await?,
-        };
         let name_check = check_selector_names(&map, &selector);
         let deadline =
             (self.yes && name_check.is_ok()).then(|| Instant::now() + NONINTERACTIVE_COUNT_TIMEOUT);
@@ -110,16 +99,7 @@ impl Arguments {
         }
         let callers = CallGraph::new(&client.read_map().await?).describe_callers(&selector);
         client.delete_outcomes(&selector, &self.offline).await?;
-        let has_new_mark = selector.saved_before.is_some()
-            && client.read_map().await.is_ok_and(|current| {
-                TimeMark::find(current.get_deletions(), map.get_version()).is_some()
-            });
-        let note = if has_new_mark {
-            "; the count may be wrong, because dates were corrected meanwhile"
-        } else {
-            ""
-        };
-        Ok(format!("deleted {summary}{note}{callers}"))
+        Ok(format!("deleted {summary}{callers}"))
     }
 }
 
@@ -156,42 +136,6 @@ impl ControllerClient {
         pending.remove_file()?;
         self.confirm_deletion(&selector.function.to_string(), offline_nodes)
             .await
-    }
-
-    /// Waits until the running compute nodes have any time mark that is due, since it changes what a
-    /// deletion by age selects, or for `TIME_MARK_TIMEOUT`. Returns the current map.
-    async fn wait_for_time_mark(&self) -> anyhow::Result<ClusterMap> {
-        let deadline = Instant::now() + TIME_MARK_TIMEOUT;
-        let mut mark_time = Instant::now();
-        loop {
-            let map = self.read_map().await?;
-            let nodes = self.config.list_nodes(Role::Compute).filter(|node| {
-                (map.find_node(&node.name)).is_some_and(|node| !node.records.is_empty())
-            });
-            let checks =
-                nodes.map(|node| timeout(CONNECT_TIMEOUT, self.lacks_time_or_map(node, &map)));
-            if join_all(checks).await.contains(&Ok(true)) {
-                mark_time = Instant::now() + TIME_MARK_DELAY;
-            }
-            if Instant::now() >= mark_time.min(deadline) {
-                return Ok(map);
-            }
-            self.report_and_wait("waiting for the compute nodes to know the cluster time".into())
-                .await;
-        }
-    }
-
-    /// Returns false if `node` does not answer. Releases up to 0.5.0 have no cluster time to wait for.
-    async fn lacks_time_or_map(&self, node: &NodeConfig, map: &ClusterMap) -> bool {
-        let time: Result<TimeBounds, _> = self.admin.get_json(node, CLUSTER_TIME_PATH).await;
-        matches!(
-            time,
-            Err(AdminError::Refused {
-                status: StatusCode::SERVICE_UNAVAILABLE,
-                ..
-            })
-        ) || (self.admin.get_json(node, MAP_VERSION_PATH).await)
-            .is_ok_and(|version: u64| version < map.get_version())
     }
 
     /// Returns the record of the map's entry for the deletion, or the leader's refusal. Fails if neither is known.

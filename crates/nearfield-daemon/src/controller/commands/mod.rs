@@ -1,7 +1,6 @@
 //! The `controller`, `bootstrap`, `node`, `function`, `reset` and `delete` commands.
 
 mod client;
-mod cluster_time;
 mod delete;
 mod functions;
 mod node;

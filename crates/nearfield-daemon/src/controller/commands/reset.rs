@@ -18,7 +18,7 @@ use super::delete::{check_selector_names, is_removed};
 use super::functions::pending_jobs::check_job_holders;
 use crate::monitor::inspection::{HAS_RESULT_MESSAGE, InspectRequest, RESET_PATH};
 use crate::monitor::parse_time;
-use crate::monitor::search::{SearchKind, TargetArguments, search_node};
+use crate::monitor::search::{AGE_PATH, SearchKind, TargetArguments, search_node};
 
 const RESET_CONCURRENCY: usize = 32;
 
@@ -42,14 +42,16 @@ fn validate_time(text: &str) -> anyhow::Result<String> {
     parse_time(text, Timestamp::now()).map(|_| text.into())
 }
 
-async fn resolve_unix_seconds(client: &ControllerClient, text: &str) -> anyhow::Result<u64> {
-    let clock = client.read_cluster_clock().await;
-    let unix_time = clock
-        .require_precision("nothing was cleared: `reset --since`")?
-        .get_bounds()
-        .earliest;
-    let now = Timestamp::UNIX_EPOCH.checked_add(unix_time)?;
-    Ok(parse_time(text, now)?.as_second().try_into().unwrap_or(0))
+/// Returns a value of the age counter that no failure since the time `text` precedes.
+async fn convert_to_age(client: &ControllerClient, text: &str) -> anyhow::Result<u64> {
+    let nodes = client.config.list_nodes(Role::Compute);
+    let ages =
+        join_all(nodes.map(|node| client.admin.get_json::<Option<u64>>(node, AGE_PATH))).await;
+    let age_seconds = (ages.into_iter().flatten().flatten().max())
+        .context("nothing was cleared: no compute node answered")?;
+    let now = Timestamp::now();
+    let elapsed = now.duration_since(parse_time(text, now)?);
+    Ok(age_seconds.saturating_add_signed(-elapsed.as_secs_f64().ceil() as i64))
 }
 
 impl Arguments {
@@ -62,7 +64,7 @@ impl Arguments {
         };
         let Some(request) = request else {
             let saved_since = match &self.since {
-                Some(text) => Some(resolve_unix_seconds(client, text).await?),
+                Some(text) => Some(convert_to_age(client, text).await?),
                 None => None,
             };
             let count = client

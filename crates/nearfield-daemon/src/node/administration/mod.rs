@@ -29,7 +29,7 @@ use crate::monitor::inspection::{
     RESET_PATH, ReplicaRecord,
 };
 use crate::monitor::saved_results::RESULT_SAMPLE_PATH;
-use crate::monitor::search::{CLUSTER_TIME_PATH, MAP_VERSION_PATH, SEARCH_PATH};
+use crate::monitor::search::{AGE_PATH, MAP_VERSION_PATH, SEARCH_PATH};
 use crate::monitor::serve_node_endpoint;
 use crate::node::driver::Driver;
 use crate::node::functions::{FunctionHost, handle_download, handle_start_request, handle_upload};
@@ -57,7 +57,7 @@ pub(crate) async fn handle_request(
         (&Method::POST, SEARCH_PATH) => search::handle_search(&reactor, request).await,
         (&Method::GET, RESULT_SAMPLE_PATH) => search::handle_result_sample(&reactor).await,
         (&Method::GET, MAP_VERSION_PATH) => search::handle_map_version(&reactor),
-        (&Method::GET, CLUSTER_TIME_PATH) => search::handle_cluster_time(&reactor),
+        (&Method::GET, AGE_PATH) => search::handle_age(&reactor),
         (&Method::POST, RESET_PATH) => handle_reset(&reactor, request).await,
         (&Method::GET, FUNCTIONS_PATH) => Ok(create_json_response(
             StatusCode::OK,

@@ -86,21 +86,9 @@ pub(super) fn handle_map_version(reactor: &Reactor<Driver>) -> Result<Response, 
     Ok(create_json_response(StatusCode::OK, &version))
 }
 
-pub(super) fn handle_cluster_time(reactor: &Reactor<Driver>) -> Result<Response, Failure> {
-    let bounds = reactor.with(|driver, now, _| {
-        driver
-            .node
-            .get_executor_mut()?
-            .get_engine_mut()
-            .get_cluster_time(now)
-    });
-    let bounds = bounds.ok_or_else(|| {
-        Failure::new(
-            ErrorCode::Unavailable,
-            "the known clocks do not determine the cluster time",
-        )
-    })?;
-    Ok(create_json_response(StatusCode::OK, &bounds))
+pub(super) fn handle_age(reactor: &Reactor<Driver>) -> Result<Response, Failure> {
+    let seconds = read_engine(reactor, |engine| engine.get_age_seconds())?;
+    Ok(create_json_response(StatusCode::OK, &seconds))
 }
 
 fn read_engine<T>(

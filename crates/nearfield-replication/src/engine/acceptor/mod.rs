@@ -171,6 +171,7 @@ impl<S: Storage> Acceptor<S> {
         let map = &shared.topology.map;
         self.replica.lifetimes.set_map(map);
         self.replica.plan_sweep()?;
+        self.replica.store_age()?;
         self.replica.release_left_grants(map)?;
         self.gap_reports
             .handle_map_change(map, &mut self.replica.database)

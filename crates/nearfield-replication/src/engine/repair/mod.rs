@@ -72,15 +72,15 @@ impl Repair {
 
     /// Starts over as if this node had just joined its shards, if it may have expired an outcome that
     /// is live. It must precede the steps of a new map.
-    pub fn refetch_live_outcomes(&mut self, context: &mut Context<impl Storage>) -> StorageResult {
-        if !context.replica.has_expired_live_outcomes() {
+    fn refetch_live_outcomes(&mut self, context: &mut Context<impl Storage>) -> StorageResult {
+        if !context.replica.may_lack_live_outcomes() {
             return Ok(());
         }
         self.polls
             .discard_polls(&context.shared.topology.map, &mut context.replica.database)?;
         self.steps.fail_survivor_checks();
         self.restart_catch_up(context)?;
-        context.replica.clear_expirations()
+        context.replica.record_refetch()
     }
 
     pub fn handle_reconnection(&mut self, context: &mut Context<impl Storage>, node: NodeId) {

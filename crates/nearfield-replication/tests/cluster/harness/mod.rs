@@ -12,8 +12,8 @@ use nearfield_membership::{
     OperationError, VersionState,
 };
 use nearfield_replication::{
-    Engine, Event, FailureReason, MemoryStorage, Outcome, Settings, read_disk_label,
-    read_left_generation, read_stored_map,
+    Engine, Event, FailureReason, MemoryStorage, Outcome, Settings, read_age_report,
+    read_disk_label, read_left_generation, read_stored_map,
 };
 use nearfield_wire::Time;
 use nearfield_wire::harness::{Network, VirtualClock};
@@ -125,12 +125,8 @@ impl Cluster {
             return;
         }
         node.launch_count += 1;
-        let mut descriptor = create_descriptor(index);
-        if let Some(host_index) = node.shared_host_index {
-            descriptor.address = format!("host-{host_index}:{}", index + 2);
-        }
         let config = AgentConfig {
-            descriptor,
+            descriptor: create_descriptor(index),
             controllers: vec![CONTROLLER_NAME.into()],
             launch: Launch {
                 host_lock: HostLockId([index as u8; 16]),
@@ -140,7 +136,7 @@ impl Cluster {
             disk_label: read_disk_label(&node.disk).unwrap(),
             is_salvaged: false,
             left_generation: read_left_generation(&node.disk).unwrap(),
-            stored_age: None,
+            stored_age: read_age_report(&node.disk).unwrap(),
             stored_map: read_stored_map(&node.disk).unwrap(),
         };
         let mut agent = Agent::new(config, self.now);

@@ -148,8 +148,7 @@ impl Cluster {
             .engine
             .as_mut()
             .zip(process.agent.get_incarnation())?;
-        let start_seconds = 1_800_000_000_u64.saturating_add_signed(node.clock_offset_seconds);
-        engine.set_unix_time(now, Duration::from_secs(start_seconds) + (now - Time::ZERO));
+        engine.set_age_bounds(now, process.agent.get_age_bounds()?);
         engine.set_claim_deadline(if process.agent.may_claim(now) {
             now + Duration::from_millis(2)
         } else {
@@ -211,10 +210,6 @@ impl Cluster {
         }
         process.agent.set_has_work(engine.has_unfinished_claims());
         process.agent.set_copy_stalled(engine.is_copy_stalled());
-        process.agent.set_latest_expiry(engine.get_latest_expiry());
-        process
-            .agent
-            .set_time_report(engine.create_time_report(now));
         while let Some(event) = engine.poll_event() {
             if let Event::Step(step) = event {
                 process.agent.report_step(step);

@@ -108,7 +108,6 @@ impl Simulation {
             (FaultKind::PowerLoss, _) => self.cut_power(host, duration),
             (FaultKind::Pause, _) => self.pause_host(host, duration),
             (FaultKind::Reconnection, _) => self.inject_connection_faults(host),
-            (FaultKind::ClockStep, _) => self.hosts[host].clock.step_wall_clock(&mut self.timeline),
             (FaultKind::SlowDisk, _) => {
                 disk.set_extra_sync_delay(self.timeline.draw_duration(0.05..=6.0).min(duration));
                 self.schedule_fault_step(duration, move |_| {

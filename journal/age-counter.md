@@ -1,0 +1,66 @@
+# Ages come from a committed counter
+
+## Problem
+
+Release 0.6.0 measured ages by the median of the hosts' wall clocks. Where no majority existed it added holdover times,
+provisional dates, lags and time marks, in thirteen files. Seven expected-failure tests remained, each with the comment that
+the disks are the same as in another history. No further rule could close them, because a wall clock is the only evidence of
+what happened while nothing ran. The simulator did not cover retention at all.
+
+## Decision
+
+Count only time that a monotonic clock has measured. The leader commits a counter each second, outcomes are dated by an upper
+bound on it, and they expire by the committed value. `docs/internals/retention.md` has the rules. The price is that a stop of
+the whole cluster does not count. Any design that counts it trusts a wall clock, and then a fast one expires everything.
+
+An independent reviewer (a model) proposed the counter. Checking the proposal gave five counterexamples.
+
+| Counterexample | Why | Rule |
+|---|---|---|
+| Every controller starts from an old disk | The counter raises no map version, so the check of the map's lineage does not notice. The counter goes back, and an old replica's expired result is live again. | Nodes store the counter, and a new leader resumes from their highest value. |
+| A node then returns with a still higher value | Taking it makes the counter jump, which expires the results saved meanwhile. Ignoring it needs a way to tell it from the first case. | Each leader begins an epoch with one map version, and only values of the map's epoch count. |
+| A replica reaches its peers but no controller | Its counter stands still. A quorum read finds its copy, stores it again and returns it, although the others expired it long ago. With wall clocks this window was the clocks' offset. | A peer that sees an expired outcome sends its counter. |
+| That replica has missed a longer retention | It would apply the peer's counter to the shorter one. | A longer retention begins an epoch. |
+| The controllers are down for an hour | Dates run ahead by the upper bound while the counter stands still, so an error from the end of the outage would stay for another hour. | Reports include the time that the node has run since its last value. |
+
+A stale leader's reply is harmless. Its clock started from a value that every later leader's start is derived from, and has
+not stopped since, so it is still an upper bound. Replies also follow a quorum confirmation. A node that restarts without
+controllers cannot register, so it serves nothing and needs no value.
+
+## Options that were rejected
+
+| Option | Why not |
+|---|---|
+| A map version for each tick | Every node applies and syncs each version, and any controller disk more than a tick old would need `bootstrap --recover`. |
+| No Raft entry: a value commits once half of the compute nodes have synced it | It would also close the remaining case below. But with two equal zones of which one is lost, a new leader cannot hear from a majority, and restarted nodes could date nothing. It also costs each idle node a sync a second. |
+| The same, with values reserved ten seconds ahead | A new leader would have to wait those ten seconds, or expire outcomes early. |
+| The value only in heartbeat replies | Replicas would disagree for up to a second, and expiry would be a second later. The broadcast costs one small message per node. |
+| A cutoff field for each version, in place of a deletion when a retention is lengthened | Deletions already reach the routers' caches, backups and the sweep. |
+
+A wrong guess: reports first advanced at the node's own rate. A node that is cut off for a day with a clock 500 ppm fast
+would then move the counter 43 s past every other node's upper bound. They now advance by 1/1.1 of it.
+
+## What remains
+
+If every controller's disk goes back, and none of the nodes that report first has the last values, only absent nodes know
+that the counter was higher. Waiting for them would prevent every start with a lost machine. Nothing expires early in that
+case, but what expired in the lost interval can return.
+
+A retention that release 0.5.0 lengthened left no time in the map. A disk that holds a result from before looks the same
+whether the result expired first, or was live and has since lost its other copy with an emptied disk. The second must be
+served, so the first is too.
+
+## The first value
+
+| Source | Flaw |
+|---|---|
+| A wall clock at the upgrade | A fast one expires everything. |
+| The time that 0.6.0 stored | It never decreased, so clocks that were once a year ahead have left it there. Earlier releases have none. |
+| The newest outcome's date | A store whose outcomes have all expired has none, so an old disk's would return. Release 0.3.0 stored no dates. |
+| The store's last modification time | One host's clock. But it is the clock by which that node dated and expired, and any expiry is a write. |
+
+So a disk of 0.6.0 reports the lower of the second and the last, and the leader takes the highest report. For earlier
+releases it takes the median of the last.
+
+Turning every provisional date into the first value, as proposed, would revive outcomes that a deletion by age had selected
+by their corrected date. So the reader of time marks stays, in the migration module.
