@@ -137,7 +137,9 @@ fn a_node_with_a_fork_exits_and_rejoins_with_an_empty_disk() -> Result<()> {
         Some(REFUSED_EXIT_CODE.into()),
         "{log}"
     );
-    assert!(log.contains("compute-0 has a fork"), "{log}");
+    for text in [log, cluster.run_command(&["status"])?] {
+        assert!(text.contains("compute-0 has a fork"), "{text}");
+    }
     cluster.apply_fault(RestartEmpty, "compute-0")?;
     cluster.run_command(&["status", "--wait", "60s"])?;
     assert_eq!(call_all()?, expected);

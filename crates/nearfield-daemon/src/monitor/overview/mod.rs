@@ -218,6 +218,12 @@ impl Overview {
             .map(|(_, controller)| controller);
         if let Some(controller) = controller {
             overview.apply_cluster_map(controller, responses);
+            for node in (overview.nodes.iter_mut()).filter(|node| node.state != NodeState::Removed)
+            {
+                if let Some(reason) = controller.refused_nodes.get(&node.name) {
+                    node.reason = Some(reason.clone());
+                }
+            }
             overview.copy_waits = list_copy_waits(responses, controller);
         }
         overview
