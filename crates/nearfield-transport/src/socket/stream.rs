@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, SystemTime};
 
+use nix::libc;
 use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg};
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, DuplexStream, Interest, ReadBuf};
@@ -167,14 +168,25 @@ impl AsyncWrite for Socket {
             .map_ok(|byte_count| self.output.record_write(byte_count))
     }
 
+    /// tokio's `writev` would raise SIGPIPE, which by default ends a C program that uses the client.
     fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream)
-            .poll_write_vectored(context, slices)
-            .map_ok(|byte_count| self.output.record_write(byte_count))
+        let slices = &slices[..slices.len().min(libc::UIO_MAXIOV as usize)];
+        loop {
+            ready!(self.stream.poll_write_ready(context))?;
+            let outcome = self.stream.try_io(Interest::WRITABLE, || {
+                SockRef::from(&self.stream).send_vectored_with_flags(slices, libc::MSG_NOSIGNAL)
+            });
+            match outcome {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                outcome => {
+                    return Poll::Ready(outcome.map(|count| self.output.record_write(count)));
+                }
+            }
+        }
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -187,5 +199,36 @@ impl AsyncWrite for Socket {
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nix::sys::signal::{SigSet, Signal};
+    use nix::sys::signalfd::{SfdFlags, SignalFd};
+    use tokio::io::AsyncWriteExt;
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn write_to_a_closed_connection_raises_no_sigpipe() -> anyhow::Result<()> {
+        // A blocked signal stays pending, although Rust's runtime ignores it.
+        let signals = SigSet::from(Signal::SIGPIPE);
+        signals.thread_block()?;
+        let pending_signals = SignalFd::with_flags(&signals, SfdFlags::SFD_NONBLOCK)?;
+        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        let mut socket = Socket::new(TcpStream::connect(listener.local_addr()?).await?);
+        socket.shutdown().await?;
+        let slices = [IoSlice::new(b"head"), IoSlice::new(b"body")];
+        let errors = [
+            socket.write(b"head").await,
+            socket.write_vectored(&slices).await,
+        ];
+        for error in errors {
+            assert_eq!(error.unwrap_err().kind(), io::ErrorKind::BrokenPipe);
+        }
+        assert!(pending_signals.read_signal()?.is_none());
+        Ok(())
     }
 }
