@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import json
 import os
 import threading
 from collections.abc import Callable, Iterable, Iterator, Mapping
@@ -12,7 +11,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple, cast, overload
 
 from ._exit_status import install_exception_hook
-from ._native import Blob, Call, Reference
+from ._native import Blob, Call, Reference, read_data_directory
 from ._native import Client as NativeClient
 from ._replies import Progress, Result, Status
 
@@ -23,7 +22,6 @@ Params = Mapping[str, Any] | str | bytes
 Input = Blob | bytes | Reference | Result
 Priority = Literal["high", "normal", "low"]
 DEFAULT_DEADLINE = 120.0
-_MAX_LOCAL_EDGE_COUNT = 8
 
 
 class Options(NamedTuple):
@@ -108,14 +106,8 @@ class BaseClient:
 
         After ``up --secure``, this uses the call-only token in the directory's ``credentials``.
         """
-        inventory = json.loads((Path(data_directory) / "cluster.json").read_bytes())
-        edges = [node["ndn_address"] for node in inventory["nodes"] if node["role"] == "edge"]
-        edges = edges[:: len(edges) // _MAX_LOCAL_EDGE_COUNT + 1]
-        credentials = Path(data_directory) / "credentials"
-        if not credentials.exists():
-            return cls(edges)
-        token = (credentials / "call.token").read_text(encoding="utf-8")
-        return cls(edges, ca_file=credentials / "authority.pem", token=token)
+        edges, ca_file, token = read_data_directory(data_directory)
+        return cls(edges, ca_file=ca_file, token=token)
 
     @classmethod
     def from_environment(cls) -> Self:

@@ -1,4 +1,6 @@
 from collections.abc import Mapping
+from os import PathLike
+from pathlib import Path
 from typing import Any, final
 
 from ._client import Options
@@ -52,3 +54,4 @@ class Client:
     ) -> Call: ...
 
 def canonicalize(params: Mapping[str, Any] | str | bytes) -> bytes: ...
+def read_data_directory(path: str | PathLike[str]) -> tuple[list[str], Path | None, str | None]: ...

@@ -23,6 +23,12 @@ impl Blob {
         })
     }
 
+    /// Like [`new`](Self::new), and copies `content` unless it is too large.
+    pub fn copy_from_slice(content: &[u8]) -> Result<Self, Failure> {
+        check_blob_size(content.len())?;
+        Self::new(Bytes::copy_from_slice(content))
+    }
+
     /// Returns the SHA-256 in hex, as parameters spell it.
     pub fn to_hex_digest(&self) -> String {
         hex::encode(self.sha256)

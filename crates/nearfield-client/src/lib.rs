@@ -21,16 +21,20 @@ mod blob;
 mod client;
 mod device;
 mod edge;
+mod input;
 mod reply;
 mod request;
 
 pub use blob::Blob;
-pub use client::{Call, Client, ClientConfig, Query, Update, VersionedQuery};
+pub use client::{
+    Call, Client, ClientConfig, ClientSettings, Operation, Query, Update, VersionedQuery,
+};
 pub use device::{Device, DeviceConfig, Event, ReplyOrigin};
 pub use edge::{Edge, EdgeLocation, MAX_EDGE_COUNT, select_spread_edges};
+pub use input::Input;
 pub use nearfield_transport::DeviceCredentials;
 pub use nearfield_wire::{
-    ErrorCode, Failure, Priority, Reference, Source, Stage, StageTimes, Traceparent,
+    ErrorCode, Failure, Method, Priority, Reference, Source, Stage, StageTimes, Traceparent,
 };
 pub use reply::{CallResult, Progress, RequestStatus, VersionedStatus};
 pub use request::{Request, canonicalize_params};

@@ -1,13 +1,12 @@
 //! Waits for a call's updates, by blocking a thread or through an asyncio event loop.
 
 use std::os::fd::{AsRawFd, RawFd};
-use std::pin::Pin;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, Wake, Waker};
 use std::thread::{self, Thread};
 use std::time::Duration;
 
-use nearfield_client::{RequestStatus, Stage, Update, VersionedQuery, VersionedStatus};
+use nearfield_client::{Operation, RequestStatus, Stage, Update, VersionedStatus};
 use nearfield_wire::Sha256Digest;
 use nix::sys::eventfd::{EfdFlags, EventFd};
 use pyo3::exceptions::PyRuntimeError;
@@ -20,21 +19,16 @@ use crate::convert_failure;
 /// How often a blocked thread lets Python run its signal handlers.
 const SIGNAL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
-pub enum Pending {
-    Call(nearfield_client::Call),
-    Query(VersionedQuery),
-}
-
 /// A pending call.
 #[pyclass(module = "nearfield._native")]
 pub struct Call {
     /// `None` after the reply or a cancellation.
-    pending: Option<Pending>,
+    pending: Option<Operation>,
     parameters_digest: Sha256Digest,
 }
 
 impl Call {
-    pub fn new(parameters_digest: Sha256Digest, call: Pending) -> Self {
+    pub fn new(parameters_digest: Sha256Digest, call: Operation) -> Self {
         Self {
             pending: Some(call),
             parameters_digest,
@@ -53,20 +47,13 @@ impl Call {
             .pending
             .as_mut()
             .ok_or_else(|| PyRuntimeError::new_err("the call has ended"))?;
-        let context = &mut Context::from_waker(waker);
-        let reply = match call {
-            Pending::Query(query) => Pin::new(query).poll(context),
-            Pending::Call(call) => match call.poll_update(context) {
-                Poll::Pending => Poll::Pending,
-                Poll::Ready(Update::Reply(reply)) => Poll::Ready(reply.map(VersionedStatus::from)),
-                Poll::Ready(Update::Progress(progress)) => {
-                    let class = PROGRESS.import(python, "nearfield._replies", "Progress")?;
-                    return class.call1((progress.fraction,)).map(Some);
-                }
-            },
-        };
-        let Poll::Ready(reply) = reply else {
-            return Ok(None);
+        let reply = match call.poll_update(&mut Context::from_waker(waker)) {
+            Poll::Pending => return Ok(None),
+            Poll::Ready(Update::Reply(reply)) => reply,
+            Poll::Ready(Update::Progress(progress)) => {
+                let class = PROGRESS.import(python, "nearfield._replies", "Progress")?;
+                return class.call1((progress.fraction,)).map(Some);
+            }
         };
         self.pending = None;
         let VersionedStatus { status, version } = reply.map_err(convert_failure)?;

@@ -8,14 +8,17 @@ mod call;
 mod params;
 mod reference;
 
+use std::path::PathBuf;
 use std::time::Duration;
 
-use nearfield_client::{ClientConfig, DeviceCredentials, Failure, Request};
+use nearfield_client::{
+    ClientConfig, ClientSettings, DeviceCredentials, Failure, Input, Method, Request,
+};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
-use crate::call::{Call, Notifier, Pending};
-use crate::params::{Blob, Input, Params};
+use crate::call::{Call, Notifier};
+use crate::params::{Blob, Params, extract_input};
 use crate::reference::Reference;
 
 /// Builds the `CallError` or `BusyError` for `failure`.
@@ -35,6 +38,13 @@ fn convert_failure(failure: Failure) -> PyErr {
             .and_then(|module| module.call_method1("build_error", arguments))
             .map_or_else(|error| error, PyErr::from_value)
     })
+}
+
+fn convert_io_error(error: std::io::Error) -> PyErr {
+    match error.kind() {
+        std::io::ErrorKind::InvalidInput => PyValueError::new_err(error.to_string()),
+        _ => error.into(),
+    }
 }
 
 fn convert_seconds(name: &str, seconds: f64) -> PyResult<Duration> {
@@ -80,10 +90,7 @@ impl Client {
         };
         nearfield_client::Client::new(config)
             .map(Self)
-            .map_err(|error| match error.kind() {
-                std::io::ErrorKind::InvalidInput => PyValueError::new_err(error.to_string()),
-                _ => error.into(),
-            })
+            .map_err(convert_io_error)
     }
 
     /// `method` is `call`, `submit`, `lookup` or `cancel`.
@@ -104,20 +111,14 @@ impl Client {
             mut inputs,
         } = Params::from_object(params)?;
         for blob in &blobs {
-            inputs.push(match Input::from_object(blob)? {
+            inputs.push(match extract_input(blob)? {
                 Some(input) => input,
                 None => Input::Blob(Blob::new(blob.py(), blob.extract()?)?.0),
             });
         }
         let request = params.py().detach(|| Request::new(function, encoded));
-        let request = request.and_then(|request| {
-            inputs
-                .into_iter()
-                .try_fold(request, |request, input| match input {
-                    Input::Blob(blob) => request.with_blob(blob),
-                    Input::Reference(reference) => request.with_reference(reference),
-                })
-        });
+        let request =
+            request.and_then(|request| inputs.into_iter().try_fold(request, Request::with_input));
         let request = request.and_then(|request| match &options.version {
             Some(version) => request.with_version(version),
             None => Ok(request),
@@ -130,14 +131,15 @@ impl Client {
             .with_content(options.content)
             .with_upload_on_demand(options.upload_on_demand)
             .with_detach(options.detach);
+        let method = match method {
+            "lookup" => Method::Lookup,
+            "cancel" => Method::Cancel,
+            "submit" => Method::Submit,
+            _ => Method::Call,
+        };
         Ok(Call::new(
             request.get_parameters_digest(),
-            match method {
-                "lookup" => Pending::Query(self.0.lookup(request).include_version()),
-                "cancel" => Pending::Query(self.0.cancel(request).include_version()),
-                "submit" => Pending::Query(self.0.submit(request)),
-                _ => Pending::Call(self.0.start_call(request)),
-            },
+            self.0.start_operation(method, request),
         ))
     }
 }
@@ -152,6 +154,13 @@ fn canonicalize(params: &Bound<'_, PyAny>) -> PyResult<Vec<u8>> {
         .map_err(convert_failure)
 }
 
+/// Returns the `edges`, `ca_file` and `token` of the local cluster in `path`.
+#[pyfunction]
+fn read_data_directory(path: PathBuf) -> PyResult<(Vec<String>, Option<PathBuf>, Option<String>)> {
+    let settings = ClientSettings::from_data_directory(&path).map_err(convert_io_error)?;
+    Ok((settings.edges, settings.ca_file, settings.token))
+}
+
 #[pymodule(name = "_native")]
 fn register_module(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<Blob>()?;
@@ -159,5 +168,6 @@ fn register_module(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<Client>()?;
     module.add_class::<Notifier>()?;
     module.add_class::<Reference>()?;
+    module.add_function(wrap_pyfunction!(read_data_directory, module)?)?;
     module.add_function(wrap_pyfunction!(canonicalize, module)?)
 }

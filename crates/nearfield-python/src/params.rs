@@ -4,7 +4,7 @@
 //! Only the order of keys differs from the canonical form, so the size limit applies to both alike.
 
 use bytes::Bytes;
-use nearfield_client::{ErrorCode, Failure};
+use nearfield_client::{ErrorCode, Failure, Input};
 use nearfield_wire::canonical::{MAX_DEPTH, MAX_PARAMS_BYTES, write_canonical_float};
 use pyo3::prelude::*;
 use pyo3::pybacked::{PyBackedBytes, PyBackedStr};
@@ -55,36 +55,21 @@ impl Blob {
     }
 }
 
-/// What supplies one blob.
-pub enum Input {
-    Blob(nearfield_client::Blob),
-    Reference(nearfield_client::Reference),
-}
-
-impl Input {
-    /// Returns `None` unless `value` is a `Blob`, a `Reference` or a `Result`.
-    pub fn from_object(value: &Bound<'_, PyAny>) -> PyResult<Option<Self>> {
-        static RESULT_TYPE: PyOnceLock<Py<PyType>> = PyOnceLock::new();
-        if let Ok(blob) = value.cast::<Blob>() {
-            Ok(Some(Self::Blob(blob.get().0.clone())))
-        } else if let Ok(reference) = value.cast::<Reference>() {
-            Ok(Some(Self::Reference(reference.get().0.clone())))
-        } else if value.is_instance(RESULT_TYPE.import(
-            value.py(),
-            "nearfield._replies",
-            "Result",
-        )?)? {
-            Self::from_object(&value.getattr("reference")?)
-        } else {
-            Ok(None)
-        }
-    }
-
-    fn to_hex_digest(&self) -> String {
-        match self {
-            Self::Blob(blob) => blob.to_hex_digest(),
-            Self::Reference(reference) => reference.to_hex_digest(),
-        }
+/// Returns `None` unless `value` is a `Blob`, a `Reference` or a `Result`.
+pub fn extract_input(value: &Bound<'_, PyAny>) -> PyResult<Option<Input>> {
+    static RESULT_TYPE: PyOnceLock<Py<PyType>> = PyOnceLock::new();
+    if let Ok(blob) = value.cast::<Blob>() {
+        Ok(Some(Input::Blob(blob.get().0.clone())))
+    } else if let Ok(reference) = value.cast::<Reference>() {
+        Ok(Some(Input::Reference(reference.get().0.clone())))
+    } else if value.is_instance(RESULT_TYPE.import(
+        value.py(),
+        "nearfield._replies",
+        "Result",
+    )?)? {
+        extract_input(&value.getattr("reference")?)
+    } else {
+        Ok(None)
     }
 }
 
@@ -190,7 +175,7 @@ impl Encoder {
                 self.write_value(element, depth + 1)
                     .map_err(|error| error.prepend_subscript(index))?;
             }
-        } else if let Some(input) = Input::from_object(value)? {
+        } else if let Some(input) = extract_input(value)? {
             self.write_string(TEXT, input.to_hex_digest().as_bytes())?;
             self.inputs.push(input);
         } else if let Ok(bytes) = value.extract::<PyBackedBytes>() {

@@ -4,6 +4,8 @@
 //! the caller's executor is busy, and lets the futures here run on any executor.
 
 mod driver;
+mod operation;
+mod settings;
 mod threads;
 
 use std::future::poll_fn;
@@ -21,6 +23,8 @@ use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 
 use self::driver::{DriverHandle, Waiter};
+pub use self::operation::Operation;
+pub use self::settings::ClientSettings;
 use self::threads::BackgroundThread;
 use crate::{
     CallResult, DeviceConfig, DeviceCredentials, Edge, EdgeLocation, MAX_EDGE_COUNT, Progress,
@@ -230,10 +234,10 @@ pub struct Call {
 }
 
 #[derive(Clone, Debug, PartialEq)]
-pub enum Update {
+pub enum Update<Reply = CallResult> {
     Progress(Progress),
     /// The last update of a call.
-    Reply(Result<CallResult, Failure>),
+    Reply(Result<Reply, Failure>),
 }
 
 impl Call {
