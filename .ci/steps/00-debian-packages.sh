@@ -3,8 +3,13 @@
 set -euo pipefail
 
 packages=()
-for tool in chromium curl npm; do
+for tool in chromium clang-format clang-tidy curl g++ jq npm pkg-config; do
     command -v "$tool" > /dev/null || packages+=("$tool")
+done
+libraries=(libcmocka-dev)
+for package in "${libraries[@]}"; do
+    [[ $(dpkg-query --show --showformat '${db:Status-Status}' "$package" 2> /dev/null) == installed ]] ||
+        packages+=("$package")
 done
 python3 -c 'import ensurepip' 2> /dev/null || packages+=(python3-venv)
 ((${#packages[@]} > 0)) || exit 0
