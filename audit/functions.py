@@ -35,6 +35,8 @@ REPOSITORY = Path(__file__).resolve().parent.parent
 NICENESS = 10
 PYTHON_COMMAND = ["nice", f"-n{NICENESS}", "python3", "-m"]
 SEARCH_PATH = {"environment.PYTHONPATH": str(REPOSITORY)}
+# The checks allow one outcome for each identity, unless it is of a function that expires them.
+KEPT_ERRORS = {"error_retention": "3650d"}
 KEYS_SINCE_0_3 = ("max_batch_size", "max_requests_per_worker", "error_retention")
 
 Declaration = dict[str, object]
@@ -44,12 +46,13 @@ def declare_worker(
     history_directory: Path, name: str, version: str = "1", *arguments: str, **keys: object
 ) -> Declaration:
     command = [*PYTHON_COMMAND, "audit.worker", str(history_directory.resolve()), name, version]
-    declaration = {"name": name, "version": version, "kind": "worker", **SEARCH_PATH}
+    declaration = {"name": name, "version": version, "kind": "worker", **SEARCH_PATH, **KEPT_ERRORS}
     return declaration | {"command": [*command, *arguments]} | keys
 
 
 def declare_program(history: Path, name: str, *arguments: str, **keys: object) -> Declaration:
     declaration = {"name": name, "version": "1", "kind": "program", **SEARCH_PATH}
+    declaration |= {} if "retention" in keys else KEPT_ERRORS
     declaration["environment.AUDIT_HISTORY"] = str(history.resolve())
     return declaration | {"command": [*PYTHON_COMMAND, "audit.program", *arguments]} | keys
 

@@ -362,15 +362,6 @@ handle_request.serve()
             node.run_request()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="unknown exception class")
-def test_an_outage_without_a_cause_or_a_code_is_transient(node: Node) -> None:
-    code = "type('ServiceError', (Exception,), {})('try again')"
-    message = str(node.run_request(action="evaluate", code=code))
-    assert "ServiceError: try again" in message
-    if not message.startswith("transient "):
-        pytest.fail("the outage would be saved as an error")
-
-
 def test_each_request_of_a_batch_has_its_own_outcome() -> None:
     with start_worker(_BATCH_SCRIPT) as node:
         assert node.ready_message == _READY_MESSAGE | {"batch": True}

@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, bail};
 use nearfield_testkit::local::FaultAction;
 use nearfield_testkit::local::harness::{HttpReply, wait_for_value, wait_until};
 
@@ -28,7 +28,7 @@ fn assert_result(known_code: &str, scenario: impl FnOnce(&Project) -> Result<Htt
 }
 
 /// Repeats a request until its reply is not retryable.
-fn wait_for_outcome(project: &Project, path: &str, timeout: Duration) -> Result<HttpReply> {
+pub fn wait_for_outcome(project: &Project, path: &str, timeout: Duration) -> Result<HttpReply> {
     wait_for_value("the request has an outcome", timeout, || {
         let reply = project.send_request(path, "{}")?;
         Ok((!reply.get_text().contains(r#""retryable":true"#)).then_some(reply))
@@ -36,7 +36,7 @@ fn wait_for_outcome(project: &Project, path: &str, timeout: Duration) -> Result<
 }
 
 /// Deploys one worker that runs `handler` for each `$request`, and then sends an empty result.
-fn deploy_worker(project: &Project, keys: &str, handler: &str) -> Result<()> {
+pub fn deploy_worker(project: &Project, keys: &str, handler: &str) -> Result<()> {
     let script = format!(
         r#"
         echo '{{"type":"ready","protocol":1,"batch":true}}' >&0
@@ -49,16 +49,6 @@ fn deploy_worker(project: &Project, keys: &str, handler: &str) -> Result<()> {
     );
     let keys = format!("kind = 'worker'\n{SERIAL_KEYS}\n{keys}");
     project.deploy_script("/worker", "1", &keys, &script)
-}
-
-/// Calls a parent with `script` before and after the file `repaired` appears. Returns the last reply.
-fn call_parent_across_outage(project: &Project, script: &str) -> Result<HttpReply> {
-    project.deploy_program("/parent", "1", "calls = ['/child']", script)?;
-    if let Ok(reply) = wait_for_outcome(project, "call/parent", SYMPTOM_TIMEOUT) {
-        ensure!(reply.status != 200, "the outage had no effect");
-    }
-    fs::write(project.get_shared_path("repaired"), "")?;
-    wait_for_outcome(project, "call/parent", TIMEOUT)
 }
 
 #[test]
@@ -128,67 +118,5 @@ fn recursion_deeper_than_concurrency_finishes() {
         project.run_command(r#"submit /recursive --params {"depth":1}"#)?;
         project.wait_for_file("started")?;
         project.send_request("call/recursive?deadline_ms=2500", r#"{"depth":1}"#)
-    });
-}
-
-#[test]
-#[should_panic(expected = "the request has no result")]
-fn error_after_a_call_that_failed_unsent_is_not_saved() {
-    assert_result("function-error", |project| {
-        project.deploy_program("/child", "1", "", "printf done")?;
-        // During the outage, the client has no file descriptor for its connection.
-        let script = r#"
-            [ -e $SHARED/repaired ] || ulimit -n 4
-            "$BINARY" call /child --params {} --edge "${NEARFIELD_EDGES%%,*}" || exit 1
-        "#;
-        call_parent_across_outage(project, script)
-    });
-}
-
-#[test]
-#[should_panic(expected = "the request has no result")]
-fn error_after_a_parents_own_timeout_is_not_saved() {
-    assert_result("function-error", |project| {
-        let child_script = r#"
-            [ -e $SHARED/repaired ] || wait_for_file expired-$(echo "$params" | tr -dc 0-9)
-            printf done
-        "#;
-        project.deploy_program("/child", "1", "", child_script)?;
-        // The client reads the reply in the background, after the parent's timeout of 0.5 s.
-        let script = r#"
-            call_http /child "{\"run\":$$}" > $SHARED/reply &
-            sleep 0.5
-            content=$(cat $SHARED/reply)
-            touch $SHARED/expired-$$
-            wait
-            [ -n "$content" ]
-        "#;
-        call_parent_across_outage(project, script)
-    });
-}
-
-#[test]
-#[should_panic(expected = "the request has no result")]
-fn error_of_a_corrupt_worker_does_not_outlast_its_replacement() {
-    assert_result("function-error", |project| {
-        let handler = r#"
-            case $request in *corrupt*) is_corrupt=1;; esac
-            if [ $is_corrupt ]; then
-                echo '{"type":"error","id":'$id',"message":"corrupt state"}' >&0
-                continue
-            fi"#;
-        deploy_worker(project, "", handler)?;
-        project.get_result("call/worker", r#"{"key":0}"#)?;
-        project.send_request("call/worker", r#"{"corrupt":1}"#)?;
-        wait_for_outcome(project, "call/worker", TIMEOUT)?;
-        let mut key = 0;
-        wait_until("the worker is replaced", TIMEOUT, || {
-            key += 1;
-            Ok(project
-                .send_request("call/worker", &format!(r#"{{"key":{key}}}"#))?
-                .status
-                == 200)
-        })?;
-        wait_for_outcome(project, "call/worker", TIMEOUT)
     });
 }

@@ -3,6 +3,7 @@
 mod bindings;
 mod blobs;
 mod deployment;
+mod expiring_errors;
 mod failover;
 mod failures;
 mod known_issues;
