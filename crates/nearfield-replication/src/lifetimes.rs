@@ -89,6 +89,11 @@ impl Lifetimes {
         self.get_stamp_expiry(record.identity.as_ref(), record.header.kind, stamp)
     }
 
+    pub fn get_retention_seconds(&self, record: &OutcomeRecord) -> Option<u64> {
+        let min_expiry = compute_expiry(self.get_stamp(record).saved_at?, Duration::ZERO);
+        self.get_expiry(record)?.checked_sub(min_expiry)
+    }
+
     pub fn get_stamp_expiry(
         &self,
         identity: IdentityRef,

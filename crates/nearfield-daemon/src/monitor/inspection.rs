@@ -77,4 +77,6 @@ pub struct OutcomeSummary {
     pub size_bytes: u64,
     /// The error message of a failure.
     pub message: Option<String>,
+    /// How long after its save the outcome expires, if it does.
+    pub retention_seconds: Option<u64>,
 }

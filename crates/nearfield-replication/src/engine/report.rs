@@ -60,6 +60,8 @@ pub struct OutcomeReport {
     pub size_bytes: u64,
     /// The message of an error.
     pub message: Option<String>,
+    /// How long after its save the outcome expires, if it has a date and does.
+    pub retention_seconds: Option<u64>,
 }
 
 impl<S: Storage> Engine<S> {
@@ -233,6 +235,11 @@ impl<S: Storage> Engine<S> {
                 ballot: outcome.header.ballot,
                 attempt: outcome.header.attempt,
                 size_bytes: outcome.get_content_length() as u64,
+                retention_seconds: self
+                    .acceptor
+                    .replica
+                    .lifetimes
+                    .get_retention_seconds(&outcome),
                 message: match (outcome.header.kind, &outcome.body) {
                     (OutcomeKind::Error | OutcomeKind::LegacyError, Body::Inline(content)) => {
                         Some(String::from_utf8_lossy(content).into_owned())

@@ -78,6 +78,10 @@ fn faults_end_with_default_settings_but_attempts_and_kept_errors_do_not() -> Res
     for path in ["call/unsent", "call/timeout", "call/parent"] {
         expect_failure(&project, path, "function-error")?;
     }
+    for (name, expires) in [("/outage", true), ("/kept", false)] {
+        let report = project.run_command(&format!("inspect {name} --params {{}}"))?;
+        assert_eq!(report.contains("Expires: 1m after"), expires, "{report}");
+    }
     fs::write(project.get_shared_path("repaired"), "")?;
     expect_failure(&project, "call/parent", "function-error")?;
 

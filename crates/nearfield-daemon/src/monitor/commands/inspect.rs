@@ -189,6 +189,11 @@ fn format_identity(report: &Report) -> String {
         None if is_partial => "none confirmed by two replicas".into(),
         None => "none".into(),
     };
+    let retention_seconds = (report.outcome.as_ref()).and_then(|outcome| outcome.retention_seconds);
+    let retention = retention_seconds.map_or(String::new(), |seconds| {
+        let duration = humantime::format_duration(std::time::Duration::from_secs(seconds));
+        format!("Expires: {duration} after it was saved\n")
+    });
     let rows = replicas.iter().map(
         |Replica {
              node,
@@ -219,7 +224,7 @@ fn format_identity(report: &Report) -> String {
          Shard: {shard}\n\
          Holder: {}\n\
          Attempts: {attempts}\n\
-         Outcome: {outcome}\n\n{}",
+         Outcome: {outcome}\n{retention}\n{}",
         report.holder.as_deref().unwrap_or("none"),
         format_table(["REPLICA", "GRANTS", "OUTCOME"], rows),
     )

@@ -263,6 +263,7 @@ fn inspect_identity(
         ballot: format!("{:?}", outcome.ballot),
         size_bytes: outcome.size_bytes,
         message: outcome.message,
+        retention_seconds: outcome.retention_seconds,
     });
     Ok(Inspection {
         version: strip_digests(&String::from_utf8_lossy(identity.as_ref().version)).into(),
