@@ -29,7 +29,7 @@ pub mod tlv;
 mod traceparent;
 pub mod transfer;
 
-pub use endpoint::{Capabilities, Endpoint, FaceId, Outbox, Peer, Role};
+pub use endpoint::{Endpoint, FaceId, Outbox, Peer, Role};
 pub use failure::{ErrorCode, Failure, NO_ROUTE_REASON};
 pub use identity::{
     BlobReference, Identity, IdentityRef, Key, Sha256Digest, Shard, compute_parameters_digest,

@@ -103,7 +103,6 @@ fn get_status(process: &Process) -> NodeStatus {
             .collect();
     }
     NodeStatus {
-        capabilities: nearfield_wire::Capabilities::SUPPORTED,
         name: process.context.node.name.clone(),
         not_ready_reason: get_not_ready_reason(process),
         detail: RoleStatus::Controller(status),

@@ -89,7 +89,6 @@ mod tests {
         let mut router = RouterStatus::default();
         router.counters.requests = request_count;
         NodeStatus {
-            capabilities: nearfield_wire::Capabilities::SUPPORTED,
             name: String::new(),
             not_ready_reason: None,
             detail: RoleStatus::Router(router),

@@ -91,7 +91,6 @@ fn a_wait_for_copies_names_the_node_that_is_not_ready() {
         NodeStatus {
             name: name.into(),
             not_ready_reason: not_ready_reason.map(String::from),
-            capabilities: Default::default(),
             detail: RoleStatus::Compute(ComputeStatus {
                 redundancy: Some(redundancy),
                 ..Default::default()

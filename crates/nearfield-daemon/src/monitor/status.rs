@@ -6,7 +6,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 pub use nearfield_executor::{Counters as ComputeCounters, RedundancyStatus, SlotUsage};
-use nearfield_wire::Capabilities;
 use nearfield_wire::link::FunctionRoute;
 use serde::{Deserialize, Serialize};
 
@@ -22,9 +21,7 @@ pub struct NodeStatus {
     pub name: String,
     /// Why `/readyz` fails, or `None` when the node is ready.
     pub not_ready_reason: Option<String>,
-    /// What the node's release supports.
-    #[serde(default)]
-    pub capabilities: Capabilities,
+
     #[serde(flatten)]
     pub detail: RoleStatus,
 }

@@ -46,7 +46,6 @@ pub(crate) fn get_status(context: &NodeContext, driver: &Driver) -> NodeStatus {
             )
         });
     NodeStatus {
-        capabilities: nearfield_wire::Capabilities::SUPPORTED,
         name: context.node.name.clone(),
         not_ready_reason,
         detail: RoleStatus::Compute(ComputeStatus {

@@ -126,7 +126,6 @@ impl Router {
             };
             forwarder.get_observer().add_to_status(&mut status);
             NodeStatus {
-                capabilities: nearfield_wire::Capabilities::SUPPORTED,
                 name: self.context.node.name.clone(),
                 not_ready_reason: forwarder
                     .find_not_ready_reason(read_clock())
