@@ -151,9 +151,6 @@ pub struct ClusterMap {
     /// An earlier release has created the cluster, and has pinned no function.
     #[serde(default)]
     predates_pinning: bool,
-    /// The versions of those `recovery_bases` in which no copyset had a pending reconfiguration.
-    #[serde(default)]
-    stable_base_versions: Vec<u64>,
 }
 
 impl ClusterMap {
@@ -194,7 +191,6 @@ impl ClusterMap {
             merged_forks: Vec::new(),
             confirmed_declarations: BTreeMap::new(),
             predates_pinning: false,
-            stable_base_versions: Vec::new(),
         };
         map.rebuild_shard_index();
         Ok(map)

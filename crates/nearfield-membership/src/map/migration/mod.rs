@@ -170,7 +170,6 @@ impl From<released::ClusterMap> for ClusterMap {
             recovery_bases: convert_lineages(old.recovery_bases),
             merged_forks: convert_lineages(old.merged_forks),
             confirmed_declarations: old.confirmed_declarations,
-            stable_base_versions: old.stable_base_versions,
         };
         map.rebuild_shard_index();
         map
