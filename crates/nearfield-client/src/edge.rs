@@ -13,6 +13,7 @@ pub const MAX_EDGE_COUNT: usize = u64::BITS as usize;
 /// An edge router's NDN listener.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Edge {
+    /// The edge router's node name.
     pub name: String,
     /// `HOST:PORT`.
     pub address: String,

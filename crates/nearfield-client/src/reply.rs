@@ -10,10 +10,15 @@ use crate::request::Request;
 /// A function's output, with the identity that it was computed from.
 #[derive(Clone, Debug, Eq)]
 pub struct CallResult {
+    /// The function's output, or the text of its reference after [`Request::with_content`]`(false)`.
     pub content: Bytes,
+    /// The function that computed it.
     pub function: FunctionName,
+    /// The function's version, with those of the functions that it may call.
     pub version: String,
+    /// The SHA-256 of the canonical parameters.
     pub params_sha256: Sha256Digest,
+    /// Whether this request ran the function, shared a run, or got a saved result.
     pub source: Source,
     /// The node that ran the function, read the stored result, or had it cached.
     pub node: String,
@@ -45,18 +50,23 @@ impl CallResult {
 /// What a lookup has found, or a submission or a cancellation has done.
 #[derive(Clone, Debug, PartialEq)]
 pub enum RequestStatus {
+    /// The request waits for a worker.
     Queued,
+    /// The function is running.
     Running {
         /// The completed fraction, from 0 to 1, if the function reports one.
         fraction: Option<f32>,
     },
+    /// The result is saved.
     Finished(CallResult),
+    /// The work was cancelled.
     Cancelled,
 }
 
 /// A [`RequestStatus`] with the version whose work it describes.
 #[derive(Clone, Debug, PartialEq)]
 pub struct VersionedStatus {
+    /// The state of the work.
     pub status: RequestStatus,
     /// Empty for pending or cancelled work if the edge router is of release 0.4.0.
     pub version: String,

@@ -197,18 +197,22 @@ impl Request {
         }
     }
 
+    /// Returns the name of the requested function.
     pub fn get_function(&self) -> &FunctionName {
         &self.function
     }
 
+    /// Returns the parameters as canonical CBOR.
     pub fn get_canonical_params(&self) -> &[u8] {
         &self.params.content
     }
 
+    /// Returns the SHA-256 of the canonical parameters.
     pub fn get_params_sha256(&self) -> Sha256Digest {
         self.params.sha256
     }
 
+    /// Returns how long after its submission the request must have a reply.
     pub fn get_deadline(&self) -> Duration {
         self.deadline
     }

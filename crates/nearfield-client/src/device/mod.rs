@@ -37,6 +37,7 @@ const EXPIRY_MARGIN: Duration = Duration::from_micros(500);
 /// `max_device_queue_bytes`, past which it closes the connection.
 const MAX_REQUESTED_BYTES: u64 = 8 << 20;
 
+/// The settings of a [`Device`].
 #[derive(Clone, Debug)]
 pub struct DeviceConfig {
     /// In order of preference. The device connects to a later one only while the earlier ones fail
@@ -53,8 +54,10 @@ pub struct DeviceConfig {
 }
 
 impl DeviceConfig {
+    /// The default of [`silence_timeout`](Self::silence_timeout).
     pub const DEFAULT_SILENCE_TIMEOUT: Duration = Duration::from_millis(200);
 
+    /// Returns the default settings for `edges`, which are in order of preference.
     pub fn new(edges: Vec<Edge>) -> Self {
         Self {
             edges,
@@ -68,37 +71,50 @@ impl DeviceConfig {
 /// What happened to the call `id`.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Event {
+    /// The call's execution has advanced.
     Progress {
+        /// The call's ID.
         id: u64,
+        /// How far it is, and when it advanced.
         progress: Progress,
     },
     /// Every submitted call gets exactly one.
     Reply {
+        /// The call's ID.
         id: u64,
+        /// The result, or why there is none.
         reply: Result<CallResult, Failure>,
+        /// Whether the network or the device itself produced `reply`.
         origin: ReplyOrigin,
     },
     /// Without [`DeviceConfig::deadline_grace`], the call would have failed now with `code`.
     Overdue {
+        /// The call's ID.
         id: u64,
+        /// The code of the timeout.
         code: ErrorCode,
     },
     /// The call was sent again, which allows one [`Event::ExtraReply`].
     Resent {
+        /// The call's ID.
         id: u64,
     },
     /// A reply that the device did not await was dropped.
     ExtraReply {
+        /// The call's ID.
         id: u64,
     },
     /// A result with another identity was dropped.
     RejectedResult {
+        /// The call's ID.
         id: u64,
     },
 }
 
+/// What produced an [`Event::Reply`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReplyOrigin {
+    /// An edge router sent the reply.
     Network,
     /// The device timed the call out, because it had lost its edge router, found none, or had a slow link to it.
     EdgeLost,
@@ -159,6 +175,7 @@ impl Device {
         self.links.pool.get_active().is_some()
     }
 
+    /// Returns the number of calls that await a reply.
     pub fn get_pending_count(&self) -> usize {
         self.calls.len()
     }
