@@ -233,7 +233,8 @@ def test_a_lock_file_keeps_the_lines_of_other_python_versions(
     for python, expected in ((f"3.{sys.version_info.minor - 1}", "1.0"), (own_version, "2.0")):
         arguments = ["--dry-run", "--target", str(tmp_path / "site"), "--python-version", python]
         command = ["uv", "pip", "install", "--no-cache", "-p", sys.executable, *arguments]
-        output = subprocess.check_output([*command, "-r", lock_path], stderr=subprocess.STDOUT)
+        command += ["-r", str(lock_path)]
+        output = subprocess.check_output(command, stderr=subprocess.STDOUT)
         assert re.findall(r"tare-(.\.0)-py3", output.decode()) == [expected]
 
 

@@ -84,6 +84,7 @@ fn encode_announcement(function: &FunctionName) -> Vec<u8> {
         deletion_number: 0,
         is_unconfirmed: false,
         was_confirmed: false,
+        qualified_versions: Default::default(),
         function: function.clone(),
         version: "1".into(),
         epoch: 1,
