@@ -78,7 +78,7 @@ async fn a_7_s_plan_that_60_devices_retry_runs_once() -> Result<()> {
 }
 
 #[tokio::test]
-#[ignore = "takes 95 s; .ci/steps/20-full-yard-plan.sh runs it"]
+#[ignore = "takes 95 s"]
 async fn a_90_s_plan_that_1000_devices_retry_runs_once() -> Result<()> {
     check_retried_plan(30_000, 1_000, Duration::from_secs(4)).await
 }
