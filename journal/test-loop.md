@@ -31,7 +31,7 @@ The step times are from the first run.
   up to 257 runnable threads, 3 ms of work at normal priority was at most 54 ms late while tests ran.
 - **The README's command is `.ci/test`.** CI must run what the README says, and `cargo test` would have put 643 s after the build. The script
   builds nextest if it is missing (53 s on 32 cores). I ran the suite in 16 parts, each on two cores: the same tests failed as on 32,
-  and the parts sum to 47 minutes.
+  and the parts sum to 46 minutes.
 - **The installation check still compiles the workspace for each source,** since the packaged crates and the git checkout are what it
   tests. The release build also stays: Python, the dashboard and the audit test the binary that users get, without the simulator's features.
 - **The runner is a shell script, not `make -j -k`,** which neither prints failed output last nor ends a step's leftover processes.

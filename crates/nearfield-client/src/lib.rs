@@ -17,6 +17,8 @@
 //! [`Device`] is the protocol state machine, without I/O. [`Client`] runs one on sockets. The crate
 //! depends on no router or compute code.
 
+#![warn(missing_docs)]
+
 mod blob;
 mod client;
 mod device;

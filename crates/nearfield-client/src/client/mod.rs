@@ -78,6 +78,7 @@ impl ClientConfig {
         Self::from_edges(edges.collect())
     }
 
+    /// Connects with TLS, and authenticates with `credentials`.
     pub fn with_credentials(self, credentials: DeviceCredentials) -> Self {
         Self {
             credentials: Some(credentials),
@@ -233,8 +234,10 @@ pub struct Call {
     client: Client,
 }
 
+/// What a [`Call`] reports.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Update<Reply = CallResult> {
+    /// The execution has advanced.
     Progress(Progress),
     /// The last update of a call.
     Reply(Result<Reply, Failure>),
