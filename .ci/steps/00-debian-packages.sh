@@ -3,10 +3,13 @@
 set -euo pipefail
 
 packages=()
-for tool in chromium clang-format clang-tidy curl g++ jq npm pkg-config; do
+for tool in checkstyle chromium clang-format clang-tidy curl g++ jq npm pkg-config; do
     command -v "$tool" > /dev/null || packages+=("$tool")
 done
-libraries=(libcmocka-dev)
+command -v javac > /dev/null || packages+=(default-jdk-headless)
+command -v mvn > /dev/null || packages+=(maven)
+libraries=(libcmocka-dev junit5 libjna-java libmaven-{compiler,install,jar,resources}-plugin-java
+    libsurefire-java)
 for package in "${libraries[@]}"; do
     [[ $(dpkg-query --show --showformat '${db:Status-Status}' "$package" 2> /dev/null) == installed ]] ||
         packages+=("$package")
