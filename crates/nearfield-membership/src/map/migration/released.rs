@@ -53,8 +53,6 @@ pub struct ClusterMap {
     pub(super) merged_forks: Vec<(u64, Lineage)>,
     #[serde(default)]
     pub(super) confirmed_declarations: BTreeMap<String, BTreeMap<String, String>>,
-    #[serde(default)]
-    pub(super) stable_base_versions: Vec<u64>,
 }
 
 #[derive(Deserialize)]
