@@ -96,7 +96,7 @@ enum StoredFields {
     CommittedResult(u8, Stamp),
     /// With `is_committed` and `tombstone_ballot`.
     ResultAfterFailure(u8, Stamp, bool, Ballot),
-    /// Likewise, for any outcome with a provisional date.
+    /// Likewise, for an outcome of release 0.6.0 with a provisional date.
     Provisional(
         OutcomeKind,
         u8,

@@ -25,6 +25,16 @@ fn removed_claim_rules_are_detected() {
 }
 
 #[test]
+fn removed_rules_of_the_age_counter_are_detected() {
+    for (name, expected_text) in [
+        ("ExtrapolateAge", "P3"),
+        ("ResumeAgeFromNodes", "outcome of"),
+    ] {
+        expect_detection(name, Suite::Retention, expected_text);
+    }
+}
+
+#[test]
 fn a_reply_that_a_healthy_edge_router_drops_is_detected() {
     expect_detection(
         "DropReplies",

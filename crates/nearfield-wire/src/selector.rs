@@ -19,7 +19,8 @@ pub enum OutcomeClass {
     Attempts,
 }
 
-/// Selects the outcomes of one function that satisfy every condition. Times are Unix seconds.
+/// Selects the outcomes of one function that satisfy every condition. Times are seconds of
+/// the age counter.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Selector {
     pub function: FunctionName,

@@ -35,12 +35,6 @@ pub enum Operation {
         selector: Selector,
         restoration: Restoration,
     },
-    /// Like `ChangeFunction`, but for a longer retention that the map has lost, so it deletes no result
-    /// that the outdated one has ended.
-    RestoreRetention {
-        function: String,
-        change: FunctionChange,
-    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -79,8 +73,7 @@ impl Operation {
                     .map(drop)
                     .map_err(OperationError::Function);
             }
-            Self::ChangeFunction { function, change }
-            | Self::RestoreRetention { function, change } => {
+            Self::ChangeFunction { function, change } => {
                 return change
                     .apply_to(map, function)
                     .map(drop)
@@ -137,8 +130,7 @@ impl Operation {
                 draft.set_active_version(function, version);
                 return FunctionChange::SetCanary(None).apply_to_draft(draft, function);
             }
-            Self::ChangeFunction { function, change }
-            | Self::RestoreRetention { function, change } => {
+            Self::ChangeFunction { function, change } => {
                 return change.apply_to_draft(draft, function);
             }
             Self::ConfirmDead { node } => {

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use nearfield_membership::{FunctionChange, Operation};
-use nearfield_replication::{Event, FailureReason};
+use nearfield_replication::{Event, FailureReason, Storage, Table};
 use nearfield_wire::Selector;
 
 use crate::harness::{Call, Cluster};
+use crate::node::compute_key;
 use crate::retention::{commit_change, create_version, has_copy};
 
 const RETENTION_SECONDS: u64 = 40;
@@ -67,7 +68,7 @@ fn retention_counts_from_the_save_although_every_node_restarts() {
 }
 
 #[test]
-fn executor_without_the_controller_does_not_backdate_its_result() {
+pub fn executor_without_the_controller_does_not_backdate_its_result() {
     let mut cluster = start_cluster(3);
     cluster.is_controller_down = true;
     run_for_seconds(&mut cluster, 60);
@@ -101,7 +102,7 @@ fn stop_of_the_whole_cluster_does_not_count() {
 
 /// The controller's disk has the current map version, so only the counter shows that it is old.
 #[test]
-fn old_disks_of_the_controller_and_a_replica_revive_no_result() {
+pub fn old_disks_of_the_controller_and_a_replica_revive_no_result() {
     for has_power_loss in [false, true] {
         let mut cluster = start_cluster(3);
         cluster.expect_outcome(Call::Claim, 0, 0);
@@ -116,13 +117,13 @@ fn old_disks_of_the_controller_and_a_replica_revive_no_result() {
         cluster.replace_disk(0, old_disk);
         (1..3).for_each(|node| cluster.start_node(node));
         cluster.wait_until_replicated();
-        assert!(!is_saved(&mut cluster, 0));
+        assert!(!is_saved(&mut cluster, 0), "the result has returned");
     }
 }
 
 /// Only node 6 receives the values that the controller's old disk lacks.
 #[test]
-fn node_that_returns_with_a_higher_counter_ends_no_result_early() {
+pub fn node_that_returns_with_a_higher_counter_ends_no_result_early() {
     let mut cluster = start_cluster(7);
     (0..6).for_each(|node| cluster.kill_node(node));
     run_for_seconds(&mut cluster, 20);
@@ -150,7 +151,7 @@ fn expire_without_node_2() -> Cluster {
 }
 
 #[test]
-fn replica_without_the_controller_learns_of_an_expiry_from_its_peers() {
+pub fn replica_without_the_controller_learns_of_an_expiry_from_its_peers() {
     for coordinator in [1, 2] {
         let mut cluster = expire_without_node_2();
         cluster.nodes[0].is_paused = true;
@@ -165,6 +166,31 @@ fn replica_that_has_missed_an_epoch_does_not_return_an_expired_result() {
     commit_change(&mut cluster, FunctionChange::Deploy(version));
     cluster.nodes[0].is_paused = true;
     cluster.expect_failure(2, 0, FailureReason::Unavailable);
+}
+
+/// Request 0 expires before the change, which makes node 0 send its counter. Request 1 does not.
+#[test]
+pub fn replicas_that_have_missed_a_longer_retention_ignore_a_later_counter() {
+    let mut cluster = start_cluster(3);
+    cluster.expect_outcome(Call::Claim, 0, 0);
+    run_for_seconds(&mut cluster, 5);
+    cluster.expect_outcome(Call::Claim, 0, 1);
+    run_for_seconds(&mut cluster, RETENTION_SECONDS - 6);
+    (1..3).for_each(|node| cluster.nodes[node].is_isolated = true);
+    cluster.wait_until(4, |cluster| !has_copy(cluster, 0));
+    let version = create_version(&cluster, [None; 2]);
+    commit_change(&mut cluster, FunctionChange::Deploy(version));
+    run_for_seconds(&mut cluster, 5);
+    cluster.run_call(Call::Lookup, 0, 0);
+    cluster.run_call(Call::Lookup, 1, 1);
+    (1..3).for_each(|node| cluster.nodes[node].is_isolated = false);
+    for node in 1..3 {
+        let storage = cluster.get_engine(node).get_storage();
+        let outcome = storage.get(Table::Outcomes, &compute_key(1).0).unwrap();
+        assert!(outcome.is_some(), "the result has expired early");
+    }
+    run_for_seconds(&mut cluster, 2);
+    cluster.expect_outcome(Call::Lookup, 1, 1);
 }
 
 #[test]

@@ -25,6 +25,24 @@ expect_detection! {
     without_expired_error_supersedes_failures: nearfield_replication::ExpiredErrorSupersedesFailures,
         crate::expiring_errors::attempts_that_a_reset_has_cleared_do_not_return_when_a_later_error_expires,
         "Exhausted";
+    without_extrapolate_age: nearfield_membership::ExtrapolateAge,
+        crate::ages::executor_without_the_controller_does_not_backdate_its_result,
+        "expired early";
+    without_resume_age_from_nodes: nearfield_membership::ResumeAgeFromNodes,
+        crate::ages::old_disks_of_the_controller_and_a_replica_revive_no_result,
+        "has returned";
+    without_ignore_other_age_epochs: nearfield_membership::IgnoreOtherAgeEpochs,
+        crate::ages::node_that_returns_with_a_higher_counter_ends_no_result_early,
+        "expired early";
+    without_lengthening_deletes_expired: nearfield_membership::LengtheningDeletesExpired,
+        crate::retention::longer_retention_revives_no_result_if_errors_had_the_longer_one,
+        "outcome";
+    without_lengthening_ends_age_epoch: nearfield_membership::LengtheningEndsAgeEpoch,
+        crate::ages::replicas_that_have_missed_a_longer_retention_ignore_a_later_counter,
+        "expired early";
+    without_update_lagging_peers: nearfield_replication::UpdateLaggingPeers,
+        crate::ages::replica_without_the_controller_learns_of_an_expiry_from_its_peers,
+        "Unavailable";
     without_rerun_outlives_deletion: nearfield_replication::RerunOutlivesDeletion,
         crate::deletion::rerun_on_a_node_that_has_missed_the_deletion_is_kept,
         "ended with NotFound";

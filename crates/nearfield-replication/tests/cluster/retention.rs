@@ -206,12 +206,15 @@ fn longer_retention_does_not_revive_a_superseded_result() {
 fn expect_no_revival(cluster: &mut Cluster) {
     cluster.start_node(0);
     cluster.wait_until_replicated();
+    // Node 0 is then in every quorum.
+    cluster.nodes[2].is_paused = true;
     let event = cluster.run_call(Call::Lookup, 0, 0);
     assert!(matches!(event, Event::NotFound { .. }), "{event:?}");
+    cluster.nodes[2].is_paused = false;
 }
 
 #[test]
-fn longer_retention_revives_no_result_if_errors_had_the_longer_one() {
+pub fn longer_retention_revives_no_result_if_errors_had_the_longer_one() {
     let mut cluster = expire_two_results(Some(Duration::from_secs(3600)));
     remove_retention(&mut cluster);
     expect_no_revival(&mut cluster);

@@ -26,11 +26,11 @@ use crate::trace::trace;
 
 /// Calls from this identifier up are outside the history, in which an identity has one outcome.
 pub const FIRST_EXPIRING_CALL_ID: u64 = 2 << 32;
-const IDENTITY_COUNT: usize = 4;
+const IDENTITY_COUNT: usize = 8;
 const CALL_INTERVAL: Duration = Duration::from_millis(100);
 /// Calls continue for this long after the last fault may have begun.
 const EXTRA_DURATION: Duration = Duration::from_secs(70);
-const MAX_RETENTION: Duration = Duration::from_secs(40);
+const LONGER_RETENTION: Duration = Duration::from_secs(60);
 /// Clocks drift by up to 500 ppm.
 const MIN_CLOCK_RATE: f64 = 0.999;
 /// How long an outcome may outlive its retention, counted from the recovery.
@@ -205,12 +205,29 @@ impl Simulation {
             return;
         }
         if let Some(version) = version.cloned() {
-            if self.timeline.rng.random_ratio(1, 500) {
+            // A change matters most to a node that misses it.
+            let mean_step_count = if self.has_member_without_leader() {
+                100
+            } else {
+                2000
+            };
+            if self.timeline.rng.random_ratio(1, mean_step_count) {
                 self.lengthen_retention(version);
             }
             self.start_expiring_call();
         }
         self.schedule_fault_step(CALL_INTERVAL, Self::run_retention_step);
+    }
+
+    fn has_member_without_leader(&self) -> bool {
+        let members = self
+            .list_hosts(Role::Compute)
+            .take(self.scenario.topology.compute_count);
+        (self.consensus.leader).is_some_and(|leader| {
+            members.into_iter().any(|host| {
+                !self.hosts[host].is_responsive() || !self.network.are_connected(leader, host)
+            })
+        })
     }
 
     fn lengthen_retention(&mut self, current: FunctionVersion) {
@@ -219,7 +236,7 @@ impl Simulation {
             true => &mut version.retention,
             false => &mut version.error_retention,
         };
-        *retention = retention.map(|retention| MAX_RETENTION.min(3 * retention));
+        *retention = Some(LONGER_RETENTION);
         version.attempt_retention = version.error_retention;
         trace!(self, "operation deploys {version:?}");
         self.submit_operation(Operation::ChangeFunction {
@@ -235,9 +252,9 @@ impl Simulation {
             rng.random_range(0..IDENTITY_COUNT),
             rng.random_range(devices),
         );
-        // The last identity is seldom run again, so that it is often without an outcome.
-        let is_lookup = rng.random_bool(if index == IDENTITY_COUNT - 1 {
-            0.97
+        // Half of the identities are seldom run again, so that they are often without an outcome.
+        let is_lookup = rng.random_bool(if index >= IDENTITY_COUNT / 2 {
+            0.93
         } else {
             0.3
         });

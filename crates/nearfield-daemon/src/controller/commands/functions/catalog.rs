@@ -7,8 +7,7 @@ use anstream::println;
 use anyhow::{Context, ensure};
 use futures_util::future::join_all;
 use nearfield_membership::{
-    ClusterMap, Function, FunctionChange, FunctionVersion, MapPosition, Operation, Traffic,
-    VersionState,
+    ClusterMap, Function, FunctionChange, FunctionVersion, MapPosition, Traffic, VersionState,
 };
 use nearfield_package::{ChunkLocation, Manifest};
 use nearfield_wire::{FunctionName, Sha256Digest};
@@ -290,13 +289,7 @@ impl FunctionRestoration<'_> {
         };
         let lengthened = outdated.with_longer_retentions(saved);
         let change = FunctionChange::replace_version(current, &lengthened);
-        let operation = Operation::RestoreRetention {
-            function: self.name.into(),
-            change: change.clone(),
-        };
-        self.client
-            .submit_until_applied(&operation, self.name, &change)
-            .await?;
+        self.client.change_function(self.name, change).await?;
         println!(
             "{} has the backup's longer retention",
             describe_version(self.name, saved)

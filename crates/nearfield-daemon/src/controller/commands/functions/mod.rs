@@ -161,22 +161,12 @@ impl ControllerClient {
             function: name.into(),
             change: change.clone(),
         };
-        self.submit_until_applied(&operation, name, &change).await
-    }
-
-    /// Repeats `operation` until the function `name` has `change`, and returns that map.
-    async fn submit_until_applied(
-        &self,
-        operation: &Operation,
-        name: &str,
-        change: &FunctionChange,
-    ) -> anyhow::Result<ClusterMap> {
         loop {
             let map = self.read_map().await?;
             if change.is_applied(&map, name).map_err(anyhow::Error::msg)? {
                 return Ok(map);
             }
-            self.submit_operation(operation).await?;
+            self.submit_operation(&operation).await?;
         }
     }
 
