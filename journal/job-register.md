@@ -1,0 +1,35 @@
+# A job is a record of its shard
+
+**Problem.** Submissions and cancellations had their own replication: announcements, copies, tombstones in bounded tables, and a handover
+for shard moves. Each path of the shards needed a twin, and most job bugs were a missing twin. Three stayed open: a cancelled job ran if its only
+copies were away, a finished job ran again from a returning disk, and a cancel needed every replica.
+
+**Change.** Each job is one Paxos register beside its outcome ([claims](../docs/internals/claims.md#job-registers)). A higher ballot
+supersedes a stale copy, wherever and whenever that returns.
+
+**What the first design got wrong.**
+
+- A submit that simply stores `Pending` revives a cancelled job: a router fails over, the second copy is accepted and cancelled, and then the first
+  node continues. The model check finds this. A submit now names the ended generation, and learns it only before its device confirms.
+- A cancel that found nothing would have to store a record to fence an unfinished submit, so anyone could fill the disks. Only a read that
+  finds a promise stores one.
+- Backups cannot name generations, since ballots repeat after a rollback of the disks. They keep a random identifier, in their old format.
+- A replica cannot refuse a store for lack of capacity, since catch-up brings the record anyway. Reservations precede the store, and
+  `function retire` uses them too.
+- `reset` does not end a pending job. It also clears a single crashed attempt, after which the job must still run.
+
+**Migration.** Each disk converts its own submissions at its first start, under ballots of configuration 0 that order the disks by the
+cancellations and the map that they have seen. The old tombstones name no key, so they stay, and a replica that is sent a converted job for which it has
+one supersedes it.
+
+**Costs.**
+
+- A job that has ended leaves a permanent record without inputs, and so does the first successful cancel of a call.
+- A cancel takes three more round trips and two syncs. Beside a replica that has just failed it takes up to 0.95 s instead of 0.65 s.
+- A cancel that overlaps a submit of the same job can find a generation that it has not read, and replies `unavailable`.
+- The update lengthens the time between a cancel's stop and its commit. In a kill test, a call that arrived then restarted the cancelled work: its node
+  had the fence before any replica had a cutoff. The commit now checks such calls again.
+- A job's run starts one read after its grant. A call that has claimed at the same moment can take the slot first, whatever its priority.
+
+**Limit.** The outcome and the job's end are two writes. If the executor crashes between them, and the outcome is deleted or reset in the 3 to 4 s
+before a replica notices it, the job is still pending and runs.
