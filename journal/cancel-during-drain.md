@@ -9,6 +9,17 @@ that it coordinated.
 that refusal a cancel could start between the decision to leave and the exit. A draining node that still runs work accepts cancels, because it may be the only
 node with the function.
 
-**Cost.** An exit waits for the rounds' timeouts at most, about 5 s. Not measured. A submitted job still cannot be cancelled while one of its replicas is down.
+**Cost.** An exit waits for the rounds' timeouts at most, about 5 s. Not measured.
 
 **Test.** `draining_node_finishes_its_cancellation_and_starts_no_other` in the executor's `redundancy.rs`.
+
+## A second cause
+
+One run in eight of the same load still had failures, 11 of 1,197. That burst did not recur in 66 restarts. With runs of 20 ms, 2 of 23,564
+cancels failed on 0.6.0, each as the drained node exited, while its call got a result.
+
+Between that exit and the map that shows it, the node counted as silent, and a silent node outranked "no job here". So a cancel that found nothing to stop
+replied `unavailable` instead of `not-found`. A loaded controller prolongs that interval.
+
+Now a node without a link that the map shows as drained counts as having no job, since it makes no further claim. In the stop round, so does any silent
+node without a grant. Two tests in `redundancy.rs` and the simulator's `cancellations` suite check it.

@@ -134,6 +134,12 @@ impl CancellationTable {
         }
     }
 
+    /// Forgets that no replica knew a cutoff of `fence`, and returns whether that was recorded.
+    pub fn clear_absent_cutoff(&mut self, key: Key, fence: Fence) -> bool {
+        let entry = (self.find_entry(key, fence)).filter(|entry| entry.cutoff == Cutoff::Absent);
+        entry.map(|entry| entry.cutoff = Cutoff::Unknown).is_some()
+    }
+
     /// Returns 0 if this node knows of no cancellation of `key`.
     pub fn get_epoch(&self, key: Key) -> u64 {
         self.find_fence(key).map_or(0, |fence| fence.epoch)

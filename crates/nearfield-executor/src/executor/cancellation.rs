@@ -123,7 +123,9 @@ impl<S: Storage> Executor<S> {
         if let Some(lock_time) = lock_time.filter(|_| !cancellation.is_for_orphan) {
             self.cancel_waiters(now, key, fence, lock_time, out);
         }
-        let is_new_fence = self.cancellations.record_fence(now, key, fence);
+        // The fence of a stopped run can arrive first, and the replicas then had no cutoff yet.
+        let is_new_fence = self.cancellations.record_fence(now, key, fence)
+            || !cancellation.is_for_orphan && self.cancellations.clear_absent_cutoff(key, fence);
         let cutoff = match cancellation.is_for_orphan {
             true => Some(Cutoff::Absent),
             false => cancellation

@@ -81,7 +81,14 @@ impl<S: Storage> Executor<S> {
         result: QueryResult,
         out: &mut impl Outbox,
     ) {
-        let refusal = match (round, result.answer) {
+        let answer = match (round, result.answer) {
+            // A silent node without a grant has no run, and the commit finds one that starts later.
+            (Round::Stop, Answer::Silent) if request.is_conclusive(&self.engine, &result) => {
+                Answer::Absent
+            }
+            (_, answer) => answer,
+        };
+        let refusal = match (round, answer) {
             // A read could delay another device's submit, so a refusal precedes it.
             (Round::Prepare, answer)
                 if request.cancellation.is_for_orphan

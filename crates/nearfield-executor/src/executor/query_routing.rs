@@ -1,5 +1,6 @@
 //! Takes a query to the nodes that may have a job of an identity, and answers for this node's.
 
+use nearfield_membership::NodeId;
 use nearfield_replication::Storage;
 use nearfield_wire::{Channel, FaceId, Identity, Key, Outbox, Time, encode_message};
 
@@ -81,9 +82,8 @@ impl<S: Storage> Executor<S> {
         query: JobQuery,
         out: &mut impl Outbox,
     ) {
-        let replicas = self.engine.iter_other_replicas(query.key);
-        let faces = Vec::from_iter(replicas.map(|node| self.engine.find_face(node)));
-        self.spread_query(now, purpose, query, &faces, out);
+        let replicas = Vec::from_iter(self.engine.iter_other_replicas(query.key));
+        self.spread_query(now, purpose, query, &replicas, out);
     }
 
     /// Answers the query `query_id` of the node behind `face`.
@@ -102,14 +102,14 @@ impl<S: Storage> Executor<S> {
         self.spread_query(now, Purpose::Relay(requester), query, &[], out);
     }
 
-    /// Puts `query` to this node, to `replica_faces`, and to the other nodes that this one knows to
-    /// have a job. `None` stands for a node without a link.
+    /// Puts `query` to this node, to `replicas`, and to the other nodes that this one knows to
+    /// have a job.
     fn spread_query(
         &mut self,
         now: Time,
         purpose: Purpose,
         query: JobQuery,
-        replica_faces: &[Option<FaceId>],
+        replicas: &[NodeId],
         out: &mut impl Outbox,
     ) {
         // The receiver of a hand-off may not have registered yet.
@@ -117,8 +117,8 @@ impl<S: Storage> Executor<S> {
             Some(Phase::HandedOff { face, .. }) => Some(*face),
             _ => None,
         };
-        let faces = (replica_faces, handoff_face);
-        let requester = (self.queries).send_query(now, &self.engine, purpose, &query, faces, out);
+        let targets = (replicas, handoff_face);
+        let requester = (self.queries).send_query(now, &self.engine, purpose, &query, targets, out);
         self.answer_query(now, &query, requester, out);
     }
 

@@ -120,7 +120,7 @@ impl<S: Storage> Executor<S> {
         (self.inputs.fetcher).handle_close(now, face, &mut send_to(out));
         self.replier.offers.handle_close(face);
         self.work_stealer.remove_peer(face);
-        self.queries.remove_face(face);
+        self.queries.remove_face(face, &self.engine);
         self.packages.remove_peer(face);
         self.engine.handle_close(face);
         self.update_package_handover(out);

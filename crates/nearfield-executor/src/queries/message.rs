@@ -21,6 +21,14 @@ pub(crate) enum QueryKind {
     },
 }
 
+impl QueryKind {
+    /// Returns whether a drained node without a link counts as having no job. It starts no run, and
+    /// a cancellation needs the answer of every holder of a grant anyway.
+    pub fn ignores_drained_nodes(self) -> bool {
+        matches!(self, Self::Prepare | Self::Stop)
+    }
+}
+
 /// One node's answer. The greatest of all nodes' answers is the reply.
 #[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd, Serialize, Deserialize)]
 pub(crate) enum Answer {

@@ -9,6 +9,7 @@ mod rounds;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use nearfield_membership::{Liveness, NodeId};
 use nearfield_replication::{Engine, Storage};
 use nearfield_wire::link::{LinkMessage, ProgressReport};
 use nearfield_wire::{FaceId, Identity, InterestFlags, Key, Outbox, Time};
@@ -71,6 +72,7 @@ pub(crate) struct Query {
     deadline: Time,
     /// Only the node that has the run answers with more than `Absent`.
     is_stop: bool,
+    ignores_drained_nodes: bool,
 }
 
 #[derive(Debug, Default)]
@@ -92,7 +94,7 @@ impl Queries {
         (self.pending.values()).any(|query| matches!(query.purpose, Purpose::Cancellation(..)))
     }
 
-    /// Sends `query` to `replica_faces`, to `handoff_face` and to the nodes that have registered or
+    /// Sends `query` to `replicas`, to `handoff_face` and to the nodes that have registered or
     /// claimed its identity. This node owes its own answer to the returned requester.
     pub fn send_query(
         &mut self,
@@ -100,7 +102,7 @@ impl Queries {
         engine: &Engine<impl Storage>,
         purpose: Purpose,
         query: &JobQuery,
-        (replica_faces, handoff_face): (&[Option<FaceId>], Option<FaceId>),
+        (replicas, handoff_face): (&[NodeId], Option<FaceId>),
         out: &mut impl Outbox,
     ) -> Requester {
         let (key, local) = (query.key, engine.get_incarnation());
@@ -108,9 +110,14 @@ impl Queries {
         let registered = (self.directory.iter_nodes(now, query.directory_key))
             .chain(holders.map(|holder| holder.node))
             .filter(|node| query.includes_directory && *node != local.node);
-        let mut faces = Vec::from_iter(registered.map(|node| engine.find_face(node)));
+        let find_face = |node| match engine.find_face(node) {
+            None if query.kind.ignores_drained_nodes() && is_drained(engine, node) => None,
+            face => Some(face),
+        };
+        let replica_faces = Vec::from_iter(replicas.iter().copied().filter_map(find_face));
+        let mut faces = Vec::from_iter(registered.filter_map(find_face));
         faces.extend(handoff_face.map(Some));
-        faces.extend(replica_faces);
+        faces.extend(&replica_faces);
         faces.sort_unstable();
         faces.dedup();
         let id = self.start_query(now, purpose, query, faces.iter().flatten().copied());
@@ -168,6 +175,7 @@ impl Queries {
             pending_faces: faces.map(Some).chain([None]).collect(),
             deadline: now + (timeout - relay_count * RELAY_MARGIN),
             is_stop: matches!(query.kind, QueryKind::Stop) && query.includes_directory,
+            ignores_drained_nodes: query.kind.ignores_drained_nodes(),
         })
     }
 
@@ -179,6 +187,7 @@ impl Queries {
             pending_faces: vec![face],
             deadline: now + face.map_or(STOP_TIMEOUT, |_| CONFIRMATION_TIMEOUT),
             is_stop: false,
+            ignores_drained_nodes: false,
         })
     }
 
@@ -232,11 +241,20 @@ impl Queries {
         }
     }
 
-    pub fn remove_face(&mut self, face: FaceId) {
+    /// Must precede the engine's removal of `face`.
+    pub fn remove_face(&mut self, face: FaceId, engine: &Engine<impl Storage>) {
+        let has_drained = (engine.find_node(face)).is_some_and(|node| is_drained(engine, node));
         let queries = self.pending.iter();
         let affected = queries.filter(|(_, query)| query.pending_faces.contains(&Some(face)));
-        for id in Vec::from_iter(affected.map(|(id, _)| *id)) {
-            self.record_answer(id, Some(face), Answer::Silent.into());
+        let answers =
+            affected.map(
+                |(id, query)| match has_drained && query.ignores_drained_nodes {
+                    true => (*id, Answer::Absent),
+                    false => (*id, Answer::Silent),
+                },
+            );
+        for (id, answer) in Vec::from_iter(answers) {
+            self.record_answer(id, Some(face), answer.into());
         }
     }
 
@@ -283,4 +301,11 @@ impl Queries {
     pub fn poll_finished_query(&mut self) -> Option<Query> {
         self.finished.pop()
     }
+}
+
+/// Returns whether the map shows that no incarnation of `node` makes a further claim.
+fn is_drained(engine: &Engine<impl Storage>, node: NodeId) -> bool {
+    (engine.get_map().get_node(node)).is_some_and(|node| {
+        (node.records.iter()).all(|record| record.liveness == Liveness::Drained)
+    })
 }

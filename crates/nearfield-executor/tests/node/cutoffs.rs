@@ -166,6 +166,40 @@ fn delayed_confirmation_of_an_earlier_call_starts_no_run() {
     assert!(cluster.hosts[0].failures[&token].call_cutoff.is_some());
 }
 
+/// The executor sends its fence to the donor of the job before any replica has a cutoff.
+#[test]
+fn earlier_call_that_arrives_between_the_stop_and_the_commit_starts_no_run() {
+    let (mut cluster, identity) = (Cluster::with_slots(1), create_plain_identity(3));
+    cluster.move_shards([1, 2]);
+    for index in [1, 2] {
+        cluster.send_interest(index, &create_plain_identity(index as u32));
+    }
+    let called_at = cluster.now;
+    cluster.send_interest(1, &identity);
+    cluster.advance_time(500);
+    let call = Call {
+        method: Method::Cancel,
+        ..Call::new().with_flags(InterestFlags::MAY_CANCEL_RUNNING)
+    };
+    let cancel = cluster.send_call(1, &identity, call);
+    cluster.hosts[1].are_syncs_paused = true;
+    cluster.end_execution(0, &identity, ExecutionResult::Cancelled);
+    cluster.hosts[2].confirms_cancellations = false;
+    let token = send_detached_call(&mut cluster, 2);
+    cluster.advance_time(10);
+    confirm_call(&mut cluster, 2, token, 1, called_at);
+
+    cluster.hosts[1].are_syncs_paused = false;
+    cluster.advance_time(10);
+    let expected = Reply::Status(RequestState::Cancelled, None);
+    assert_eq!(cluster.get_reply(cancel), Some(expected));
+    confirm_call(&mut cluster, 2, token, 1, called_at);
+    cluster.advance_time(500);
+    assert_eq!(cluster.count_executions(), 3);
+    let expected = Reply::Failure(ErrorCode::Cancelled);
+    assert_eq!(cluster.get_reply(token), Some(expected));
+}
+
 #[test]
 fn commit_cancels_only_the_calls_that_joined_before_the_lock() {
     let mut cluster = Cluster::new();

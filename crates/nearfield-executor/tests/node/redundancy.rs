@@ -6,7 +6,7 @@ use std::time::Duration;
 use nearfield_executor::ComputeSettings;
 use nearfield_membership::*;
 use nearfield_replication::MemoryStorage;
-use nearfield_wire::link::RequestState;
+use nearfield_wire::link::{LinkMessage, RequestState};
 use nearfield_wire::{Endpoint, ErrorCode, IdentityRef, InterestFlags, Method, Peer, Role};
 
 use crate::cluster::*;
@@ -17,7 +17,7 @@ impl Cluster {
         ClusterMap::clone(maps.max_by_key(|map| map.get_version()).unwrap())
     }
 
-    fn edit_map(&mut self, edit: impl FnOnce(&ClusterMap, &mut MapDelta)) {
+    pub fn edit_map(&mut self, edit: impl FnOnce(&ClusterMap, &mut MapDelta)) {
         let map = self.copy_map();
         let mut delta = MapDelta {
             version: map.get_version() + 1,
@@ -100,6 +100,16 @@ impl Cluster {
     fn restart_node(&mut self, index: usize, disk: MemoryStorage) {
         self.start_next_incarnation(index, disk);
         self.advance_time(2500);
+    }
+
+    /// Restarts every node before any two of them exchange a replica message.
+    pub fn restart_with_disks(&mut self, disks: [MemoryStorage; NODE_COUNT]) {
+        self.delivers_replica_messages = false;
+        for (index, disk) in disks.into_iter().enumerate() {
+            self.start_next_incarnation(index, disk);
+            self.advance_time(10);
+        }
+        self.delivers_replica_messages = true;
     }
 
     pub fn start_next_incarnation(&mut self, index: usize, disk: MemoryStorage) {
@@ -246,6 +256,56 @@ fn draining_node_finishes_its_cancellation_and_starts_no_other() {
     assert_eq!(cluster.get_reply(cancel), Some(expected));
     cluster.advance_time(1200);
     assert!(cluster.hosts[0].has_left);
+}
+
+/// Node 0 exits during the first round, or before it. No map shows that yet.
+#[test]
+fn drained_replica_that_has_exited_does_not_fail_a_cancellation() {
+    for exits_first in [false, true] {
+        let mut cluster = Cluster::with_settings(create_settings());
+        cluster.edit_map(|map, delta| {
+            let mut node = map[NodeId(0)].clone();
+            node.records[0].liveness = Liveness::Drained;
+            delta.nodes.push(node.into());
+        });
+        cluster.hosts[0].is_paused = true;
+        if exits_first {
+            cluster.close_faces_to_node(0);
+        }
+        let call = Call {
+            method: Method::Cancel,
+            ..Call::new()
+        };
+        let token = cluster.send_call(1, &create_plain_identity(0), call);
+        if !exits_first {
+            cluster.close_faces_to_node(0);
+        }
+        cluster.advance_time(10);
+        let expected = Reply::Failure(ErrorCode::NotFound);
+        assert_eq!(cluster.get_reply(token), Some(expected));
+    }
+}
+
+#[test]
+fn run_that_ends_during_its_cancellation_is_not_found_beside_a_silent_replica() {
+    let (mut cluster, identity) = (Cluster::new(), create_plain_identity(0));
+    cluster.hosts[0].is_paused = true;
+    cluster.close_faces_to_node(0);
+    cluster.send_interest(1, &identity);
+    cluster.advance_time(500);
+    cluster.hosts[2].confirms_cancellations = false;
+    let call = Call {
+        method: Method::Cancel,
+        ..Call::new().with_flags(InterestFlags::MAY_CANCEL_RUNNING)
+    };
+    let token = cluster.send_call(2, &identity, call);
+    cluster.finish_execution(1, Ok(b""));
+    cluster.advance_time(500);
+    let confirmation = LinkMessage::ConfirmWaiter(token);
+    cluster.hosts[2].push_frame(ROUTER, |buffer| confirmation.encode(buffer));
+    cluster.advance_time(10);
+    let expected = Reply::Failure(ErrorCode::NotFound);
+    assert_eq!(cluster.get_reply(token), Some(expected));
 }
 
 #[test]
@@ -461,13 +521,7 @@ fn count_runs_after_handover(cluster: &mut Cluster, disk: MemoryStorage) -> usiz
     receiver_disk.lose_power(0);
     cluster.edit_copysets(|copyset, _| (copyset.next, copyset.missing_disks) = (None, Vec::new()));
     cluster.move_shards([1, 2]);
-    for (index, disk) in [MemoryStorage::new(), disk, receiver_disk]
-        .into_iter()
-        .enumerate()
-    {
-        cluster.restart_node(index, disk);
-    }
-    cluster.delivers_replica_messages = true;
+    cluster.restart_with_disks([MemoryStorage::new(), disk, receiver_disk]);
     cluster.advance_time(15_000);
     cluster.count_executions()
 }
