@@ -1,7 +1,10 @@
-//! Checks that each cancellation's reply matches its effect, and cancels calls around a fault.
+//! Checks that each cancellation's reply matches its effect, and cancels calls and jobs around a fault.
+//!
+//! No cancellation may end a job that is submitted after its reply, or fail during a restart.
 
 use std::time::Duration;
 
+use nearfield_checker::RequestRecord;
 use nearfield_wire::{ErrorCode, Failure, Method, Role};
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -13,6 +16,9 @@ use crate::test_request::{Call, FinalReply};
 
 const ROUND_COUNT: usize = 4;
 const REQUESTS_PER_ROUND: usize = 6;
+const REQUESTS_PER_RESTART: usize = 24;
+
+const CALL_METHODS: &[Method] = &[Method::Call, Method::Call, Method::Submit];
 
 /// Each strikes one compute node or router.
 const FAULT_KINDS: &[Option<FaultKind>] = &[
@@ -40,6 +46,9 @@ impl Simulation {
         self.start_cluster();
         self.wait_until("the cluster starts", Self::check_membership);
         self.run_for(Duration::from_secs(1));
+        if self.timeline.rng.random_ratio(1, 3) {
+            self.cancel_during_restart();
+        }
         for _ in 0..ROUND_COUNT {
             let cancellation_delay = self.timeline.draw_duration(0.05..=1.0);
             for _ in 0..REQUESTS_PER_ROUND {
@@ -60,20 +69,102 @@ impl Simulation {
             }
             self.wait_for_recovery();
         }
-        self.verify_final_state();
+        let mut indexes = Vec::from_iter(
+            (0..self.workload.test_requests.len()).filter(|index| self.has_later_job(*index)),
+        );
+        for _ in &indexes {
+            (self.recorder.coverage).increment("submitted job", "after a cancellation");
+        }
+        indexes
+            .retain(|index| self.count_outcome_copies(self.workload.test_requests[*index].key) < 2);
+        self.verify_unfinished_jobs(indexes);
+    }
+
+    /// Each cancellation races with the arrival of its call, or with the end of its run or job.
+    fn cancel_during_restart(&mut self) {
+        let indexes = Vec::from_iter((0..REQUESTS_PER_RESTART).map(|_| {
+            let runtime = self.timeline.draw_duration(0.01..=0.1);
+            let index = self.add_timed_request(true, runtime);
+            let delay = self.timeline.draw_duration(0.0..=1.0);
+            let cancellation_delay = delay + self.timeline.draw_duration(0.0..=0.1);
+            let method = choose_value(&mut self.timeline.rng, CALL_METHODS);
+            for (method, delay) in [(method, delay), (Method::Cancel, cancellation_delay)] {
+                let call = Call {
+                    method,
+                    ..Call::new(index)
+                };
+                self.schedule_call(call, delay);
+            }
+            index
+        }));
+        self.run_for(Duration::from_millis(200));
+        let hosts = self.list_hosts(Role::Compute);
+        let host = self.timeline.rng.random_range(hosts);
+        self.restart_compute_node(host);
+        self.wait_for_recovery();
+        for index in indexes {
+            let test_request = &self.workload.test_requests[index];
+            let mut cancels = self.iter_records(index, Method::Cancel);
+            assert!(
+                !test_request.cancellations.is_in_doubt
+                    || cancels.all(|cancel| self.has_submit_since(index, cancel.sent_us)),
+                "the cancellation of {:?} has failed during a restart",
+                test_request.key
+            );
+        }
+    }
+
+    fn iter_records(
+        &self,
+        test_request_index: usize,
+        method: Method,
+    ) -> impl Iterator<Item = &RequestRecord> {
+        let calls = (self.workload.calls.iter()).zip(&self.recorder.history.requests);
+        calls.filter_map(move |(call, record)| {
+            ((call.test_request_index, call.method) == (test_request_index, method))
+                .then_some(record)
+        })
+    }
+
+    /// Returns whether a `submit` was unanswered at or after `time_us`. It may fail a cancellation.
+    pub fn has_submit_since(&self, test_request_index: usize, time_us: u64) -> bool {
+        (self.iter_records(test_request_index, Method::Submit))
+            .any(|submit| (submit.reply).is_none_or(|reply| reply.received_us >= time_us))
+    }
+
+    /// Returns whether a `submit` that followed the replies to all cancellations was accepted.
+    fn has_later_job(&self, test_request_index: usize) -> bool {
+        let iter_records = |method| self.iter_records(test_request_index, method);
+        let accepted = nearfield_checker::Outcome::Failure(ErrorCode::NotFound);
+        iter_records(Method::Submit).any(|submit| {
+            submit.reply.is_some_and(|reply| reply.outcome == accepted)
+                && iter_records(Method::Cancel).all(|cancel| {
+                    (cancel.reply).is_some_and(|reply| reply.received_us < submit.sent_us)
+                })
+        })
     }
 
     fn schedule_cancelled_calls(&mut self, cancellation_delay: Duration) {
         let runtime = self.timeline.draw_duration(0.2..=3.0);
         let index = self.add_timed_request(true, runtime);
         let remaining_retries = choose_value(&mut self.timeline.rng, &[0, 4]);
+        let method = choose_value(&mut self.timeline.rng, CALL_METHODS);
+        let is_job = method == Method::Submit;
+        (self.workload.test_requests[index].cancellations).precedes_submit =
+            is_job && remaining_retries > 0;
         for _ in 0..choose_value(&mut self.timeline.rng, &[1, 2, 4]) {
             let call = Call {
+                method,
                 remaining_retries,
-                is_detached: self.timeline.rng.random_ratio(1, 4),
+                is_detached: !is_job && self.timeline.rng.random_ratio(1, 4),
                 ..Call::new(index)
             };
-            let delay = self.timeline.draw_duration(0.0..=0.04);
+            // A submit may still be on its way to the register when the fault strikes.
+            let latest_delay = match is_job {
+                true => cancellation_delay.as_secs_f64(),
+                false => 0.04,
+            };
+            let delay = self.timeline.draw_duration(0.0..=latest_delay);
             self.schedule_call(call, delay);
         }
         let call = Call {
@@ -82,7 +173,7 @@ impl Simulation {
         };
         let delay = cancellation_delay + self.timeline.draw_duration(0.0..=0.1);
         self.schedule_call(call, delay);
-        if remaining_retries > 0 {
+        if remaining_retries > 0 && !is_job {
             let delay = delay + self.timeline.draw_duration(0.0..=0.5);
             self.schedule_call(Call::new(index), delay);
         }
@@ -110,6 +201,14 @@ impl Simulation {
                 sent_us: self.recorder.history.requests[id].sent_us,
                 received_us: self.timeline.get_microseconds(),
             });
+        }
+        if std::mem::take(&mut state.precedes_submit) {
+            let submit = Call {
+                method: Method::Submit,
+                remaining_retries: 4,
+                ..Call::new(call.test_request_index)
+            };
+            self.schedule_call(submit, Duration::from_millis(1));
         }
     }
 

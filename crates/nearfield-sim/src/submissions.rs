@@ -2,18 +2,19 @@
 //! site or a rolling restart.
 //!
 //! Each accepted job must reach an outcome, and none may start after its cancellation has succeeded.
+//! None that has ended may run again, even if its outcome is deleted.
 
 use std::time::Duration;
 
-use nearfield_wire::{ErrorCode, Method, Role};
+use nearfield_wire::{ErrorCode, Key, Method, Role};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
 use crate::fault_kind::FaultKind;
-use crate::host::Input;
+use crate::host::{HostId, Input};
 use crate::scenario::{Scenario, choose_value};
 use crate::simulation::Simulation;
-use crate::test_request::{Call, TestRequest};
+use crate::test_request::Call;
 
 const ROUND_COUNT: usize = 3;
 const JOBS_PER_ROUND: usize = 10;
@@ -25,6 +26,7 @@ const FAULT_KINDS: &[Option<FaultKind>] = &[
     Some(FaultKind::Kill),
     Some(FaultKind::PowerLoss),
     Some(FaultKind::EmptyDisk),
+    Some(FaultKind::OldDisk),
     Some(FaultKind::Pause),
     Some(FaultKind::Partition),
     Some(FaultKind::OneWayPartition),
@@ -48,11 +50,14 @@ impl Simulation {
         self.start_cluster();
         self.wait_until("the cluster starts", Self::check_membership);
         self.run_for(Duration::from_secs(1));
-        let mut unfinished_indexes = Vec::new();
+        let (mut unfinished_indexes, mut ended_jobs) = (Vec::new(), Vec::new());
         for _ in 0..ROUND_COUNT {
             let indexes = Vec::from_iter((0..JOBS_PER_ROUND).map(|_| self.submit_job()));
             let delay = self.timeline.draw_duration(0.0..=0.6);
             self.run_for(delay);
+            for host in self.list_hosts(Role::Compute) {
+                self.hosts[host].disk.take_backup();
+            }
             let fault_kind = choose_value(&mut self.timeline.rng, FAULT_KINDS);
             if fault_kind == Some(FaultKind::SitePowerLoss) {
                 // It may also strike just after a cancellation.
@@ -86,14 +91,51 @@ impl Simulation {
                 self.restart_compute_nodes();
             }
             self.wait_for_recovery();
-            unfinished_indexes.extend(indexes.into_iter().filter(|index| !self.check_job(*index)));
+            for index in indexes {
+                match self.check_job(index) {
+                    true => ended_jobs.push((index, self.count_runs(index))),
+                    false => unfinished_indexes.push(index),
+                }
+            }
+            self.delete_random_outcomes();
         }
+        self.wait_for_recovery();
+        for (index, run_count) in ended_jobs {
+            let key = self.workload.test_requests[index].key;
+            assert_eq!(
+                self.count_runs(index),
+                run_count,
+                "the ended job {key:?} has run again"
+            );
+        }
+        self.verify_unfinished_jobs(unfinished_indexes);
+    }
+
+    /// Verifies the final state, and that the accepted jobs of `indexes`, which have no outcome, are
+    /// exhausted. The final call of such a request fails. That of a lost one runs it.
+    pub fn verify_unfinished_jobs(&mut self, indexes: Vec<usize>) {
         self.verify_final_state();
-        // The final call of an exhausted request fails. That of a lost one runs it.
-        for index in unfinished_indexes {
-            let TestRequest { key, is_saved, .. } = self.workload.test_requests[index];
-            assert!(!is_saved, "the accepted job {key:?} was lost");
+        for index in indexes {
+            let test_request = &self.workload.test_requests[index];
+            assert!(
+                !test_request.is_saved || !test_request.deletions.is_empty(),
+                "the accepted job {:?} was lost",
+                test_request.key
+            );
         }
+    }
+
+    fn count_runs(&self, index: usize) -> usize {
+        let identity = self.workload.test_requests[index].identity;
+        let executions = self.recorder.history.executions.iter().flatten();
+        executions.filter(|run| run.identity == identity).count()
+    }
+
+    pub fn count_outcome_copies(&self, key: Key) -> usize {
+        (self.list_hosts(Role::Compute))
+            .filter_map(|host| self.hosts[host].get_compute_process()?.node.get_executor())
+            .filter(|executor| executor.get_engine().has_stored_outcome(key))
+            .count()
     }
 
     /// Submits a new identity from one or two devices, and returns its test request's index.
@@ -121,12 +163,16 @@ impl Simulation {
             .coverage
             .increment("operator", "rolling restart");
         for host in self.list_hosts(Role::Compute) {
-            self.hosts[host].outage_count += 1;
-            self.push_input(host, Input::Drain);
-            self.poll_until(|simulation| simulation.hosts[host].process.is_none());
-            self.end_outage(host);
-            self.poll_until(|simulation| simulation.is_ready(host));
+            self.restart_compute_node(host);
         }
+    }
+
+    pub fn restart_compute_node(&mut self, host: HostId) {
+        self.hosts[host].outage_count += 1;
+        self.push_input(host, Input::Drain);
+        self.poll_until(|simulation| simulation.hosts[host].process.is_none());
+        self.end_outage(host);
+        self.poll_until(|simulation| simulation.is_ready(host));
     }
 
     fn poll_until(&mut self, condition: impl Fn(&Self) -> bool) {
@@ -144,11 +190,7 @@ impl Simulation {
     fn check_job(&mut self, index: usize) -> bool {
         let test_request = &self.workload.test_requests[index];
         let (key, cancellations) = (test_request.key, &test_request.cancellations);
-        let executors = (self.list_hosts(Role::Compute))
-            .filter_map(|host| self.hosts[host].get_compute_process()?.node.get_executor());
-        let copy_count = executors
-            .filter(|executor| executor.get_engine().has_stored_outcome(key))
-            .count();
+        let copy_count = self.count_outcome_copies(key);
         let reply = cancellations.final_reply;
         let is_ended = |code| {
             code == ErrorCode::Cancelled || code == ErrorCode::NotFound && test_request.is_accepted

@@ -97,6 +97,8 @@ pub struct Cancellations {
     pub killed_run_count: usize,
     /// A call has failed with `cancelled`.
     pub has_cancelled_call: bool,
+    /// The next reply to one, whatever it is, is followed by a `submit`.
+    pub precedes_submit: bool,
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -103,6 +103,7 @@ fn cancellation_around_a_fault_kills_one_run_and_only_a_later_call_restarts_it()
     let coverage = run_seeds(Suite::Cancellations, 400);
     for (category, name) in [
         ("status", "cancelled"),
+        ("submitted job", "after a cancellation"),
         ("reply", "cancelled"),
         ("reply", "unavailable"),
     ] {

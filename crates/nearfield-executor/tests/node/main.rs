@@ -10,6 +10,8 @@ mod execution_results;
 mod forked_code;
 mod handoffs;
 mod host;
+mod imported_jobs;
+mod job_records;
 mod late_outcomes;
 mod lease;
 mod load;

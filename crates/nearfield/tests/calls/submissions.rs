@@ -7,6 +7,8 @@ use std::net::TcpStream;
 use anyhow::Result;
 use nearfield_testkit::local::FaultAction;
 use nearfield_testkit::local::harness::wait_for_value;
+use nearfield_wire::compute_sha256;
+use nearfield_wire::limits::MAX_BLOB_BYTES;
 
 use crate::support::*;
 
@@ -355,5 +357,38 @@ fn job_is_cancelled_while_one_replica_is_down() -> Result<()> {
     (project.cluster).apply_fault(FaultAction::Kill, "compute-2")?;
     assert_eq!(project.send_request("cancel/job", "{}")?.status, 200);
     assert_failure(&project.send_request("lookup/job", "{}")?, "not-found", "");
+    Ok(())
+}
+
+#[test]
+fn job_keeps_an_input_of_the_largest_size_through_a_crash() -> Result<()> {
+    let project = Project::start(&[])?;
+    let script = "wait_for_file released; cat $NEARFIELD_BLOB_DIRECTORY/* | wc -c";
+    let keys = "nodes = ['compute-0']\nblobs = ['input']";
+    project.deploy_program("/job", "1", keys, script)?;
+    let (path, content) = (project.get_shared_path("input"), vec![7; MAX_BLOB_BYTES]);
+    fs::write(&path, &content)?;
+    let params = format!(r#"{{"input":"{}"}}"#, hex::encode(compute_sha256(&content)));
+    let path = path.display();
+    project.run_command(&format!("submit /job --params {params} --blob {path}"))?;
+    (project.cluster).apply_fault(FaultAction::RestartEmpty, "compute-0")?;
+    fs::write(project.get_shared_path("released"), "")?;
+    let result = wait_for_result(&project, "/job", &params)?;
+    assert_eq!(result.trim(), MAX_BLOB_BYTES.to_string());
+    Ok(())
+}
+
+#[test]
+fn explicit_error_retention_ends_the_error_of_a_job() -> Result<()> {
+    let project = Project::start(&[])?;
+    let script = "echo >> $SHARED/runs; exit 1";
+    project.deploy_program("/job", "1", "error_retention = '3s'", script)?;
+    project.send_request("submit/job", "{}")?;
+    for status in [422, 404] {
+        wait_for_value("the lookup has the status", TIMEOUT, || {
+            Ok((project.send_request("lookup/job", "{}")?.status == status).then_some(()))
+        })?;
+    }
+    assert_eq!(project.count_lines("runs"), 1);
     Ok(())
 }
