@@ -1,0 +1,9 @@
+#!/usr/bin/env bash
+# Runs the conformance suite against every device library.
+# Needs: build-release build-wheel build-typescript
+set -euo pipefail
+
+# With the binary's package selected too, Cargo reuses the dependencies that build-release compiled.
+nice -n 5 cargo build --quiet --release -p nearfield -p nearfield-client --example conformance_driver
+. target/python-venv/bin/activate
+pytest --quiet conformance
