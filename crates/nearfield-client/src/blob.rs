@@ -29,6 +29,19 @@ impl Blob {
         Self::new(Bytes::copy_from_slice(content))
     }
 
+    /// For a binding whose platform hashes faster. Nodes refuse content that has another `sha256`.
+    #[doc(hidden)]
+    pub fn from_hashed(content: impl Into<Bytes>, sha256: Sha256Digest) -> Self {
+        let content = content.into();
+        Self { sha256, content }
+    }
+
+    /// Fails with `too-large` if one request cannot have `byte_count` bytes of blobs.
+    #[doc(hidden)]
+    pub fn check_size(byte_count: usize) -> Result<(), Failure> {
+        check_blob_size(byte_count)
+    }
+
     /// Returns the SHA-256 in hex, as parameters spell it.
     pub fn to_hex_digest(&self) -> String {
         hex::encode(self.sha256)

@@ -20,6 +20,7 @@
 #![warn(missing_docs)]
 
 mod blob;
+#[cfg(not(target_family = "wasm"))]
 mod client;
 mod device;
 mod edge;
@@ -28,12 +29,14 @@ mod reply;
 mod request;
 
 pub use blob::Blob;
+#[cfg(not(target_family = "wasm"))]
 pub use client::{
     Call, Client, ClientConfig, ClientSettings, Operation, Query, Update, VersionedQuery,
 };
 pub use device::{Device, DeviceConfig, Event, ReplyOrigin};
 pub use edge::{Edge, EdgeLocation, MAX_EDGE_COUNT, select_spread_edges};
 pub use input::Input;
+#[cfg(not(target_family = "wasm"))]
 pub use nearfield_transport::DeviceCredentials;
 pub use nearfield_wire::{
     ErrorCode, Failure, Method, Priority, Reference, Source, Stage, StageTimes, Traceparent,
