@@ -9,7 +9,7 @@ import nearfield.Client;
 import nearfield.Request;
 import nearfield.Result;
 
-/** The Java caller of compare.py, which describes its input and output. */
+/** The Java caller of compare.py, which describes its input and output. --wrap saves a copy. */
 final class TimeCalls {
 
   private TimeCalls() {}
@@ -18,8 +18,9 @@ final class TimeCalls {
     BufferedReader input = new BufferedReader(
       new InputStreamReader(System.in, StandardCharsets.UTF_8)
     );
+    boolean isWrapped = arguments[0].equals("--wrap");
     byte[] image = {};
-    try (Client client = Client.fromDataDirectory(Path.of(arguments[0]))) {
+    try (Client client = Client.fromDataDirectory(Path.of(arguments[arguments.length - 1]))) {
       for (String line = input.readLine(); line != null; line = input.readLine()) {
         String[] fields = line.split(" ");
         int size = Integer.parseInt(fields[0]);
@@ -29,9 +30,8 @@ final class TimeCalls {
         System.arraycopy(tail, 0, image, size - tail.length, tail.length);
 
         long startTime = System.nanoTime();
-        Result result = client.call(
-          Request.of("/test/inspect-blob", Map.of("image", new Blob(image)))
-        );
+        Blob blob = isWrapped ? Blob.wrap(image) : new Blob(image);
+        Result result = client.call(Request.of("/test/inspect-blob", Map.of("image", blob)));
         long microseconds = (System.nanoTime() - startTime) / 1000;
         System.out.println(microseconds + " " + result.getText());
       }

@@ -1,6 +1,8 @@
-/* The C caller of compare.py, which describes its input and output. */
+/* The C caller of compare.py, which describes its input and output. With --wrap it copies no image.
+ */
 #include <nearfield.h>
 
+#include <semaphore.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -21,10 +23,17 @@ static long read_clock_us(void) {
     return time.tv_sec * 1000000 + time.tv_nsec / 1000;
 }
 
+static void post_semaphore(void *semaphore) {
+    sem_post(semaphore);
+}
+
 int main(int argument_count, char **arguments) {
     static char image[64 << 20];
+    bool is_wrapped = strcmp(arguments[1], "--wrap") == 0;
+    sem_t release;
+    sem_init(&release, 0, 0);
     nearfield_client *client;
-    check_error(nearfield_client_from_data_directory(arguments[1], &client));
+    check_error(nearfield_client_from_data_directory(arguments[argument_count - 1], &client));
     size_t size;
     char tail[TAIL_SIZE + 1], params[100];
     while (scanf("%zu %8s", &size, tail) == 2) {
@@ -34,7 +43,8 @@ int main(int argument_count, char **arguments) {
         long start_time = read_clock_us();
         nearfield_blob *blob;
         nearfield_reply *reply;
-        check_error(nearfield_blob_new(image, size, &blob));
+        check_error(is_wrapped ? nearfield_blob_wrap(image, size, post_semaphore, &release, &blob)
+                               : nearfield_blob_new(image, size, &blob));
         snprintf(params, sizeof params, "{\"image\": \"%s\"}", blob->sha256);
         nearfield_request request = {
             .function = "/test/inspect-blob", .params = params, .blobs = &blob, .blob_count = 1};
@@ -43,6 +53,9 @@ int main(int argument_count, char **arguments) {
         printf("%ld %s\n", read_clock_us() - start_time, reply->content);
         fflush(stdout);
         nearfield_reply_free(reply);
+        if (is_wrapped) {
+            sem_wait(&release);
+        }
     }
     nearfield_client_free(client);
     return 0;

@@ -7,14 +7,14 @@
  *
  * Ownership
  *   The library copies or retains what it needs of an argument before the function returns, so the
- *   caller may then free it. Whatever the library returns or passes to a reply callback belongs to
- *   the caller, who releases it once with the nearfield_*_free function of its type. Those accept
- *   NULL. Such an object is read-only, may outlive its client, and owns what its fields point to.
- *   All strings are UTF-8 and end with NUL.
+ *   caller may then free it, except the content of nearfield_blob_wrap. Whatever the library
+ *   returns or passes to a reply callback belongs to the caller, who releases it once with the
+ *   nearfield_*_free function of its type. Those accept NULL. Such an object is read-only, may
+ *   outlive its client, and owns what its fields point to. All strings are UTF-8 and end with NUL.
  *
  * Threads
  *   Any number of threads may share a client, a blob, a reply or an error. Connections, deadlines
- *   and failover run on background threads that never execute the caller's code. The library
+ *   and failover run on background threads that run no progress or reply callback. The library
  *   installs no signal handler and raises no SIGPIPE. Do not call its functions from a signal
  *   handler, or cancel a thread inside one. A callback must return normally: no C++ exception or
  *   longjmp may leave it. A client does not survive fork; the child creates its own.
@@ -172,6 +172,16 @@ typedef struct nearfield_blob {
 
 /* Copies and hashes up to 64 MiB. content may be NULL if size is 0. */
 nearfield_error *nearfield_blob_new(const void *content, size_t size, nearfield_blob **blob);
+
+typedef void (*nearfield_release_callback)(void *context);
+
+/* Like nearfield_blob_new, but saves the copy: content must stay valid and unchanged until
+ * release(context) runs. That happens exactly once, even if this function fails, when the blob has
+ * been freed and no request needs it. It may run in any thread, including a background thread, so
+ * it must not block or call the library. */
+nearfield_error *nearfield_blob_wrap(const void *content, size_t size,
+                                     nearfield_release_callback release, void *context,
+                                     nearfield_blob **blob);
 
 /* Names the saved result of a finished reply, which a request then supplies without uploading it.
  * It reads only the fields of reply, which may therefore be the caller's copy. */

@@ -162,6 +162,30 @@ static void test_blobs_reach_the_function(void **state) {
     }
 }
 
+static void post_semaphore(void *semaphore) {
+    sem_post(semaphore);
+}
+
+static void test_wrapped_content_is_released_exactly_once(void **state) {
+    static const char image[1 << 20] = "wrapped";
+    nearfield_blob *blob;
+    sem_t releases;
+    sem_init(&releases, 0, 0);
+    assert_success(nearfield_blob_wrap(image, sizeof image, post_semaphore, &releases, &blob));
+    assert_int_equal(sem_trywait(&releases), -1);
+    nearfield_reply *reply = read_blob(blob, 0, false);
+    assert_string_equal(reply->content, "wrapped");
+    nearfield_reply_free(reply);
+    sem_wait(&releases);
+
+    assert_invalid(nearfield_blob_wrap(image, 1, NULL, NULL, &blob), "release is NULL");
+    assert_invalid(nearfield_blob_wrap(NULL, 1, post_semaphore, &releases, &blob), "content is");
+    assert_invalid(nearfield_blob_wrap(image, 1, post_semaphore, &releases, NULL), "blob is NULL");
+    int release_count;
+    sem_getvalue(&releases, &release_count);
+    assert_int_equal(release_count, 2);
+}
+
 static void test_references_supply_saved_results(void **state) {
     nearfield_request request = {.function = "/test/echo", .params = "{\"stage\":1}"};
     nearfield_reply *replies[4];
@@ -439,6 +463,7 @@ int main(void) {
     const struct CMUnitTest tests[] = {
         cmocka_unit_test(test_result_has_every_field),
         cmocka_unit_test(test_blobs_reach_the_function),
+        cmocka_unit_test(test_wrapped_content_is_released_exactly_once),
         cmocka_unit_test(test_references_supply_saved_results),
         cmocka_unit_test(test_failures_have_the_codes_of_the_network),
         cmocka_unit_test(test_retry_after_the_deadline_gets_progress_in_the_calling_thread),

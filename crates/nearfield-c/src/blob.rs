@@ -3,6 +3,7 @@
 use std::ffi::{c_char, c_void};
 use std::ptr;
 
+use bytes::Bytes;
 use nearfield_client::{Blob, Input, Reference};
 use nearfield_wire::BlobReference;
 
@@ -10,6 +11,7 @@ use crate::arguments::{read_slice, read_text, require_argument, write_output};
 use crate::error::{Error, ErrorObject};
 use crate::owned::{Owned, Strings};
 use crate::reply::{ReplyFields, STATE_FINISHED};
+use crate::request::CallbackContext;
 
 #[repr(C)]
 pub struct BlobFields {
@@ -21,6 +23,27 @@ pub struct BlobFields {
 }
 
 pub type BlobObject = Owned<BlobFields, Input>;
+
+type ReleaseCallback = extern "C" fn(CallbackContext);
+
+/// The caller's memory, which is valid until this is dropped.
+struct WrappedContent {
+    bytes: &'static [u8],
+    release: ReleaseCallback,
+    context: CallbackContext,
+}
+
+impl AsRef<[u8]> for WrappedContent {
+    fn as_ref(&self) -> &[u8] {
+        self.bytes
+    }
+}
+
+impl Drop for WrappedContent {
+    fn drop(&mut self) {
+        (self.release)(self.context);
+    }
+}
 
 fn create_blob(input: Input, size: usize) -> *mut BlobObject {
     let mut strings = Strings::default();
@@ -85,6 +108,33 @@ pub unsafe extern "C" fn nearfield_blob_new(
         write_output("blob", blob, || {
             let blob = Blob::copy_from_slice(read_slice("content", content.cast(), size)?)?;
             Ok(create_blob(Input::Blob(blob), size))
+        })
+    }
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn nearfield_blob_wrap(
+    content: *const c_void,
+    size: usize,
+    release: Option<ReleaseCallback>,
+    context: CallbackContext,
+    blob: *mut *mut BlobObject,
+) -> *mut ErrorObject {
+    // It exists before any check, so that every failure releases the content.
+    let owner = release.map(|release| WrappedContent {
+        bytes: &[],
+        release,
+        context,
+    });
+    // SAFETY: the header's contract.
+    unsafe {
+        write_output("blob", blob, || {
+            let mut owner = require_argument("release", owner)?;
+            owner.bytes = read_slice("content", content.cast(), size)?;
+            Ok(create_blob(
+                Input::Blob(Blob::new(Bytes::from_owner(owner))?),
+                size,
+            ))
         })
     }
 }

@@ -39,7 +39,13 @@ interface NativeLibrary extends Library {
 
   void replyFree(Pointer reply);
 
-  Pointer blobNew(Pointer content, long size, PointerByReference blob);
+  Pointer blobWrap(
+    Pointer content,
+    long size,
+    Pointer release,
+    Pointer context,
+    PointerByReference blob
+  );
 
   Pointer blobFromReply(ReplyFields reply, PointerByReference blob);
 

@@ -99,7 +99,7 @@ class ClientTest {
       Request request = Request.of(READ_BLOB, Map.of("image", new Blob(image)));
       assertArrayEquals(image, client.call(request.withUploadOnDemand(size == 1)).getContent());
     }
-    Blob blob = new Blob(new byte[] { 'o', 'k' });
+    Blob blob = Blob.wrap(new byte[] { 'o', 'k' });
     Request request = Request.of(READ_BLOB, "{\"image\":\"" + blob.getSha256() + "\"}");
     assertFails(ErrorCode.MISSING_BLOB, () -> client.call(request));
     assertEquals("ok", client.call(request.withBlobs(blob)).getText());
