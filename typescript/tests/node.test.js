@@ -149,7 +149,8 @@ test("invalid arguments are refused, and the client stays usable", async () => {
 });
 
 test("a priority needs the token's right", async () => {
-  const token = cluster.runCommand("credentials", "issue", "tablet-1", "--prefix", "/test");
+  const row = cluster.runCommand("credentials", "issue", "tablet-1", "--prefix", "/test");
+  const [, token] = row.split(",");
   const ownClient = new Client(cluster.edges, { caFile, token });
   await ownClient.call(FAULT, buildParams(), { priority: "low" });
   await assert.rejects(ownClient.call(FAULT, {}, { priority: "high" }), { code: "forbidden" });
