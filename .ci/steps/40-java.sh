@@ -7,7 +7,7 @@ npm ci --prefix java --silent
 npm run --prefix java --silent check
 # Debian's Checkstyle cannot parse a sealed interface.
 mapfile -t sources < <(grep --recursive --files-without-match --include '*.java' 'sealed interface' \
-    java/src java/examples benchmarks/bindings)
+    java/src java/examples conformance/drivers)
 checkstyle -c java/checkstyle.xml "${sources[@]}"
 
 c/tests/with-cluster.sh java/debian-maven.sh surefire:test
