@@ -64,3 +64,14 @@ releases it takes the median of the last.
 
 Turning every provisional date into the first value, as proposed, would revive outcomes that a deletion by age had selected
 by their corrected date. So the reader of time marks stays, in the migration module.
+
+## Checks
+
+| Check | Outcome |
+|---|---|
+| Suite `retention`, 600 seeds, and 300 more with eight identities | No failure |
+| The same suite without one rule, up to 400 seeds with four identities | It detects three of the six rules. Those about other epochs and longer retentions need two more faults at the right time, so each rule also has a directed test that must fail without it. |
+| Upgrades of real clusters from 0.3.0 to 0.6.0, three of five with every clock 31 days ahead, and with one replica that still had expired results | None returned. Results with a retention of 45 s lived for 49.5 to 50.3 s, counted from before the first call. |
+
+The existing tests of a longer retention passed without its deletion: the two replicas that had expired the result formed
+the lookup's quorum. They now pause one of those.
