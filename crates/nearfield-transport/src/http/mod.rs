@@ -2,6 +2,7 @@
 
 mod access;
 mod body;
+mod body_format;
 mod half_close;
 mod multipart;
 pub(crate) mod release;
@@ -21,12 +22,13 @@ pub use body::{
     Body, Request, Response, check_size, create_failure_response, create_json_response,
     create_not_found_response, create_response, discard_body, read_json,
 };
+pub use body_format::{BodyFormat, parse_query, refuse_query};
 use hyper::header::{self, HeaderValue};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Method, StatusCode};
 use hyper_util::rt::TokioIo;
-pub use multipart::{Blobs, MAX_MULTIPART_BYTES, find_boundary, parse_multipart};
+pub use multipart::{Blobs, MAX_MULTIPART_BYTES};
 use nearfield_wire::config::Listener;
 use nearfield_wire::limits::MAX_REFERENCE_COUNT;
 use nearfield_wire::{ErrorCode, Failure, Traceparent};

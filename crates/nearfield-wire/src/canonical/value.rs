@@ -19,7 +19,7 @@ use crate::canonical::{Error, validate_canonical};
 /// ```
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Value<'a> {
-    encoded: &'a [u8],
+    pub(super) encoded: &'a [u8],
 }
 
 impl<'a> Value<'a> {
@@ -75,7 +75,7 @@ impl<'a> Value<'a> {
     }
 
     /// Iterates over an array's elements, or over a map's keys and values in turn.
-    fn iter_items(self, major: u8) -> Option<impl ExactSizeIterator<Item = Self>> {
+    pub(super) fn iter_items(self, major: u8) -> Option<impl ExactSizeIterator<Item = Self>> {
         let (length, mut content) = self.split_head(major)?;
         let item_count = if major == head::MAP {
             2 * length

@@ -15,8 +15,8 @@ use hyper::service::service_fn;
 use hyper::{StatusCode, Uri};
 use hyper_util::rt::TokioIo;
 use nearfield_transport::http::{
-    Request, Response, create_failure_response, create_server_builder, discard_body, find_token,
-    find_traceparent,
+    BodyFormat, Request, Response, create_failure_response, create_server_builder, discard_body,
+    find_token, find_traceparent, parse_query, refuse_query,
 };
 use nearfield_transport::{BoxedStream, YieldingStream, spawn_task};
 use nearfield_wire::limits::DEFAULT_DEADLINE;
@@ -117,8 +117,8 @@ impl Connection {
                 Failover::new(self.session.gateway.clone(), move || Ok(request.clone()));
             return Ok(self.relay_body(failover.send_request().await?, Filter::None));
         }
-        let call = match self.begin_call(&mut request) {
-            Ok(call) => call,
+        let (call, format) = match self.begin_call(&mut request) {
+            Ok(outcome) => outcome,
             Err(failure) => {
                 discard_body(request.into_body());
                 return Err(failure);
@@ -126,7 +126,7 @@ impl Connection {
         };
         self.latest_call.replace(Rc::downgrade(&call.parent));
         self.receipt.expect_reply(&call);
-        let (response, failover) = match self.send_call(&call, request).await {
+        let (response, failover) = match self.send_call(&call, request, format).await {
             Ok(outcome) => outcome,
             Err(failure) => return Err(call.fail(failure)),
         };
@@ -149,7 +149,7 @@ impl Connection {
     }
 
     /// Rewrites `request` for the edge router.
-    fn begin_call(&self, request: &mut Request) -> Result<ChildCall, Failure> {
+    fn begin_call(&self, request: &mut Request) -> Result<(ChildCall, BodyFormat), Failure> {
         if let Some((_, token)) = self.session.get_credentials()
             && !nearfield_transport::is_same_token(&find_token(request)?, token)
         {
@@ -157,19 +157,19 @@ impl Connection {
             return Err(Failure::new(ErrorCode::Unauthenticated, message));
         }
         let (path, function) = parse_path(request.uri())?;
-        let mut query: Vec<(String, String)> =
-            serde_urlencoded::from_str(request.uri().query().unwrap_or_default())
-                .map_err(|error| refuse_query(&error))?;
+        let mut query: Vec<(String, String)> = parse_query(request.uri())?;
         let mut take_option = |name| Some(query.extract_if(.., |(key, _)| key == name).last()?.1);
         let timeout = match take_option("deadline_ms") {
             Some(text) => Duration::from_millis(text.parse().map_err(|_| {
-                refuse_query(&format_args!(
+                refuse_query(format_args!(
                     "deadline_ms is {text:?}; it must be an integer"
                 ))
             })?),
             None => DEFAULT_DEADLINE,
         };
-        let [version, _, _] = ["version", "priority", "access_token"].map(take_option);
+        let [version, _, _] = ["version", "priority", "access_token"].map(&mut take_option);
+        let [blob_key, params] = ["blob", "params"].map(take_option);
+        let format = BodyFormat::new(request.headers(), blob_key.as_deref(), params.as_deref())?;
         let references =
             Reference::convert_headers(request.headers().get_all(Reference::HEADER_NAME))?;
         let call = self.session.begin_call(CallRequest {
@@ -185,8 +185,7 @@ impl Connection {
             ("version".into(), call.create_version_pattern()),
         ]);
         let query = serde_urlencoded::to_string(query).expect("the query consists of text");
-        *request.uri_mut() =
-            (format!("{path}?{query}").parse()).map_err(|error| refuse_query(&error))?;
+        *request.uri_mut() = (format!("{path}?{query}").parse()).map_err(refuse_query)?;
         let lineage = call
             .lineage
             .to_header()
@@ -205,13 +204,14 @@ impl Connection {
                 .expect("the header is ASCII");
             headers.insert(Traceparent::HEADER_NAME, value);
         }
-        Ok(call)
+        Ok((call, format))
     }
 
     async fn send_call(
         &self,
         call: &ChildCall,
         request: Request,
+        format: BodyFormat,
     ) -> Result<(EdgeResponse, Failover), Failure> {
         let (head, mut body) = request.into_parts();
         let budget = &self.session.gateway.body_budget;
@@ -221,7 +221,7 @@ impl Connection {
         let has_reservation = !content.1.is_empty();
         let blobs = call.get_parent().map(|parent| parent.blobs.clone());
         let (request, params) =
-            attach_parent_blobs(head, content, blobs.unwrap_or_default()).await?;
+            attach_parent_blobs(head, format, content, blobs.unwrap_or_default()).await?;
         if let Some(params) = params.filter(|_| request.uri().path().starts_with("/v1/call/")) {
             call.record_work(params.into());
         }
@@ -383,7 +383,7 @@ fn add_times(
         .as_millis()
         .clamp(1, u32::MAX.into());
     let uri = format!("{}&deadline_ms={timeout_ms}", request.uri());
-    *request.uri_mut() = uri.parse().map_err(|error| refuse_query(&error))?;
+    *request.uri_mut() = uri.parse().map_err(refuse_query)?;
     Ok(request)
 }
 
@@ -403,11 +403,4 @@ fn parse_path(uri: &Uri) -> Result<(&str, FunctionName), Failure> {
         path,
         name.parse().map_err(|error| refuse(format!("{error}")))?,
     ))
-}
-
-fn refuse_query(error: &dyn std::fmt::Display) -> Failure {
-    Failure::new(
-        ErrorCode::InvalidParams,
-        format!("invalid query string: {error}"),
-    )
 }

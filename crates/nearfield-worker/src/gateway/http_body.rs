@@ -9,7 +9,7 @@ use http_body_util::StreamBody;
 use hyper::body::Frame;
 use hyper::header;
 use hyper::http::request::Parts;
-use nearfield_transport::http::{Blobs, find_boundary, parse_multipart};
+use nearfield_transport::http::{Blobs, BodyFormat};
 use nearfield_transport::offload_if_large;
 use nearfield_wire::canonical::{Value, canonicalize};
 use nearfield_wire::limits::MAX_BLOB_BYTES;
@@ -23,19 +23,18 @@ pub(crate) type BufferedBody =
 pub(crate) type BufferedRequest = hyper::Request<Vec<Bytes>>;
 
 /// Returns the request with the `parent_blobs` that it names and lacks, and its parameters as its
-/// identity has them, unless they are invalid.
+/// identity has them, unless they are invalid. A body that is one blob becomes multipart.
 pub(crate) async fn attach_parent_blobs(
     mut head: Parts,
+    format: BodyFormat,
     (content, reservation): (Bytes, Reservation),
     parent_blobs: Blobs,
 ) -> Result<(BufferedRequest, Option<Vec<u8>>), Failure> {
     offload_if_large(content.len(), move || {
-        let (params, mut blobs) = match find_boundary(&head.headers)? {
-            Some(boundary) => parse_multipart(content.clone(), boundary)?,
-            None => (content.clone(), Blobs::new()),
-        };
+        let is_blob = matches!(format, BodyFormat::Blob { .. });
+        let (params, mut blobs) = format.parse_body(content.clone())?;
         let mut chunks = vec![content];
-        if add_named_blobs(&params, &mut blobs, parent_blobs) {
+        if add_named_blobs(&params, &mut blobs, parent_blobs) || is_blob {
             let boundary = hex::encode(rand::random::<[u8; 16]>());
             let content_type = format!("multipart/form-data; boundary={boundary}").parse();
             (head.headers).insert(

@@ -19,19 +19,26 @@ fn a_child_gets_its_parents_blobs_through_every_transport() -> Result<()> {
         r#"case $params in *multipart*)
             exec curl --silent --noproxy '*' --form blob=own http://$NEARFIELD_HTTP_EDGES/v1/call/child \
                 --form-string "params=$(echo "$params" | sed 's/]/,"{own_digest}"]/')";;
+        *body*)
+            exec curl --silent --noproxy '*' --data own --globoff \
+                "http://$NEARFIELD_HTTP_EDGES/v1/call/child?blob=input.parts&params=$(echo "$params" | sed 's/"/%22/g')";;
         esac {CALL_CHILD}"#
     );
     let keys = "blobs = ['input.parts']\nnodes = ['compute-1']\ncalls = ['/child']";
     project.deploy_program("/parent", "1", keys, &script)?;
     let path = project.get_shared_path("blob");
-    for (byte, transport) in (0..).zip(TRANSPORTS.into_iter().chain(["multipart"])) {
+    for (byte, transport) in (0..).zip(TRANSPORTS.into_iter().chain(["multipart", "body"])) {
         for length in [1000, 5_000_000] {
             let content = vec![byte; length];
             fs::write(&path, &content)?;
             let digest = hex::encode(compute_sha256(&content));
             let params = format!(r#"{{"{transport}":0,"input":{{"parts":["{digest}"]}}}}"#);
             let command = format!("call /parent --params {params} --blob {}", path.display());
-            let own_length = if transport == "multipart" { 3 } else { 0 };
+            let own_length = if TRANSPORTS.contains(&transport) {
+                0
+            } else {
+                3
+            };
             assert_eq!(
                 project.run_command(&command)?,
                 (length + own_length).to_string(),

@@ -1,5 +1,6 @@
 //! The HTTP and WebSocket interfaces of edge routers, against real processes.
 
+mod blob_body;
 mod calls;
 mod downloads;
 mod drain;

@@ -10,7 +10,8 @@ use hyper::header::{self, HeaderValue};
 use hyper::http::request::Parts;
 use nearfield_forwarder::{CallOptions, LocalEvent, LocalRequest, get_deadline_margin};
 use nearfield_transport::http::{
-    Request, Response, create_failure_response, discard_body, find_traceparent,
+    BodyFormat, Request, Response, create_failure_response, discard_body, find_traceparent,
+    parse_query,
 };
 use nearfield_transport::{LastArrival, read_clock};
 use nearfield_wire::limits::{DEFAULT_DEADLINE, is_stale};
@@ -23,8 +24,8 @@ use tokio::time::{Instant, timeout};
 use super::event_stream::{EVENT_STREAM_TYPE, create_event_stream};
 use super::exchange::Exchange;
 use super::input::{Input, read_input};
+use super::parse_call_path;
 use super::response::{create_result_response, create_status_response};
-use super::{parse_call_path, parse_query};
 use crate::router::call::Call;
 use crate::router::process::Router;
 
@@ -39,6 +40,8 @@ struct CallQuery {
     detach: Option<String>,
     version: Option<String>,
     content: Option<String>,
+    blob: Option<String>,
+    params: Option<String>,
     #[serde(rename = "access_token")]
     _access_token: Option<IgnoredAny>,
 }
@@ -165,6 +168,11 @@ async fn start_call(
     }
     let query: CallQuery = parse_query(&head.uri)?;
     let lifetime = query.parse_timeout()?;
+    let format = BodyFormat::new(
+        &head.headers,
+        query.blob.as_deref(),
+        query.params.as_deref(),
+    )?;
     let references = Reference::convert_headers(head.headers.get_all(Reference::HEADER_NAME))?;
     let options = CallOptions {
         references: &references,
@@ -184,7 +192,7 @@ async fn start_call(
     let deadline = arrival + lifetime;
     let body_timeout = (deadline - get_deadline_margin(lifetime) - now).max(MIN_BODY_TIMEOUT);
     let mut reservation = router.upload_budget.create_reservation(&peer.name);
-    let input = read_input(&head.headers, body, &mut reservation);
+    let input = read_input(format, body, &mut reservation);
     let Input { params, blobs } =
         (timeout(body_timeout, input).await).map_err(|_| create_timeout_failure())??;
     let request = LocalRequest {

@@ -1,12 +1,9 @@
-//! Reads the parameters and blobs of a call from a plain or multipart body.
+//! Reads the parameters and blobs of a call from its body.
 
 use bytes::Bytes;
-use hyper::HeaderMap;
 use hyper::body::Incoming;
 use nearfield_forwarder::Params;
-use nearfield_transport::http::{
-    Blobs, MAX_MULTIPART_BYTES, check_size, find_boundary, parse_multipart,
-};
+use nearfield_transport::http::{Blobs, BodyFormat, check_size};
 use nearfield_transport::{MAX_EVENT_LOOP_BYTES, offload_if_large};
 use nearfield_wire::limits::MAX_PARAMS_BYTES;
 use nearfield_wire::{ErrorCode, Failure, Sha256Digest, compute_sha256};
@@ -56,26 +53,18 @@ impl InputParams {
 }
 
 pub(super) async fn read_input(
-    headers: &HeaderMap,
+    format: BodyFormat,
     body: &mut Incoming,
     reservation: &mut Reservation<'_>,
 ) -> Result<Input, Failure> {
-    let boundary = find_boundary(headers)?;
-    let max_bytes = boundary
-        .as_ref()
-        .map_or(MAX_PARAMS_BYTES, |_| MAX_MULTIPART_BYTES);
-    let content = read_body(body, reservation, max_bytes).await?;
+    let content = read_body(body, reservation, format.get_max_body_bytes()).await?;
     // Hashing small blobs here costs less than waking another thread and being woken by it.
-    let work_bytes = if boundary.is_some() {
-        content.len() / HASH_SPEEDUP
-    } else {
-        content.len()
+    let work_bytes = match format {
+        BodyFormat::Params => content.len(),
+        _ => content.len() / HASH_SPEEDUP,
     };
     offload_if_large(work_bytes, move || {
-        let (params, blobs) = match boundary {
-            Some(boundary) => parse_multipart(content, boundary)?,
-            None => (content, Vec::new()),
-        };
+        let (params, blobs) = format.parse_body(content)?;
         Ok(Input {
             params: InputParams::new(params)?,
             blobs,

@@ -15,11 +15,10 @@ use hyper::header::{self, HeaderValue};
 use hyper::{Method, StatusCode};
 use nearfield_transport::http::{
     Request, Response, create_failure_response, create_json_response, create_not_found_response,
-    find_traceparent, read_json,
+    find_traceparent, parse_query, read_json,
 };
 use nearfield_transport::{Caller, offload_work};
 use nearfield_wire::{ErrorCode, Failure, FunctionName, Role};
-use serde::de::DeserializeOwned;
 
 use crate::monitor::functions::RESET_EPOCHS_PATH;
 use crate::monitor::requests::{FAILURES_PATH, REQUESTS_PATH, RequestQuery};
@@ -136,13 +135,4 @@ async fn search_logs(logs: RequestLogs, request: &Request) -> Result<Response, F
             )
         })?;
     Ok(create_json_response(StatusCode::OK, &records))
-}
-
-fn parse_query<T: DeserializeOwned>(uri: &hyper::Uri) -> Result<T, Failure> {
-    serde_urlencoded::from_str(uri.query().unwrap_or_default()).map_err(|error| {
-        Failure::new(
-            ErrorCode::InvalidParams,
-            format!("invalid query string: {error}"),
-        )
-    })
 }

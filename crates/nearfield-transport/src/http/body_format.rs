@@ -1,0 +1,93 @@
+//! The three forms in which the body of a call carries its parameters and blobs.
+
+use bytes::Bytes;
+use hyper::{HeaderMap, Uri};
+use nearfield_wire::canonical::{canonicalize_json, insert_text};
+use nearfield_wire::limits::{MAX_BLOB_BYTES, MAX_PARAMS_BYTES};
+use nearfield_wire::{ErrorCode, Failure, compute_sha256};
+use percent_encoding::percent_decode_str;
+use serde::de::DeserializeOwned;
+
+use super::multipart::{Blobs, MAX_MULTIPART_BYTES, find_boundary, parse_multipart};
+
+pub enum BodyFormat {
+    /// The body is the parameter map.
+    Params,
+    Multipart {
+        boundary: String,
+    },
+    /// The body is one blob, whose digest belongs at `key` in the canonical `params`.
+    Blob {
+        key: String,
+        params: Vec<u8>,
+    },
+}
+
+impl BodyFormat {
+    /// `blob_key` and `params_json` are the query parameters `blob` and `params`.
+    pub fn new(
+        headers: &HeaderMap,
+        blob_key: Option<&str>,
+        params_json: Option<&str>,
+    ) -> Result<Self, Failure> {
+        match (find_boundary(headers)?, blob_key, params_json) {
+            (None, None, None) => Ok(Self::Params),
+            (Some(boundary), None, None) => Ok(Self::Multipart { boundary }),
+            (_, None, Some(_)) => Err(refuse_query(
+                "`params` needs `blob`; without a blob, send the parameters as the body",
+            )),
+            (Some(_), Some(_), _) => Err(refuse_query(
+                "with `blob`, the body must be the blob's bytes, not a multipart form",
+            )),
+            (None, Some(key), _) => {
+                let params = canonicalize_json(params_json.unwrap_or("{}").as_bytes())
+                    .map_err(|error| refuse_query(format_args!("`params`: {error}")))?;
+                // A wrong key is refused before the upload.
+                insert_digest(&params, key, "")?;
+                let key = key.into();
+                Ok(Self::Blob { key, params })
+            }
+        }
+    }
+
+    pub fn get_max_body_bytes(&self) -> usize {
+        match self {
+            Self::Params => MAX_PARAMS_BYTES,
+            Self::Multipart { .. } => MAX_MULTIPART_BYTES,
+            Self::Blob { .. } => MAX_BLOB_BYTES,
+        }
+    }
+
+    /// Returns the encoded parameters, and the blobs with their digests.
+    pub fn parse_body(self, body: Bytes) -> Result<(Bytes, Blobs), Failure> {
+        match self {
+            Self::Params => Ok((body, Blobs::new())),
+            Self::Multipart { boundary } => parse_multipart(body, boundary),
+            Self::Blob { key, params } => {
+                super::check_size("the request body", body.len(), MAX_BLOB_BYTES)?;
+                let digest = compute_sha256(&body);
+                let params = insert_digest(&params, &key, &hex::encode(digest))?;
+                Ok((params.into(), vec![(digest, body)]))
+            }
+        }
+    }
+}
+
+fn insert_digest(params: &[u8], key: &str, hex_digest: &str) -> Result<Vec<u8>, Failure> {
+    insert_text(params, key, hex_digest)
+        .map_err(|error| refuse_query(format_args!("`blob` is {key:?}, but {error}")))
+}
+
+/// Refuses invalid UTF-8, since a replacement character would give different `params` one identity.
+pub fn parse_query<T: DeserializeOwned>(uri: &Uri) -> Result<T, Failure> {
+    let query = uri.query().unwrap_or_default();
+    (percent_decode_str(query).decode_utf8()).map_err(refuse_query)?;
+    serde_urlencoded::from_str(query).map_err(refuse_query)
+}
+
+pub fn refuse_query(error: impl std::fmt::Display) -> Failure {
+    Failure::new(
+        ErrorCode::InvalidParams,
+        format!("invalid query string: {error}"),
+    )
+}
