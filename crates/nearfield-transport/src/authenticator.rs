@@ -6,11 +6,12 @@ use std::io::ErrorKind;
 use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use nearfield_wire::config::NodeConfig;
-use nearfield_wire::{ErrorCode, Failure, Peer};
-use tokio::sync::{Mutex, Notify};
+use nearfield_wire::{ErrorCode, Failure, Peer, Role};
+use tokio::sync::{Mutex, Notify, OwnedSemaphorePermit, Semaphore};
 
 use crate::refusal::Refusal;
 use crate::revocation_sync::RevocationSync;
@@ -21,6 +22,8 @@ use crate::security::{
 
 /// Keeps one faulty device from using up a node's file descriptors.
 pub const MAX_CONNECTIONS_PER_CREDENTIAL: usize = 256;
+/// Bounds the memory of one device's HTTP/2 request heads, small bodies and unread responses.
+const MAX_STREAMS_PER_CREDENTIAL: usize = 1024;
 /// Timers do not follow a step of the wall clock.
 const CLOCK_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 /// How long a caller waits for a node that has just started. It covers a neighbour's redial, and is
@@ -41,15 +44,29 @@ pub(crate) struct Authenticator {
     has_new_revocations: Notify,
     /// Signals every revocation to the links to other nodes.
     link_signal: Notify,
-    /// Signals a revocation to the connections of a name, each of which holds a reference.
-    connections: RefCell<HashMap<String, Rc<Notify>>>,
+    connections: RefCell<HashMap<String, Rc<ConnectionGroup>>>,
     pub handshake_observer: OnceCell<RefusalObserver>,
+}
+
+/// What the connections of one name share. Each holds a reference.
+struct ConnectionGroup {
+    revocation: Notify,
+    stream_permits: Arc<Semaphore>,
+}
+
+impl Default for ConnectionGroup {
+    fn default() -> Self {
+        Self {
+            revocation: Notify::new(),
+            stream_permits: Semaphore::new(MAX_STREAMS_PER_CREDENTIAL).into(),
+        }
+    }
 }
 
 impl Authenticator {
     pub fn load(
         credentials: &CredentialsDirectory,
-        node_name: &str,
+        node: &NodeConfig,
         node_directory: &Path,
         sync: RevocationSync,
     ) -> Result<Self, SecurityError> {
@@ -67,7 +84,10 @@ impl Authenticator {
                 tracing::warn!(%error, "skipped a corrupt revocation; neighbours will resend it");
             }
         }
-        let tls = credentials.load_node_tls(node_name)?;
+        let mut tls = credentials.load_node_tls(&node.name)?;
+        if node.role == Role::Edge {
+            tls.offer_http2();
+        }
         revocations
             .get_revoked_nodes()
             .check_certificate(&tls.certificate)?;
@@ -102,9 +122,9 @@ impl Authenticator {
             });
         }
         let mut connections = self.connections.borrow_mut();
-        let signal = connections.entry(grant.name.clone()).or_default();
+        let group = connections.entry(grant.name.clone()).or_default();
         if grant.access != Access::Admin
-            && count_connections(signal) >= MAX_CONNECTIONS_PER_CREDENTIAL
+            && count_connections(group) >= MAX_CONNECTIONS_PER_CREDENTIAL
         {
             let message = format!(
                 "{} already has {MAX_CONNECTIONS_PER_CREDENTIAL} connections to this node",
@@ -120,7 +140,7 @@ impl Authenticator {
             peer,
             credential: Some(Credential {
                 grant,
-                signal: signal.clone(),
+                group: group.clone(),
                 authenticator: self.clone(),
             }),
         })
@@ -133,8 +153,8 @@ impl Authenticator {
             .insert(&self.verifier, signed)?;
         if let Some(name) = revoked_name {
             tracing::info!(name, "credential revoked");
-            if let Some(signal) = self.connections.borrow().get(&name) {
-                signal.notify_waiters();
+            if let Some(group) = self.connections.borrow().get(&name) {
+                group.revocation.notify_waiters();
             }
             self.link_signal.notify_waiters();
             self.unannounced.borrow_mut().push(signed.into());
@@ -187,7 +207,7 @@ pub struct Caller {
 
 struct Credential {
     grant: Grant,
-    signal: Rc<Notify>,
+    group: Rc<ConnectionGroup>,
     authenticator: Rc<Authenticator>,
 }
 
@@ -241,6 +261,20 @@ impl Caller {
             })
     }
 
+    /// Counts an HTTP/2 stream against the caller's credential. Returns `None` for an anonymous caller.
+    pub(crate) fn acquire_stream_permit(&self) -> Result<Option<OwnedSemaphorePermit>, Refusal> {
+        let permit = (self.credential.as_ref())
+            .map(|credential| credential.group.stream_permits.clone().try_acquire_owned());
+        permit.transpose().map_err(|_| {
+            let device = self.peer.name.clone();
+            let message = format!(
+                "{device} already has {MAX_STREAMS_PER_CREDENTIAL} HTTP/2 streams to this node"
+            );
+            let failure = Failure::new_busy(message, 1000);
+            Refusal { device, failure }
+        })
+    }
+
     pub(crate) fn is_revoked(&self) -> bool {
         self.credential.as_ref().is_some_and(|credential| {
             let revocations = credential.authenticator.revocations.borrow();
@@ -254,7 +288,7 @@ impl Caller {
             return std::future::pending().await;
         };
         while !self.is_revoked() {
-            let revocation = credential.signal.notified();
+            let revocation = credential.group.revocation.notified();
             match credential.grant.get_remaining_lifetime() {
                 None => revocation.await,
                 Some(lifetime) => {
@@ -271,7 +305,7 @@ impl Caller {
 
 impl Drop for Credential {
     fn drop(&mut self) {
-        if count_connections(&self.signal) == 1 {
+        if count_connections(&self.group) == 1 {
             self.authenticator
                 .connections
                 .borrow_mut()
@@ -284,6 +318,6 @@ fn to_failure(error: &SecurityError) -> Failure {
     Failure::new(ErrorCode::Unauthenticated, error.to_string())
 }
 
-fn count_connections(signal: &Rc<Notify>) -> usize {
-    Rc::strong_count(signal) - 1
+fn count_connections(group: &Rc<ConnectionGroup>) -> usize {
+    Rc::strong_count(group) - 1
 }

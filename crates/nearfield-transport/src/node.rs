@@ -37,7 +37,7 @@ impl LocalNode {
             let sync = RevocationSync::new(&node.to_peer(), controller_names);
             Authenticator::load(
                 &CredentialsDirectory::new(path),
-                &node.name,
+                &node,
                 node_directory,
                 sync,
             )

@@ -5,6 +5,7 @@ use std::net::IpAddr;
 use headers::authorization::{Basic, Bearer};
 use headers::{Authorization, HeaderMapExt};
 use hyper::header::{self, HeaderValue};
+use hyper::http::uri::Authority;
 use hyper::{Method, StatusCode, Version};
 use nearfield_wire::config::split_address;
 use nearfield_wire::{ErrorCode, Failure};
@@ -31,10 +32,9 @@ pub(super) fn check_origin(
         let message = format!("the request has {host_count} Host headers; it must have one");
         return Err(Failure::new(ErrorCode::InvalidParams, message));
     }
-    let host = request
-        .headers()
-        .get(header::HOST)
-        .and_then(|host| host.to_str().ok())
+    let authority = (request.uri().authority()).filter(|_| request.version() == Version::HTTP_2);
+    let host = (authority.map(Authority::as_str))
+        .or_else(|| request.headers().get(header::HOST)?.to_str().ok())
         .unwrap_or_default();
     // Without TLS, DNS rebinding would give a foreign page this node's origin.
     if context.authenticator.is_none() && !is_own_host(context, host) {

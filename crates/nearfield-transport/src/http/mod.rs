@@ -4,20 +4,20 @@ mod access;
 mod body;
 mod body_format;
 mod half_close;
+mod http2;
 mod multipart;
 pub(crate) mod release;
 
 use std::cell::{OnceCell, RefCell};
 use std::convert::Infallible;
-use std::future::poll_fn;
 use std::net::{IpAddr, SocketAddr};
 use std::pin::pin;
 use std::rc::Rc;
-use std::sync::Arc;
-use std::task::Poll;
+use std::sync::{Arc, Weak};
 
 pub use crate::refusal::Refusal;
 pub use access::find_token;
+use anyhow::Context;
 pub use body::{
     Body, Request, Response, check_size, create_failure_response, create_json_response,
     create_not_found_response, create_response, discard_body, read_json,
@@ -26,19 +26,22 @@ pub use body_format::{BodyFormat, parse_query, refuse_query};
 use hyper::header::{self, HeaderValue};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
-use hyper::{Method, StatusCode};
+use hyper::{Method, StatusCode, Version};
 use hyper_util::rt::TokioIo;
+use hyper_util::server::conn::auto;
 pub use multipart::{Blobs, MAX_MULTIPART_BYTES};
 use nearfield_wire::config::Listener;
 use nearfield_wire::limits::MAX_REFERENCE_COUNT;
 use nearfield_wire::{ErrorCode, Failure, Traceparent};
+use tokio::sync::Notify;
 
 use self::half_close::{HalfCloseStream, RequestState};
+use self::http2::{LocalExecutor, OutgoingBody, StreamAdmission};
 use crate::handshake::HANDSHAKE_TIMEOUT;
 use crate::security::{Grant, read_client_grant};
-use crate::socket::FlushTracker;
+use crate::socket::{FlushTracker, OutputState, QueuedOutput};
 use crate::tls::{accept_https, get_peer_certificates};
-use crate::{BoxedStream, Caller, LocalNode, spawn_task};
+use crate::{BoxedStream, Caller, LastArrival, LocalNode, spawn_scoped_task, spawn_task};
 
 /// `POST` takes a JSON array of signed revocations, and `GET` returns those that the node has.
 pub const REVOCATIONS_PATH: &str = "/v1/admin/revocations";
@@ -46,7 +49,7 @@ pub const REVOCATIONS_PATH: &str = "/v1/admin/revocations";
 /// Each reference may have a header line of its own.
 const MAX_HEADER_COUNT: usize = 100 + MAX_REFERENCE_COUNT;
 
-/// Returns the settings of every HTTP server that accepts calls.
+/// Returns the settings of a server that accepts calls over HTTP/1 only.
 pub fn create_server_builder() -> http1::Builder {
     let mut builder = http1::Builder::new();
     builder.max_headers(MAX_HEADER_COUNT);
@@ -57,7 +60,8 @@ pub fn create_server_builder() -> http1::Builder {
 ///
 /// `handler` sees only permitted requests: `/healthz` and `/readyz` from anyone, `/v1/call/` and
 /// `/v1/ndn` from devices, other reads from monitors, and the rest from administrators. Each has
-/// its connection's [`LastArrival`](crate::LastArrival) as an extension.
+/// a [`LastArrival`] as an extension. A response with `Connection: close` ends an HTTP/2 connection
+/// too, after its other streams.
 pub fn serve<F>(
     context: &Rc<LocalNode>,
     handler: impl Fn(Request, Rc<Caller>) -> F + 'static,
@@ -85,9 +89,10 @@ where
         loop {
             let (stream, address) = listener.accept_stream().await;
             let connection = Connection::new(context.clone(), address, refusal_observer.clone());
+            let connection = Rc::new(connection);
             let handler = handler.clone();
             spawn_task(async move {
-                if let Err(error) = connection.serve(stream, &*handler).await {
+                if let Err(error) = connection.serve(stream, handler).await {
                     tracing::debug!(%address, %error, "HTTP connection failed");
                 }
             });
@@ -108,6 +113,12 @@ struct Connection {
     /// The last token, or an empty one for a certificate, and its holder, so that a connection costs
     /// one signature check.
     authenticated: RefCell<Option<(String, Rc<Caller>)>>,
+    /// Signals a change of `authenticated`.
+    authentication: Notify,
+    /// Signals that the credential of an HTTP/2 stream is revoked.
+    stream_revocation: Notify,
+    /// Signals that the HTTP/2 client must open no more streams.
+    shutdown: Notify,
 }
 
 impl Connection {
@@ -119,16 +130,19 @@ impl Connection {
             context,
             certificate_grant: OnceCell::new(),
             authenticated: RefCell::default(),
+            authentication: Notify::new(),
+            stream_revocation: Notify::new(),
+            shutdown: Notify::new(),
         }
     }
 
-    async fn serve<F: Future<Output = Response>>(
-        &self,
+    async fn serve<F: Future<Output = Response> + 'static>(
+        self: Rc<Self>,
         stream: BoxedStream,
-        handler: &impl Fn(Request, Rc<Caller>) -> F,
+        handler: Rc<impl Fn(Request, Rc<Caller>) -> F + 'static>,
     ) -> anyhow::Result<()> {
         let socket = stream.get_socket().expect("the stream was accepted");
-        let last_arrival = &socket.last_arrival.clone();
+        let last_arrival = socket.last_arrival.clone();
         let output = socket.output.clone();
         let stream: BoxedStream = match &self.context.authenticator {
             None => stream,
@@ -142,64 +156,102 @@ impl Connection {
                 Box::new(stream)
             }
         };
-        let request_state = &Arc::new(RequestState::default());
-        let service = service_fn(|mut request: Request| {
-            request_state.begin_request(&request);
-            async move {
-                request_state.wait_until_running().await;
-                request.extensions_mut().insert(last_arrival.clone());
-                let response = self.respond(request, handler).await;
-                request_state.begin_response(&response);
-                Ok::<_, Infallible>(response)
-            }
-        });
+        let request_state = Arc::new(RequestState::default());
+        let weak_output = Arc::downgrade(&output);
         let stream = HalfCloseStream::new(stream, request_state.clone());
         let stream = FlushTracker::new(crate::YieldingStream::new(stream), output);
-        let mut builder = create_server_builder();
-        builder.half_close(true);
-        let mut connection = pin!(
-            builder
-                .serve_connection(TokioIo::new(stream), service)
-                .with_upgrades()
-        );
-
-        // The caller changes only while the connection is polled, so it is watched after each poll.
-        let watch_caller = |caller: Rc<Caller>| async move { caller.wait_until_revoked().await };
-        let mut watched = self.anonymous.clone();
-        let mut revocation = pin!(watch_caller(watched.clone()));
-        // No limit counts a connection until it presents a token, so it must do that in time.
-        let mut token_timeout = self
-            .context
-            .authenticator
-            .as_ref()
-            .map(|_| Box::pin(tokio::time::sleep(HANDSHAKE_TIMEOUT)));
-        poll_fn(|context| {
-            if let Poll::Ready(outcome) = connection.as_mut().poll(context) {
-                return Poll::Ready(Ok(outcome?));
+        let service = service_fn(|mut request: Request| {
+            let is_http2 = request.version() == Version::HTTP_2;
+            let arrival = if is_http2 {
+                // The connection's value advances with the input of other streams.
+                LastArrival::new(last_arrival.get_time())
+            } else {
+                request_state.begin_request(&request);
+                last_arrival.clone()
+            };
+            request.extensions_mut().insert(arrival);
+            let (connection, handler) = (self.clone(), handler.clone());
+            let (request_state, output) = (request_state.clone(), weak_output.clone());
+            async move {
+                Ok::<_, Infallible>(match is_http2 {
+                    true => connection.serve_stream(request, &*handler, output).await,
+                    false => (connection.serve_request(request, &*handler, &request_state)).await,
+                })
             }
-            if let Some((_, caller)) = &*self.authenticated.borrow()
-                && !Rc::ptr_eq(caller, &watched)
-            {
-                watched = caller.clone();
-                revocation.set(watch_caller(watched.clone()));
-                token_timeout = None;
+        });
+        let mut builder = auto::Builder::new(LocalExecutor);
+        (builder.http1().max_headers(MAX_HEADER_COUNT)).half_close(true);
+        http2::set_limits(builder.http2());
+        let mut connection =
+            pin!(builder.serve_connection_with_upgrades(TokioIo::new(stream), service));
+        let mut credential_end = pin!(self.watch_credential());
+        loop {
+            tokio::select! {
+                biased;
+                outcome = &mut connection => return outcome.map_err(anyhow::Error::from_boxed),
+                outcome = &mut credential_end => return outcome,
+                () = self.stream_revocation.notified() => return Ok(()),
+                () = self.shutdown.notified() => connection.as_mut().graceful_shutdown(),
             }
-            if let Some(timeout) = &mut token_timeout
-                && timeout.as_mut().poll(context).is_ready()
-            {
-                return Poll::Ready(Err(anyhow::anyhow!(
-                    "no valid token within {HANDSHAKE_TIMEOUT:?}"
-                )));
-            }
-            revocation.as_mut().poll(context).map(Ok)
-        })
-        .await
+        }
     }
 
-    async fn respond<F: Future<Output = Response>>(
-        &self,
+    /// Returns when the connection's latest credential is revoked.
+    async fn watch_credential(&self) -> anyhow::Result<()> {
+        if self.context.authenticator.is_none() {
+            return std::future::pending().await;
+        }
+        // No limit counts a connection until it presents a token, so it must do that in time.
+        let first_token = tokio::time::timeout(HANDSHAKE_TIMEOUT, self.authentication.notified());
+        (Box::pin(first_token).await)
+            .with_context(|| format!("no valid token within {HANDSHAKE_TIMEOUT:?}"))?;
+        loop {
+            let (_, caller) = (self.authenticated.borrow().clone()).expect("it has been signalled");
+            tokio::select! {
+                biased;
+                () = self.authentication.notified() => {}
+                () = caller.wait_until_revoked() => return Ok(()),
+            }
+        }
+    }
+
+    /// Serves a request of HTTP/1.
+    async fn serve_request<F: Future<Output = Response>>(
+        self: &Rc<Self>,
         request: Request,
         handler: &impl Fn(Request, Rc<Caller>) -> F,
+        request_state: &RequestState,
+    ) -> hyper::Response<OutgoingBody> {
+        request_state.wait_until_running().await;
+        let response = self.respond(request, handler, &mut None).await;
+        request_state.begin_response(&response);
+        OutgoingBody::wrap_for_http1(response)
+    }
+
+    /// Serves a stream of HTTP/2.
+    async fn serve_stream<F: Future<Output = Response>>(
+        self: &Rc<Self>,
+        request: Request,
+        handler: &impl Fn(Request, Rc<Caller>) -> F,
+        output: Weak<OutputState>,
+    ) -> hyper::Response<OutgoingBody> {
+        // The server looks for a reset only while this is pending, and a request whose client has
+        // left must have no effect.
+        tokio::task::yield_now().await;
+        let mut admission = None;
+        let mut response = self.respond(request, handler, &mut admission).await;
+        if response.headers_mut().remove(header::CONNECTION).is_some() {
+            self.shutdown.notify_one();
+        }
+        OutgoingBody::wrap_for_http2(response, QueuedOutput::new(output), admission)
+    }
+
+    /// Sets `admission` for an HTTP/2 stream that has a credential.
+    async fn respond<F: Future<Output = Response>>(
+        self: &Rc<Self>,
+        request: Request,
+        handler: &impl Fn(Request, Rc<Caller>) -> F,
+        admission: &mut Option<StreamAdmission>,
     ) -> Response {
         let cors_origin = match access::check_origin(&self.context, &request) {
             Ok(cors_origin) => cors_origin,
@@ -211,7 +263,7 @@ impl Connection {
         let mut response = if cors_origin.is_some() && request.method() == Method::OPTIONS {
             access::create_preflight_response()
         } else {
-            match self.admit_request(&request).await {
+            match self.admit_request(&request, admission).await {
                 Ok(_) if request.uri().path() == REVOCATIONS_PATH => {
                     Box::pin(self.serve_revocations(request))
                         .await
@@ -249,8 +301,26 @@ impl Connection {
         response
     }
 
-    async fn admit_request(&self, request: &Request) -> Result<Rc<Caller>, Refusal> {
+    async fn admit_request(
+        self: &Rc<Self>,
+        request: &Request,
+        admission: &mut Option<StreamAdmission>,
+    ) -> Result<Rc<Caller>, Refusal> {
         let caller = self.authorize(request)?;
+        if request.version() == Version::HTTP_2
+            && let Some(permit) = caller.acquire_stream_permit()?
+        {
+            // A later stream may present another token, which the connection then watches instead.
+            let (connection, caller) = (self.clone(), caller.clone());
+            let revocation_watcher = spawn_scoped_task(async move {
+                caller.wait_until_revoked().await;
+                connection.stream_revocation.notify_one();
+            });
+            *admission = Some(StreamAdmission {
+                permit,
+                revocation_watcher,
+            });
+        }
         match (request.uri().path(), &self.context.authenticator) {
             ("/readyz", Some(authenticator)) => (authenticator.sync.check_complete())
                 .map_err(|failure| Refusal::new_anonymous(self.ip, failure))?,
@@ -281,6 +351,7 @@ impl Connection {
                     Some(grant) => authenticator.admit_grant(Grant::clone(grant))?,
                     None => authenticator.authenticate_token(&token, self.ip)?,
                 });
+                self.authentication.notify_one();
                 &*authenticated.insert((token, caller))
             }
         };

@@ -10,6 +10,7 @@ use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
+use rustls::version::TLS13;
 use rustls::{CertificateError, ClientConfig, ServerConfig};
 
 use super::certificates::{create_authority, create_node_certificate};
@@ -45,6 +46,12 @@ impl NodeTls {
         Ok((Self::from_pem(&authority_pem, &node_pem)?, authority_pem))
     }
 
+    /// Offers HTTP/2 to HTTPS clients, as an edge router does.
+    pub(crate) fn offer_http2(&mut self) {
+        let protocols = ["h2", "http/1.1", "http/1.0"].map(Vec::from);
+        Arc::make_mut(&mut self.http_server).alpn_protocols = protocols.into();
+    }
+
     pub(crate) fn from_pem(authority_pem: &str, node_pem: &str) -> Result<Self, SecurityError> {
         let roots = load_roots(authority_pem)?;
         let certificate = CertificateDer::from_pem_slice(node_pem.as_bytes())?;
@@ -59,7 +66,7 @@ impl NodeTls {
             });
         let create_server = |provider, verifier| {
             ServerConfig::builder_with_provider(provider)
-                .with_safe_default_protocol_versions()?
+                .with_protocol_versions(&[&TLS13])?
                 .with_client_cert_verifier(verifier)
                 .with_single_cert(vec![certificate.clone()], key.clone_key())
         };

@@ -23,9 +23,9 @@ use tokio::time::timeout;
 #[cfg(any(feature = "server", test))]
 pub(crate) use self::acceptor::Acceptor;
 pub use self::last_arrival::LastArrival;
-#[cfg(feature = "server")]
-pub(crate) use self::output::FlushTracker;
 pub use self::output::wait_until_output_acknowledged;
+#[cfg(feature = "server")]
+pub(crate) use self::output::{FlushTracker, OutputState, QueuedOutput};
 pub use self::stream::{BoxedStream, Socket, Stream};
 
 #[derive(Clone, Copy)]

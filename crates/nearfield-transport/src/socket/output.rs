@@ -4,7 +4,7 @@ use std::io::{self, IoSlice};
 use std::os::fd::RawFd;
 use std::pin::Pin;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -23,6 +23,8 @@ pub(crate) struct OutputState {
     written_bytes: AtomicU64,
     /// A layer above the socket, such as TLS or the HTTP server, holds more.
     is_buffered: AtomicBool,
+    /// The number of [`QueuedOutput`] values.
+    queued_count: AtomicUsize,
 }
 
 impl OutputState {
@@ -30,6 +32,27 @@ impl OutputState {
     pub(super) fn record_write(&self, byte_count: usize) -> usize {
         self.written_bytes.fetch_add(byte_count as u64, Relaxed);
         byte_count
+    }
+}
+
+/// Marks its connection's output as buffered while it exists. HTTP/2 queues output for each stream,
+/// and flushes the connection without what flow control holds back.
+pub(crate) struct QueuedOutput(Weak<OutputState>);
+
+impl QueuedOutput {
+    pub fn new(state: Weak<OutputState>) -> Self {
+        if let Some(state) = state.upgrade() {
+            state.queued_count.fetch_add(1, Relaxed);
+        }
+        Self(state)
+    }
+}
+
+impl Drop for QueuedOutput {
+    fn drop(&mut self) {
+        if let Some(state) = self.0.upgrade() {
+            state.queued_count.fetch_sub(1, Relaxed);
+        }
     }
 }
 
@@ -55,7 +78,7 @@ impl PendingOutput {
             return true;
         };
         let written_bytes = state.written_bytes.load(Relaxed);
-        if !state.is_buffered.load(Relaxed) {
+        if !state.is_buffered.load(Relaxed) && state.queued_count.load(Relaxed) == 0 {
             self.end_offset.get_or_insert(written_bytes);
         }
         self.end_offset.is_some_and(|end_offset| {

@@ -2,6 +2,7 @@
 
 mod backup;
 mod commands;
+mod http2;
 mod known_issues;
 mod limits;
 mod listeners;
