@@ -75,13 +75,16 @@ function createPlatform(token: string | undefined, ca: string | undefined): Plat
         ca,
         headers,
         perMessageDeflate: false,
+        // A zero key skips masking, which was most of an upload's CPU time. Masking keeps a page's
+        // scripts from forging HTTP for a proxy. See journal/typescript-library.md.
+        generateMask: (mask) => mask.fill(0),
         finishRequest: (request) => request.on("socket", (stream) => stream.unref()).end(),
       });
       socket.on("open", onOpen).on("message", onPacket).on("close", onClose);
       // `close` follows, and fetchStatus finds the cause when a call needs it.
       socket.on("error", () => {});
       return {
-        send: (packet) => socket.readyState === WebSocket.OPEN && socket.send(packet),
+        send: (packet) => socket.readyState === WebSocket.OPEN && socket.send(Buffer.from(packet)),
         getQueuedBytes: () => socket.bufferedAmount,
         close: () => socket.terminate(),
       };

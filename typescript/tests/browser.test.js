@@ -48,6 +48,21 @@ for (const hasWebCrypto of [true, false]) {
   });
 }
 
+test("a Web Worker imports the package without a bundler", async () => {
+  const source = `
+    import { Client } from "${browser.page.url()}dist/browser.js";
+    const result = await new Client(${JSON.stringify(cluster.edges)}).call("/test/fault", {});
+    postMessage(result.function);`;
+  const message = await browser.page.evaluate((source) => {
+    const url = URL.createObjectURL(new Blob([source], { type: "text/javascript" }));
+    const worker = new Worker(url, { type: "module" });
+    return new Promise((resolve) => {
+      worker.onmessage = ({ data }) => resolve(data);
+    });
+  }, source);
+  assert.equal(message, "/test/fault");
+});
+
 test("a page of another origin is told about cors_origins", async () => {
   await browser.page.goto(browser.page.url().replace("127.0.0.1", "localhost"));
   const message = await browser.page.evaluate(
