@@ -50,3 +50,7 @@ passed in the second run, unchanged, beside probes of CPU delay and sync time.
 The disk is the only interference that I measured, so that one test keeps its data in `/dev/shm` under CI, and the test build is flushed
 before the tests start. Its limits, load and duration are unchanged, and its six-second version still uses the disk. It passed in the third run,
 which proves little. If it fails again, the disk was not the cause.
+
+**Reverted.** An independent reviewer (a model) judged that weaker: without real syncs the test cannot find a fault that needs them, and
+the failure had no proven cause. The test uses the disk again. It then passed once, beside a full CI run and other builds, at a load average of
+100 to 210 on 32 cores. That speaks against interference as the cause, so a second failure should be examined as a bug in the product.
