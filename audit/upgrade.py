@@ -18,7 +18,7 @@ from audit.transport import Target
 
 UPGRADE_CHECKS = [
     *("1a", "1b", "2a", "2b", "2c", "2d", "3a", "3b", "3c", "3d", "3e"),
-    *("4a", "4b", "4c", "4e", "4h", "9"),
+    *("4a", "4b", "4c", "4e", "4h", "8a", "9"),
 ]
 # They run under each release that has them, and the final replay checks their outcomes.
 SCENARIOS = ["cancellation", "running-cancellation", "deletion"]

@@ -20,13 +20,23 @@ def get_fatal_phase(history: History, start: Start) -> Phase:
     return history.get_phase(history.executor_alive_at[start.executor] + HEARTBEAT_TIMEOUT)
 
 
+def is_cancelled_before(history: History, start: Start, phase: Phase) -> bool:
+    """Returns whether a cancellation had ended `start` when `phase` began."""
+    return any(
+        call.code == "cancelled" and start.time < call.ended_at < phase.time
+        for call in history.cancellations_by_request.get(start.get_request(), [])
+    )
+
+
 def check_no_rerun(history: History) -> Iterator[Verdict]:
     for first, *reruns in list_generations(history):
         finish = history.finish_by_id.get(first.execution_id)
         if finish and not reruns:
             if history.get_phase(finish.time).no_reruns:
                 yield Verdict(finish.time, first)
-        elif (phase := get_fatal_phase(history, first)).no_reruns:
+        elif (phase := get_fatal_phase(history, first)).no_reruns and not is_cancelled_before(
+            history, first, phase
+        ):
             yield Verdict(phase.time, (first, reruns), "the execution was killed or repeated")
 
 
