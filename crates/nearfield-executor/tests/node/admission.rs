@@ -1,6 +1,6 @@
 //! Merging, slots, queues and refusals.
 
-use nearfield_wire::{ErrorCode, InterestFlags, Method, Priority};
+use nearfield_wire::{ErrorCode, Identity, InterestFlags, Method, Priority};
 
 use crate::cluster::*;
 
@@ -286,8 +286,8 @@ fn node_whose_workers_are_starting_queues_the_request() {
     );
 }
 
-#[test]
-fn accepted_job_joins_the_queue_of_a_busy_node_if_no_holder_can_run_it() {
+/// Node 0 has no free slot, and queues a call of low priority and the returned job of high priority.
+fn queue_job_on_busy_node() -> (Cluster, Identity) {
     let create_call = |method, priority| Call {
         method,
         priority,
@@ -317,11 +317,34 @@ fn accepted_job_joins_the_queue_of_a_busy_node_if_no_holder_can_run_it() {
         cluster.report_progress(0, step as f32 / 15.0);
         cluster.advance_time(1000);
     }
+    (cluster, identity)
+}
 
+#[test]
+fn accepted_job_joins_the_queue_of_a_busy_node_if_no_holder_can_run_it() {
+    let (mut cluster, identity) = queue_job_on_busy_node();
     // A measured runtime would predict free slots for both queued jobs, whose claims then race.
     let running = cluster.hosts[0].executions[7].identity.clone();
     cluster.end_execution(0, &running, ExecutionResult::Transient("outage".into()));
     cluster.advance_time(500);
     let next_params = &cluster.hosts[0].executions.last().unwrap().params;
     assert_eq!(*next_params, identity.as_ref().params);
+}
+
+mod known_issues {
+    use super::*;
+
+    /// Both claim at the same moment, and only the job reads its register after the grant.
+    #[test]
+    #[should_panic(expected = "the call of low priority has taken the slot")]
+    fn job_of_high_priority_starts_before_a_call_of_low_priority() {
+        let (mut cluster, identity) = queue_job_on_busy_node();
+        cluster.finish_execution(0, Ok(b"low"));
+        cluster.advance_time(500);
+        assert_eq!(
+            cluster.hosts[0].executions.last().unwrap().identity,
+            identity,
+            "the call of low priority has taken the slot"
+        );
+    }
 }

@@ -25,7 +25,7 @@ fn cancel_request() -> (Cluster, Time, Time) {
         ..Call::new()
     };
     let cancel = cluster.send_call(2, &create_plain_identity(3), call);
-    cluster.advance_time(950);
+    cluster.advance_time(700);
     let expected = Reply::Status(RequestState::Cancelled, None);
     assert_eq!(cluster.get_reply(cancel), Some(expected));
     let cancelled_at = cluster.now;

@@ -815,7 +815,7 @@ fn detached_call_that_is_cancelled_during_a_reset_never_runs() {
     (cluster.hosts.iter_mut()).for_each(|host| host.is_paused = host.index == 1);
     cluster.hosts[1].confirms_cancellations = false;
     let cancel = send_cancel(&mut cluster, 3, 1, InterestFlags::empty());
-    cluster.advance_time(950);
+    cluster.advance_time(700);
     assert_eq!(cluster.get_reply(cancel), Some(CANCELLED));
 
     cluster.hosts[1].is_paused = false;

@@ -708,7 +708,7 @@ fn second_submitter_is_accepted_only_after_the_sharing_is_synced() {
     cluster.advance_time(500);
     assert_eq!(cluster.get_reply(token), None);
     cluster.hosts[2].are_syncs_paused = false;
-    cluster.advance_time(500);
+    cluster.advance_time(100);
     let expected = Reply::Status(RequestState::Queued, None);
     assert_eq!(cluster.get_reply(token), Some(expected));
 }
@@ -726,7 +726,8 @@ fn job_is_not_reported_as_gone_until_its_cancellation_is_synced() {
             ..Call::new()
         };
         let token = cluster.send_call(1, &create_plain_identity(0), call);
-        cluster.advance_time(5000);
+        // An update without a quorum fails after 2 s.
+        cluster.advance_time(if stalled_count > 1 { 2500 } else { 400 });
         cluster.get_reply(token).unwrap()
     };
     for stalled_count in [3, 2] {

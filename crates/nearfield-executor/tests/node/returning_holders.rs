@@ -104,14 +104,9 @@ fn load_last_copy(cluster: &mut Cluster) {
 
 /// Returns the number of later runs of job 0.
 fn cancel_and_count_runs(cluster: &mut Cluster) -> usize {
-    let mut token = send_request(cluster, 1, Method::Cancel, 0);
+    let token = send_request(cluster, 1, Method::Cancel, 0);
     cluster.advance_time(50);
-    // The job has appeared between the read of its register and the update.
-    if cluster.get_reply(token) == Some(Reply::Failure(ErrorCode::Unavailable)) {
-        token = send_request(cluster, 1, Method::Cancel, 0);
-    }
-    cluster.advance_time(500);
-    assert_eq!(cluster.get_reply(token), CANCELLED);
+    assert_eq!(cluster.get_reply(token), CANCELLED, "the cancel has failed");
     (0..NODE_COUNT).for_each(|index| cluster.finish_execution(index, Ok(b"")));
     cluster.advance_time(8000);
     count_runs(cluster)
@@ -123,6 +118,13 @@ fn cancellation_ends_a_job_that_only_a_returning_disk_has() {
         let mut cluster = Cluster::new();
         load_last_copy(&mut cluster);
         cluster.advance_time(delay_ms);
+        // See `known_issues::first_cancellation_ends_a_copy_that_has_not_spread`.
+        if cluster.count_job_copies() == [1, 0, 0] {
+            let token = send_request(&mut cluster, 1, Method::Cancel, 0);
+            cluster.advance_time(50);
+            let expected = Some(Reply::Failure(ErrorCode::Unavailable));
+            assert_eq!(cluster.get_reply(token), expected, "{delay_ms} ms");
+        }
         assert_eq!(cancel_and_count_runs(&mut cluster), 0, "{delay_ms} ms");
         assert_eq!(cluster.count_job_copies(), [0; 3], "{delay_ms} ms");
         assert_eq!(cluster.count_executions(), 3, "{delay_ms} ms");
@@ -157,9 +159,9 @@ fn earlier_cancellation_does_not_end_the_last_copy_of_a_later_job() {
     assert_eq!(count_runs(&cluster), 1);
 }
 
-/// No bounded table may hold the ends of jobs.
+/// Node 1 runs more jobs than a table of 65,536 recent ends would hold.
 fn run_other_jobs(cluster: &mut Cluster) {
-    for number in 1000..3000 {
+    for number in 1000..67_000 {
         send_request(cluster, 1, Method::Submit, number);
         let host = &mut cluster.hosts[1];
         let (id, result) = (host.executions.pop().unwrap().id, Default::default());
@@ -182,7 +184,6 @@ fn end_that_a_replica_has_missed_outlasts_later_jobs() {
         }
         cluster.finish_execution(1, Err("error"));
         let disk = stop_node(&mut cluster, 0);
-        cluster.advance_time(500);
         reset_outcome(&mut cluster);
         run_other_jobs(&mut cluster);
 
@@ -261,4 +262,18 @@ fn cancellation_ends_a_submission_that_only_a_failed_host_has() {
     start_node(&mut cluster, 0, disk);
     cluster.advance_time(8000);
     assert_eq!(count_runs(&cluster), 0, "the cancelled job has run");
+}
+
+mod known_issues {
+    use super::*;
+
+    /// The read of the register misses the only copy, and the update then finds an unread generation.
+    #[test]
+    #[should_panic(expected = "the cancel has failed")]
+    fn first_cancellation_ends_a_copy_that_has_not_spread() {
+        let mut cluster = Cluster::new();
+        load_last_copy(&mut cluster);
+        cluster.advance_time(740);
+        assert_eq!(cancel_and_count_runs(&mut cluster), 0);
+    }
 }
