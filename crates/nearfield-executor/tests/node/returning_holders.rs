@@ -276,4 +276,25 @@ mod known_issues {
         cluster.advance_time(740);
         assert_eq!(cancel_and_count_runs(&mut cluster), 0);
     }
+
+    /// The submit stores a new generation between the cancel's read and its update.
+    #[test]
+    #[should_panic(expected = "the cancel has failed")]
+    fn cancellation_succeeds_beside_a_repeated_submit() {
+        let mut cluster = Cluster::new();
+        occupy_slots(&mut cluster, 100);
+        submit_job(&mut cluster, 1);
+        // The submit repeats its lost reservations while the cancel awaits its confirmation.
+        cluster.delivers_executor_messages = false;
+        send_request(&mut cluster, 1, Method::Submit, 0);
+        cluster.delivers_executor_messages = true;
+        cluster.hosts[2].confirms_cancellations = false;
+        let token = send_request(&mut cluster, 2, Method::Cancel, 0);
+        cluster.advance_time(600);
+        let confirmation = nearfield_wire::link::LinkMessage::ConfirmWaiter(token);
+        cluster.hosts[2].push_frame(ROUTER, |buffer| confirmation.encode(buffer));
+        cluster.advance_time(400);
+        let reply = cluster.get_reply(token).expect("the cancel has a reply");
+        assert_eq!(Some(reply), CANCELLED, "the cancel has failed");
+    }
 }
