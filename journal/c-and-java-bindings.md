@@ -22,6 +22,10 @@ signal in the library would change the whole process, so the socket now uses `se
 **The sanitizer** instruments the C tests, and sees the library's allocations, frees and copies, but not Rust's own loads and stores.
 Those would need an unstable compiler option and another build.
 
+**Valgrind** does see those, and crashed in `nearfield_client_new`: rustix read the vDSO, which Valgrind unmaps. With the feature
+`use-libc-auxv`, the tests show no invalid access. Under Valgrind the first call with TLS times out, because a process's start then takes
+8 s of CPU time instead of 0.06 s.
+
 ## Java
 
 | Option | Verdict |
