@@ -67,7 +67,9 @@ impl BodyFormat {
                 super::check_size("the request body", body.len(), MAX_BLOB_BYTES)?;
                 let digest = compute_sha256(&body);
                 let params = insert_digest(&params, &key, &hex::encode(digest))?;
-                Ok((params.into(), vec![(digest, body)]))
+                // The router's limits count length, so the rest of the body's buffer is returned.
+                let blob = Vec::from(body).into_boxed_slice().into();
+                Ok((params.into(), vec![(digest, blob)]))
             }
         }
     }

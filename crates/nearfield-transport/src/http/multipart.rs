@@ -52,8 +52,9 @@ pub fn parse_multipart(body: Bytes, boundary: String) -> Result<(Bytes, Blobs), 
 }
 
 fn split_body(body: Bytes, boundary: &str) -> Result<(Bytes, Blobs), Failure> {
+    let body_bytes = body.len();
     let multipart = Multipart::new(stream::iter([Ok::<_, Infallible>(body)]), boundary);
-    read_parts(multipart)
+    read_parts(multipart, body_bytes)
         .now_or_never()
         .expect("the whole body is in memory")
 }
@@ -98,7 +99,23 @@ fn is_params_part(part: &Field<'_>) -> bool {
         })
 }
 
-async fn read_parts(mut multipart: Multipart<'_>) -> Result<(Bytes, Blobs), Failure> {
+/// A chunk keeps multer's whole buffer alive, and the router's limits count only its length. So the
+/// content is copied, unless it is nearly all of the body.
+async fn read_content(mut part: Field<'_>, body_bytes: usize) -> multer::Result<Bytes> {
+    let mut chunks = Vec::new();
+    while let Some(chunk) = part.chunk().await? {
+        chunks.push(chunk);
+    }
+    Ok(match &chunks[..] {
+        [chunk] if chunk.len() >= body_bytes - body_bytes / 16 => chunk.clone(),
+        _ => chunks.concat().into(),
+    })
+}
+
+async fn read_parts(
+    mut multipart: Multipart<'_>,
+    body_bytes: usize,
+) -> Result<(Bytes, Blobs), Failure> {
     let (mut params, mut blobs, mut blob_bytes) = (Vec::new(), Vec::new(), 0);
     while let Some(part) = multipart.next_field().await.map_err(convert_error)? {
         if params.len() + blobs.len() > MAX_BLOB_PARTS {
@@ -110,7 +127,9 @@ async fn read_parts(mut multipart: Multipart<'_>) -> Result<(Bytes, Blobs), Fail
             return Err(convert_error(multer::Error::IncompleteHeaders));
         }
         let is_params = is_params_part(&part);
-        let content = part.bytes().await.map_err(convert_error)?;
+        let content = read_content(part, body_bytes)
+            .await
+            .map_err(convert_error)?;
         if is_params {
             params.push(content);
         } else {

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use h2::client::{ResponseFuture, SendRequest};
 use h2::{Reason, SendStream};
 use hyper::Request;
+use nearfield_testkit::local::FaultAction::{Pause, Resume};
 use nearfield_testkit::local::harness::{HttpReply, LocalCluster, wait_until};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
@@ -207,6 +208,28 @@ async fn invalid_requests_are_refused_and_other_streams_continue() -> Result<()>
     socket.read_to_end(&mut frames)?;
     let protocol_error_goaway = b"\0\0\x08\x07\0\0\0\0\0\0\0\0\0\0\0\0\x01";
     assert!(frames.ends_with(protocol_error_goaway), "{frames:?}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn cancellation_that_was_reset_before_the_router_read_it_has_no_effect() -> Result<()> {
+    let cluster = start_cluster(&[])?;
+    let client = Client::connect_plain(&cluster).await?;
+    let send_request = async |method| {
+        let (response, mut body) = (client.send_head(&format!("{method}/test/fault"), &[])).await?;
+        body.send_data(LONG_PARAMS.into(), true)?;
+        anyhow::Ok((response, body))
+    };
+    assert_eq!(send_request("submit").await?.0.await?.status(), 202);
+    cluster.apply_fault(Pause, EDGE)?;
+    let (_response, mut body) = send_request("cancel").await?;
+    // A reset discards the frames that the client has not written.
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    body.send_reset(Reason::CANCEL);
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    cluster.apply_fault(Resume, EDGE)?;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert_eq!(send_request("lookup").await?.0.await?.status(), 202);
     Ok(())
 }
 
