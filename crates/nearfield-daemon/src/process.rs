@@ -63,6 +63,7 @@ impl NodeContext {
             &directory,
             config.credentials.as_deref(),
             config.cors_origins.clone(),
+            &config.router.https,
             (config.list_nodes(Role::Controller))
                 .map(|node| node.name.clone())
                 .collect(),

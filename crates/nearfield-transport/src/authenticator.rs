@@ -16,8 +16,9 @@ use tokio::sync::{Mutex, Notify, OwnedSemaphorePermit, Semaphore};
 use crate::refusal::Refusal;
 use crate::revocation_sync::RevocationSync;
 use crate::security::{
-    Access, CredentialsDirectory, Grant, NodeCertificate, NodeTls, RevocationList, RevokedNodes,
-    SecurityError, TokenVerifier, load_installed_revocations, write_private_file,
+    Access, CredentialsDirectory, EdgeHttps, Grant, HttpsSettings, NodeCertificate, NodeTls,
+    RevocationList, RevokedNodes, SecurityError, TokenVerifier, load_installed_revocations,
+    write_private_file,
 };
 
 /// Keeps one faulty device from using up a node's file descriptors.
@@ -35,6 +36,8 @@ type RefusalObserver = Box<dyn Fn(&Refusal)>;
 
 pub(crate) struct Authenticator {
     pub tls: NodeTls,
+    /// Only an edge router has it.
+    pub edge_https: Option<EdgeHttps>,
     verifier: TokenVerifier,
     pub revocations: RefCell<RevocationList>,
     pub sync: RevocationSync,
@@ -67,6 +70,7 @@ impl Authenticator {
     pub fn load(
         credentials: &CredentialsDirectory,
         node: &NodeConfig,
+        https: &HttpsSettings,
         node_directory: &Path,
         sync: RevocationSync,
     ) -> Result<Self, SecurityError> {
@@ -84,14 +88,13 @@ impl Authenticator {
                 tracing::warn!(%error, "skipped a corrupt revocation; neighbours will resend it");
             }
         }
-        let mut tls = credentials.load_node_tls(&node.name)?;
-        if node.role == Role::Edge {
-            tls.offer_http2();
-        }
+        let tls = credentials.load_node_tls(&node.name)?;
+        let edge_https = (node.role == Role::Edge).then(|| EdgeHttps::load(https, &tls));
         revocations
             .get_revoked_nodes()
             .check_certificate(&tls.certificate)?;
         Ok(Self {
+            edge_https: edge_https.transpose()?,
             tls,
             verifier,
             revocations: revocations.into(),

@@ -14,7 +14,7 @@ use nearfield_wire::config::{Listener, NodeConfig, split_address};
 use crate::authenticator::Authenticator;
 use crate::refusal::Refusal;
 use crate::revocation_sync::RevocationSync;
-use crate::security::CredentialsDirectory;
+use crate::security::{CredentialsDirectory, HttpsSettings};
 use crate::socket::{self, DEVICE_TCP_SETTINGS, NODE_TCP_SETTINGS, TcpSettings};
 
 /// This process's end of every connection.
@@ -31,6 +31,7 @@ impl LocalNode {
         node_directory: &Path,
         credentials_directory: Option<&Path>,
         cors_origins: Vec<String>,
+        https: &HttpsSettings,
         controller_names: BTreeSet<String>,
     ) -> anyhow::Result<Rc<Self>> {
         let load_authenticator = |path| {
@@ -38,6 +39,7 @@ impl LocalNode {
             Authenticator::load(
                 &CredentialsDirectory::new(path),
                 &node,
+                https,
                 node_directory,
                 sync,
             )

@@ -1,4 +1,4 @@
-//! TLS 1.3 for links and HTTPS, through rustls.
+//! TLS for links and HTTPS, through rustls.
 
 use std::io;
 use std::sync::Arc;
@@ -8,11 +8,11 @@ use rustls::{ClientConfig, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::read_ahead::ReadAhead;
-#[cfg(feature = "server")]
-use crate::security::{NodeTls, is_cluster_name};
 use crate::security::{RevokedNodes, SecurityError, create_client_config};
 use crate::socket::{Socket, Stream};
 use crate::yielding_stream::BYTES_PER_TURN;
+#[cfg(feature = "server")]
+use crate::{authenticator::Authenticator, security::is_cluster_name};
 
 pub(crate) type TlsStream<S> = tokio_rustls::TlsStream<ReadAhead<S>>;
 
@@ -49,12 +49,23 @@ pub(crate) async fn accept_tls<S: Stream>(
 
 /// Accepts an HTTPS client. One that asks for a name of the cluster may present a certificate.
 #[cfg(feature = "server")]
-pub(crate) async fn accept_https<S: Stream>(tls: &NodeTls, socket: S) -> io::Result<TlsStream<S>> {
+pub(crate) async fn accept_https<S: Stream>(
+    Authenticator {
+        tls, edge_https, ..
+    }: &Authenticator,
+    socket: S,
+) -> io::Result<TlsStream<S>> {
+    let local_address = (socket.get_socket()).and_then(|socket| socket.stream.local_addr().ok());
     let handshake =
         tokio_rustls::LazyConfigAcceptor::new(Default::default(), ReadAhead::new(socket)).await?;
-    let config = match handshake.client_hello().server_name() {
-        Some(name) if is_cluster_name(name) => &tls.operator_server,
-        _ => &tls.http_server,
+    let config = match (handshake.client_hello().server_name(), edge_https) {
+        (Some(name), _) if is_cluster_name(name) => &tls.operator_server,
+        (Some(name), Some(https)) => https.select_server(name.try_into().ok()),
+        // A client that connects to an IP address sends no name.
+        (None, Some(https)) => {
+            https.select_server(local_address.map(|address| address.ip().to_canonical().into()))
+        }
+        (_, None) => &tls.http_server,
     };
     let handshake = handshake.into_stream_with(config.clone(), |connection| {
         connection.set_buffer_limit(MAX_UNSENT_RECORD_BYTES)
@@ -104,7 +115,7 @@ mod tests {
     use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
 
     use super::*;
-    use crate::security::{CredentialsDirectory, get_role_name};
+    use crate::security::{CredentialsDirectory, NodeTls, get_role_name};
 
     fn create_node_tls() -> Result<NodeTls> {
         let directory = tempfile::tempdir()?;

@@ -41,7 +41,14 @@ fn dialer_repeats_its_hello_and_endpoint_receives_no_keepalive() -> anyhow::Resu
         "127.0.0.1:1".into(),
         "127.0.0.1:2".into(),
     );
-    let context = LocalNode::load(node, directory.path(), None, Vec::new(), [].into())?;
+    let context = LocalNode::load(
+        node,
+        directory.path(),
+        None,
+        Vec::new(),
+        &Default::default(),
+        [].into(),
+    )?;
     create_runtime()?.block_on(async {
         let listener = TcpListener::bind("127.0.0.1:0").await?;
         let address = listener.local_addr()?.to_string();

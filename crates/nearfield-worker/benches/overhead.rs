@@ -71,7 +71,7 @@ async fn measure_overhead(kind: FunctionKind, command: &[&str], blob_bytes: usiz
         slot_count: 1,
         environment: Vec::new(),
         sandbox: Some(Sandbox {
-            hidden_directories: vec![directory.path().into()],
+            hidden_paths: vec![directory.path().into()],
             ..Sandbox::default()
         }),
     };

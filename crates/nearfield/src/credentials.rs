@@ -109,7 +109,7 @@ impl Command {
         let directory = CredentialsDirectory::new(path);
         match self {
             Self::Create { renew, .. } => {
-                directory.create(&config.nodes, renew)?;
+                config.create_credentials(renew)?;
                 println!(
                     "{} holds the credentials of {} nodes",
                     path.display(),

@@ -7,7 +7,7 @@ use nearfield_executor::ComputeSettings;
 use nearfield_membership::function::{FunctionConfig, StandInSettings};
 use nearfield_store::StoreSettings;
 use nearfield_transport::AdminClient;
-use nearfield_transport::security::SecurityError;
+use nearfield_transport::security::{CredentialsDirectory, SecurityError};
 use nearfield_wire::Role;
 use nearfield_wire::config::{InvalidKey, NodeConfig, require};
 use serde::{Deserialize, Serialize};
@@ -81,6 +81,8 @@ impl ClusterConfig {
             Some(&mut config.data_directory),
             config.credentials.as_mut(),
             config.functions_file.as_mut(),
+            config.router.https.certificate_file.as_mut(),
+            config.router.https.key_file.as_mut(),
         ];
         for path in paths.into_iter().flatten() {
             *path = directory.join(&path).components().collect();
@@ -91,6 +93,14 @@ impl ClusterConfig {
 
     pub fn to_toml(&self) -> Result<String, toml::ser::Error> {
         toml::to_string(self)
+    }
+
+    /// Creates the missing credentials, if the cluster has any, and with `renew` new certificates.
+    pub fn create_credentials(&self, renew: bool) -> Result<(), SecurityError> {
+        let edge_names = &self.router.https.edge_names;
+        self.credentials.as_ref().map_or(Ok(()), |path| {
+            CredentialsDirectory::new(path).create_with_edge_names(&self.nodes, edge_names, renew)
+        })
     }
 
     /// Creates the operator's client.
@@ -140,6 +150,11 @@ impl ClusterConfig {
         self.router
             .validate()
             .map_err(|invalid| invalid.prefix_key("router"))?;
+        require(
+            self.credentials.is_some() || self.router.https.is_default(),
+            "router.https",
+            "needs `credentials`, which turns on TLS",
+        )?;
         self.compute
             .validate()
             .map_err(|invalid| invalid.prefix_key("compute"))?;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use nearfield_forwarder::{ForwarderConfig, Limits};
+use nearfield_transport::security::HttpsSettings;
 use nearfield_wire::config::{InvalidKey, NodeConfig, require};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
@@ -21,6 +22,8 @@ pub struct RouterSettings {
     /// The disk space of an edge router's log of results. 0 turns that log off.
     pub result_log_bytes: u64,
     pub limits: Limits,
+    #[serde(skip_serializing_if = "HttpsSettings::is_default")]
+    pub https: HttpsSettings,
 }
 
 impl Default for RouterSettings {
@@ -31,6 +34,7 @@ impl Default for RouterSettings {
             drain_timeout: nearfield_wire::limits::DEFAULT_DEADLINE,
             result_log_bytes: 1 << 30,
             limits: Limits::default(),
+            https: HttpsSettings::default(),
         }
     }
 }
@@ -88,6 +92,6 @@ impl RouterSettings {
                 ),
             )?;
         }
-        Ok(())
+        (self.https.validate()).map_err(|invalid| invalid.prefix_key("https"))
     }
 }

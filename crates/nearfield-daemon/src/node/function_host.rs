@@ -37,17 +37,18 @@ pub(crate) fn create_runner_options(
 fn create_sandbox(context: &NodeContext) -> anyhow::Result<Sandbox> {
     let config = &context.config;
     // Each of these may be a link to another disk.
-    let mut hidden_directories = vec![config.data_directory.join("nodes")];
+    let mut hidden_paths = vec![config.data_directory.join("nodes")];
     for node in &config.nodes {
         let directory = config.get_node_directory(&node.name);
         let store_directory = directory.join(STORE_DIRECTORY_NAME);
-        hidden_directories.extend(
+        hidden_paths.extend(
             [directory, store_directory]
                 .into_iter()
                 .filter(|path| path.is_symlink()),
         );
     }
-    hidden_directories.extend(config.credentials.clone());
+    hidden_paths.extend(config.credentials.clone());
+    hidden_paths.extend(config.router.https.key_file.clone());
     let mut read_only_paths = vec![
         context.directory.join("packages"),
         std::path::absolute(&context.config_path)?,
@@ -56,7 +57,7 @@ fn create_sandbox(context: &NodeContext) -> anyhow::Result<Sandbox> {
     read_only_paths.extend(find_authority_file(context));
     read_only_paths.extend(find_gateway_authority_file(context));
     Ok(Sandbox {
-        hidden_directories,
+        hidden_paths,
         read_only_paths,
         ..Sandbox::default()
     })

@@ -9,7 +9,6 @@ use anstream::eprintln;
 use anyhow::{Context, Result, ensure};
 use clap::builder::RangedU64ValueParser;
 use nearfield_daemon::config::ClusterConfig;
-use nearfield_transport::security::CredentialsDirectory;
 use nearfield_wire::Role;
 use nearfield_wire::config::{CLUSTER_FILE_NAME, NodeConfig, split_address};
 use tempfile::NamedTempFile;
@@ -226,9 +225,8 @@ pub fn save_config(data_directory: &Path, config: &ClusterConfig) -> Result<Clus
     let mut file = NamedTempFile::new_in(data_directory)?;
     file.write_all(config.to_toml()?.as_bytes())?;
     let resolved = ClusterConfig::load(file.path())?;
-    if let Some(path) = &resolved.credentials {
-        CredentialsDirectory::new(path).create(&resolved.nodes, false)?;
-    }
+    resolved.router.https.load_certificate()?;
+    resolved.create_credentials(false)?;
     file.as_file().sync_data()?;
     file.persist(data_directory.join(CLUSTER_FILE_NAME))
         .context("cannot write the cluster file")?;

@@ -85,6 +85,7 @@ pub(crate) fn create_authority(key: &KeyPair) -> Result<String, SecurityError> {
 /// Returns the certificate of `node` followed by its key, in PEM.
 pub(crate) fn create_node_certificate(
     node: &NodeConfig,
+    edge_names: &[String],
     issuer: &Issuer<'_, KeyPair>,
     issued: SystemTime,
 ) -> Result<String, SecurityError> {
@@ -96,7 +97,7 @@ pub(crate) fn create_node_certificate(
         get_role_name("node").to_str().into_owned(),
     ]);
     // curl and browsers verify the host that they connect to.
-    names.extend(list_hosts(node).map(String::from));
+    names.extend(list_hosts(node, edge_names).map(String::from));
     let mut params = create_params(
         &node.name,
         names.into_iter().collect(),

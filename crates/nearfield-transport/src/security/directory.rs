@@ -98,6 +98,16 @@ impl CredentialsDirectory {
     /// the certificates of `nodes`. It replaces a certificate that is revoked or lacks its node's
     /// host, and with `renew` every certificate but the authority's.
     pub fn create(&self, nodes: &[NodeConfig], renew: bool) -> Result<(), SecurityError> {
+        self.create_with_edge_names(nodes, &[], renew)
+    }
+
+    /// Like [`create`](Self::create), and each edge router's certificate also has `edge_names`.
+    pub fn create_with_edge_names(
+        &self,
+        nodes: &[NodeConfig],
+        edge_names: &[String],
+        renew: bool,
+    ) -> Result<(), SecurityError> {
         // Each public file is written after its key, so an interrupted run can be repeated.
         if !self.0.join(AUTHORITY_CERTIFICATE).exists() {
             let key = self.load_or_create_key(AUTHORITY_KEY, || {
@@ -146,7 +156,7 @@ impl CredentialsDirectory {
             let previous = self.load_certificate(&node.name).ok();
             let has_workers = node.role == Role::Compute;
             let is_usable = previous.as_ref().is_some_and(|certificate| {
-                certificate.covers_node(node)
+                certificate.covers_node(node, edge_names)
                     && revoked_nodes.check_certificate(certificate).is_ok()
                     && (!has_workers || self.read_worker_token(&node.name).is_some())
             });
@@ -161,8 +171,12 @@ impl CredentialsDirectory {
                     return Err(SecurityError::FutureCertificate(node.name.clone()));
                 }
                 let issued = Duration::from_secs(issued_unix_us / 1_000_000);
-                let mut content =
-                    certificates::create_node_certificate(node, &issuer, UNIX_EPOCH + issued)?;
+                let mut content = certificates::create_node_certificate(
+                    node,
+                    edge_names,
+                    &issuer,
+                    UNIX_EPOCH + issued,
+                )?;
                 if has_workers {
                     let grant =
                         Grant::for_node(&node.name, Access::Worker, issued.as_micros() as u64);

@@ -8,6 +8,8 @@ mod certificates;
 #[cfg(feature = "server")]
 mod directory;
 #[cfg(feature = "server")]
+mod https;
+#[cfg(feature = "server")]
 mod issuer;
 mod node_certificate;
 #[cfg(feature = "server")]
@@ -27,6 +29,10 @@ use std::path::PathBuf;
 pub use certificates::{NODE_CERTIFICATE_LIFETIME, read_client_grant};
 #[cfg(feature = "server")]
 pub use directory::{CredentialsDirectory, IssuedNames, write_private_file};
+#[cfg(feature = "server")]
+pub(crate) use https::EdgeHttps;
+#[cfg(feature = "server")]
+pub use https::{HttpsSettings, TlsVersion, parse_edge_name};
 #[cfg(feature = "server")]
 pub use issuer::TokenIssuer;
 pub use node_certificate::NodeCertificate;
@@ -52,6 +58,8 @@ pub enum SecurityError {
         path: PathBuf,
         error: std::io::Error,
     },
+    #[error("{} {cause}", path.display())]
+    InvalidFile { path: PathBuf, cause: String },
     #[cfg(feature = "server")]
     #[error("cannot create a certificate: {0}")]
     Generation(#[from] rcgen::Error),

@@ -47,10 +47,11 @@ impl NodeCertificate {
     }
 
     /// Returns whether the certificate has the name, role and hosts of `node`.
-    pub(crate) fn covers_node(&self, node: &NodeConfig) -> bool {
+    pub(crate) fn covers_node(&self, node: &NodeConfig, edge_names: &[String]) -> bool {
         let has_host =
             |host| ServerName::try_from(host).is_ok_and(|name| self.verify_name(&name).is_ok());
-        self.verify_node(&node.name, node.role).is_ok() && list_hosts(node).all(has_host)
+        self.verify_node(&node.name, node.role).is_ok()
+            && list_hosts(node, edge_names).all(has_host)
     }
 
     fn verify_name(&self, name: &ServerName) -> Result<(), rustls::Error> {
@@ -58,8 +59,14 @@ impl NodeCertificate {
     }
 }
 
-pub(super) fn list_hosts(node: &NodeConfig) -> impl Iterator<Item = &str> {
+/// Only an edge router has the `edge_names`.
+pub(super) fn list_hosts<'a>(
+    node: &'a NodeConfig,
+    edge_names: &'a [String],
+) -> impl Iterator<Item = &'a str> {
+    let edge_names = edge_names.iter().filter(|_| node.role == Role::Edge);
     [&node.ndn_address, &node.http_address]
         .into_iter()
         .filter_map(|address| Some(split_address(address)?.0))
+        .chain(edge_names.map(String::as_str))
 }

@@ -42,14 +42,8 @@ impl NodeTls {
         let [name, zone, address, host_address] =
             ["gateway", "", "127.0.0.1:443", "localhost:443"].map(String::from);
         let node = NodeConfig::new(name, Role::Edge, zone, address, host_address);
-        let node_pem = create_node_certificate(&node, &issuer, SystemTime::now())?;
+        let node_pem = create_node_certificate(&node, &[], &issuer, SystemTime::now())?;
         Ok((Self::from_pem(&authority_pem, &node_pem)?, authority_pem))
-    }
-
-    /// Offers HTTP/2 to HTTPS clients, as an edge router does.
-    pub(crate) fn offer_http2(&mut self) {
-        let protocols = ["h2", "http/1.1", "http/1.0"].map(Vec::from);
-        Arc::make_mut(&mut self.http_server).alpn_protocols = protocols.into();
     }
 
     pub(crate) fn from_pem(authority_pem: &str, node_pem: &str) -> Result<Self, SecurityError> {

@@ -106,14 +106,14 @@ mod tests {
     fn protecting_the_user_base_does_not_deny_temporary_files() {
         let temporary_directory = tempfile::tempdir().unwrap();
         let root = temporary_directory.path().canonicalize().unwrap();
-        for (directory, hidden_directories, is_protected) in [
+        for (directory, hidden_paths, is_protected) in [
             (root.join("home/.local"), vec![], false),
             (root.join("home/.local"), vec![root.clone()], true),
             ("/home/user/.local".into(), vec![], true),
         ] {
             let mut sandbox = Sandbox {
                 mechanism: Some(SandboxMechanism::Landlock),
-                hidden_directories,
+                hidden_paths,
                 ..Sandbox::default()
             };
             protect_python_user_base(&mut sandbox, directory, &root);

@@ -26,7 +26,7 @@ const DN_CREATE: c_uint = 0x4;
 const DN_MULTISHOT: c_uint = 0x8000_0000;
 
 pub(crate) struct ReplacementGuard {
-    hidden_directories: Vec<WatchedPath>,
+    hidden_paths: Vec<WatchedPath>,
     read_only_paths: Vec<WatchedPath>,
     mechanism: Option<SandboxMechanism>,
     namespace: Option<Namespace>,
@@ -35,17 +35,17 @@ pub(crate) struct ReplacementGuard {
 impl ReplacementGuard {
     /// Must precede [`Sandbox::enter`], so that no replacement is missed.
     pub fn new(sandbox: &Sandbox) -> Self {
-        let hidden_directories = resolve_paths(&sandbox.hidden_directories);
+        let hidden_paths = resolve_paths(&sandbox.hidden_paths);
         // A hidden directory covers whatever appears inside it.
         let is_exposed = |path: &&PathBuf| {
             let path = path.canonicalize().unwrap_or_else(|_| path.into());
-            !(hidden_directories.iter()).any(|hidden| path.starts_with(hidden) && path != *hidden)
+            !(hidden_paths.iter()).any(|hidden| path.starts_with(hidden) && path != *hidden)
         };
         let open_paths = |paths: &[PathBuf]| {
             Vec::from_iter((paths.iter().filter(is_exposed)).map(|path| WatchedPath::open(path)))
         };
         Self {
-            hidden_directories: open_paths(&sandbox.hidden_directories),
+            hidden_paths: open_paths(&sandbox.hidden_paths),
             read_only_paths: open_paths(&sandbox.read_only_paths),
             mechanism: sandbox.mechanism,
             namespace: None,
@@ -65,7 +65,7 @@ impl ReplacementGuard {
         let signals = SigSet::from(Signal::SIGIO);
         signals.thread_block()?;
         let signals = SignalFd::with_flags(&signals, SfdFlags::SFD_NONBLOCK)?;
-        let paths = (self.hidden_directories.iter().chain(&self.read_only_paths))
+        let paths = (self.hidden_paths.iter().chain(&self.read_only_paths))
             .flat_map(|watched| [Some(watched.path.clone()), watched.path.canonicalize().ok()]);
         let _directories = Vec::from_iter(paths.filter_map(|path| watch_parent(&path?)));
         loop {
@@ -78,7 +78,7 @@ impl ReplacementGuard {
 
     fn protect_replacements(&mut self) -> Result<()> {
         // A new mount would also hide the readable files that the directory is yet to receive.
-        for directory in &self.hidden_directories {
+        for directory in &self.hidden_paths {
             let path = directory.path.display();
             ensure!(!directory.is_replaced(), "{path} was replaced");
         }

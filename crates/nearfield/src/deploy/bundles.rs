@@ -1,6 +1,6 @@
 //! Writes the credentials, the Prometheus targets and one directory of files for each host.
 
-use std::path::Path;
+use std::path::{Component, Path};
 
 use anyhow::Context;
 use nearfield_daemon::config::ClusterConfig;
@@ -28,8 +28,16 @@ pub(crate) fn has_certificate(output_directory: &Path, name: &str) -> bool {
 
 pub(crate) fn write_bundles(output_directory: &Path, config: &ClusterConfig) -> anyhow::Result<()> {
     let directory = std::path::absolute(output_directory)?;
-    CredentialsDirectory::new(directory.join(CREDENTIALS_DIRECTORY))
-        .create(&config.nodes, false)?;
+    let https = &config.router.https;
+    // The operator installs the files that are outside this directory.
+    let https_files = [&https.certificate_file, &https.key_file].map(|path| {
+        let relative_path = path.as_ref()?.strip_prefix(&directory).ok();
+        relative_path.filter(|path| !path.components().any(|part| part == Component::ParentDir))
+    });
+    if https_files.iter().all(Option::is_some) {
+        https.load_certificate()?;
+    }
+    config.create_credentials(false)?;
     write_private_file(&directory.join(TARGETS_FILE_NAME), &format_targets(config))?;
 
     let mut shared_files = vec![Path::new(CLUSTER_FILE_NAME)];
@@ -66,11 +74,12 @@ pub(crate) fn write_bundles(output_directory: &Path, config: &ClusterConfig) -> 
             .iter()
             .map(Path::new)
             .chain(shared_files.iter().copied())
+            .chain((https_files.into_iter().flatten()).filter(|_| node.role == Role::Edge))
         {
             let (source, destination) = (directory.join(file), bundle.join("etc").join(file));
-            let content = std::fs::read_to_string(&source)
+            let content = std::fs::read(&source)
                 .with_context(|| format!("cannot read {}", source.display()))?;
-            write_private_file(&destination, &content)?;
+            write_private_file(&destination, &String::from_utf8_lossy(&content))?;
         }
     }
     Ok(())

@@ -7,7 +7,7 @@ use anyhow::Context;
 use nearfield_daemon::config::{ClusterConfig, parse_document};
 use nearfield_transport::security::write_private_file;
 use nearfield_wire::config::{CLUSTER_FILE_NAME, InvalidKey, NodeConfig, require};
-use toml_edit::{DocumentMut, Table};
+use toml_edit::{Array, DocumentMut, Table};
 
 use crate::deploy::bundles::CREDENTIALS_DIRECTORY;
 
@@ -47,6 +47,26 @@ impl ClusterFile {
             },
             nodes,
         ))
+    }
+
+    /// Adds to `router.https.edge_names` those of `names` that it lacks.
+    pub fn add_edge_names(&mut self, names: &[String]) {
+        for name in names {
+            let mut item = self.document.as_item_mut();
+            for key in ["router", "https"] {
+                let mut table = Table::new();
+                table.set_implicit(true);
+                item = match item.is_inline_table() {
+                    true => &mut item[key],
+                    false => item[key].or_insert(table.into()),
+                };
+            }
+            let item = item["edge_names"].or_insert(Array::new().into());
+            let array = item.as_array_mut().expect("`open` has validated the type");
+            if !array.iter().any(|value| value.as_str() == Some(name)) {
+                array.push(name);
+            }
+        }
     }
 
     /// Validates and writes the file with `nodes`, beside a copy of `functions_file`.

@@ -15,6 +15,7 @@ use std::process::ExitCode;
 
 use anstream::println;
 use nearfield_daemon::config::ClusterConfig;
+use nearfield_transport::security::parse_edge_name;
 use nearfield_wire::Role;
 use nearfield_wire::config::{CLUSTER_FILE_NAME, NodeConfig};
 
@@ -37,6 +38,9 @@ pub struct InitArguments {
     /// Functions file to deploy. A new cluster without one runs the stand-in functions
     #[arg(long, value_name = "FILE")]
     functions: Option<PathBuf>,
+    /// Add a name to every edge router's certificate, such as a load balancer's. Later runs keep it
+    #[arg(long = "edge-name", value_name = "NAME", value_parser = parse_edge_name)]
+    edge_names: Vec<String>,
 }
 
 impl Command {
@@ -45,9 +49,11 @@ impl Command {
             hosts_file,
             output,
             functions,
+            edge_names,
         }) = self;
         let hosts = hosts::read_hosts(&hosts_file)?;
-        let (cluster_file, previous_nodes) = ClusterFile::open(&output, functions.is_none())?;
+        let (mut cluster_file, previous_nodes) = ClusterFile::open(&output, functions.is_none())?;
+        cluster_file.add_edge_names(&edge_names);
         let mut dropped = dropped_nodes::read_dropped_nodes(&output)?;
         let nodes = layout::assign_nodes(hosts, &previous_nodes, &dropped, |name| {
             bundles::has_certificate(&output, name)
@@ -72,6 +78,9 @@ impl Command {
         println!(
             "\nNext, copy {directory}/hosts/HOST to each host and run `sudo sh install.sh` in it."
         );
+        if !previous_nodes.is_empty() && !edge_names.is_empty() {
+            println!("Then restart the edge routers, one at a time, to load their certificates.");
+        }
         if previous_nodes.is_empty() {
             println!(
                 "Then run once: nearfield bootstrap --config {}",

@@ -59,6 +59,8 @@ fn both_mechanisms_hide_directories_and_expose_their_listed_parts() -> Result<()
         "cat /proc/$PPID/cwd/node/key",
         "umount -l node",
         "chmod 777 node/key",
+        "grep content key",
+        "mv key code/key",
         "chmod 0 link/packages/model",
         "cd node/packages && chmod -R 700 .",
         "chmod 600 /proc/self/fd/3 3< settings",
@@ -71,7 +73,13 @@ fn both_mechanisms_hide_directories_and_expose_their_listed_parts() -> Result<()
     for mechanism in MECHANISMS {
         let directory = TempDir::new()?;
         let root = directory.path();
-        for name in ["code/model", "node/key", "node/packages/model", "settings"] {
+        for name in [
+            "code/model",
+            "node/key",
+            "node/packages/model",
+            "settings",
+            "key",
+        ] {
             fs::create_dir_all(root.join(name).parent().unwrap())?;
             fs::write(root.join(name), "content")?;
         }
@@ -79,7 +87,7 @@ fn both_mechanisms_hide_directories_and_expose_their_listed_parts() -> Result<()
         std::os::unix::fs::symlink("node", root.join("link"))?;
         let sandbox = Sandbox {
             mechanism: Some(mechanism),
-            hidden_directories: vec![root.join("link"), root.join("absent")],
+            hidden_paths: vec![root.join("link"), root.join("absent"), root.join("key")],
             read_only_paths: vec![root.join("node/packages"), root.join("settings")],
             ..Sandbox::default()
         };
@@ -152,7 +160,7 @@ fn a_functions_variables_reach_no_process_outside_the_sandbox() {
         let output_path = directory.path().join("loader").display().to_string();
         let sandbox = Sandbox {
             mechanism: Some(mechanism),
-            hidden_directories: vec![directory.path().into()],
+            hidden_paths: vec![directory.path().into()],
             ..Sandbox::default()
         };
         let environment = [
@@ -231,7 +239,7 @@ fn create_protected_files(
     fs::write(root.join("settings"), "content")?;
     Ok(Sandbox {
         mechanism: mechanism.into(),
-        hidden_directories: vec![root.join("credentials")],
+        hidden_paths: vec![root.join("credentials")],
         read_only_paths: vec![root.join("settings")],
         ..Sandbox::default()
     })

@@ -3,6 +3,7 @@
 mod backup;
 mod commands;
 mod http2;
+mod https;
 mod known_issues;
 mod limits;
 mod listeners;
