@@ -7,6 +7,7 @@ for tool in checkstyle chromium clang-format clang-tidy curl g++ jq npm pkg-conf
     command -v "$tool" > /dev/null || packages+=("$tool")
 done
 command -v javac > /dev/null || packages+=(default-jdk-headless)
+[[ -x /usr/sbin/nginx ]] || packages+=(nginx)
 command -v mvn > /dev/null || packages+=(maven)
 libraries=(libcmocka-dev junit5 libjna-java libmaven-{compiler,install,jar,resources}-plugin-java
     libsurefire-java)
