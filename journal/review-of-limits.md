@@ -1,6 +1,6 @@
 # Which known issues no system can fix
 
-Ten known issues were put forward as limits. An independent reviewer (a model), which wrote none of the code, tried to refute each with a
+Eleven known issues were put forward as limits. An independent reviewer (a model), which wrote none of the code, tried to refute each with a
 mechanism that keeps the [guarantees](../docs/guarantees.md) and does not stop an ordinary restart. The verdicts come from reading the
 arguments, the tests and the code, without experiments. Each argument names two histories that the nodes cannot distinguish, and that
 require different behavior.
@@ -33,3 +33,8 @@ case needs no operator either: expiry removes the outcome too, with a retention 
 has no quorum. An outcome can name the job's generation. A replica then hides an ended outcome from callers, but keeps it until that
 generation has ended. Writing the job's end in the outcome's batch would be wrong: one replica could spread the end without a committed
 outcome.
+
+**An expired result returns after every controller starts from an old disk.** This [argument](age-counter.md#what-remains) holds if most
+compute disks go back too, since no evidence is left. It fails if most compute nodes were only down while the counter advanced. The leader
+can stop advancing it unless half of the members have synced the previous value. Restarted controllers wait for most members anyway, so one
+of those has it. Nothing then expires while most compute nodes are down.
