@@ -29,7 +29,15 @@ one supersedes it.
 - A cancel that overlaps a submit of the same job can find a generation that it has not read, and replies `unavailable`.
 - The update lengthens the time between a cancel's stop and its commit. In a kill test, a call that arrived then restarted the cancelled work: its node
   had the fence before any replica had a cutoff. The commit now checks such calls again.
-- A job's run starts one read after its grant. A call that has claimed at the same moment can take the slot first, whatever its priority.
+- A job's run starts one read after its grant. It keeps its slot from lower priorities for up to 20 ms meanwhile.
 
-**Limit.** The outcome and the job's end are two writes. If the executor crashes between them, and the outcome is deleted or reset in the 3 to 4 s
-before a replica notices it, the job is still pending and runs.
+**Found in review.**
+
+- The outcome and the job's end are two writes. If the executor crashed between them, and the outcome expired or was deleted or reset before a replica
+  noticed it, the job ran again. The outcome now names the job's generation, and a replica ends that job before it drops the outcome. Ending it together
+  with the outcome's store would be wrong: one replica could spread the end of a job whose outcome was never saved.
+- Acceptance takes longer than a run that fails at once, so the transient error answered half of the submits during a function's outage. The job is now
+  parked until its submit has its reply.
+
+**Limit.** An outcome names only the generation that its executor has read. After such a crash and removal, a job still runs if a further submit had
+joined it on another node, if it was accepted only after its run had ended, or if a plain call produced the outcome.

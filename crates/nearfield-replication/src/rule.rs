@@ -107,6 +107,8 @@ pub enum Rule {
     ReadSettlesPromise,
     /// A run that only a submitted job needs starts only if a read after the grant finds it pending.
     ReadJobAfterGrant,
+    /// A replica ends a pending job before it drops the outcome that names its generation.
+    RemovedOutcomeEndsJob,
 }
 
 #[cfg(any(test, feature = "simulation"))]

@@ -35,6 +35,15 @@ fn removed_rules_of_the_age_counter_are_detected() {
 }
 
 #[test]
+fn a_delayed_submit_that_revives_a_cancelled_job_is_detected() {
+    expect_detection(
+        "SubmitNamesEndedGeneration",
+        Suite::Cancellations,
+        "starts after its cancellation",
+    );
+}
+
+#[test]
 fn a_reply_that_a_healthy_edge_router_drops_is_detected() {
     expect_detection(
         "DropReplies",

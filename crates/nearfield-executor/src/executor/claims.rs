@@ -73,6 +73,9 @@ impl<S: Storage> Executor<S> {
             {
                 let job = self.jobs.get_job(key);
                 let (identity, claim_id) = (job.identity.clone(), job.claim_id);
+                if let Phase::Claiming(work) = &job.phase {
+                    (self.scheduler).hold_slot(now, work.function_index, key, work.get_ticket());
+                }
                 let continuation = Continuation::Grant { claim_id, attempt };
                 (self.submissions.register).start_read(
                     now,

@@ -78,15 +78,18 @@ impl<S: Storage> Executor<S> {
             };
             (self.queries).send_answer(*canceller, answer.into(), out);
         }
+        let generation = (self.jobs.get_job(key).generation).map(|(generation, _)| generation);
         match result {
             _ if is_cancelled => self.end_stopped_run(now, key, work, &cancellers, out),
             ExecutionResult::Result(content) => {
                 self.set_phase(key, Phase::Saving);
-                (self.engine).save_outcome(now, key, Outcome::Result(content), retention);
+                let outcome = Outcome::Result(content);
+                (self.engine).save_job_outcome(now, key, outcome, retention, generation);
             }
             ExecutionResult::Error(message) => {
                 self.set_phase(key, Phase::Saving);
-                (self.engine).save_outcome(now, key, Outcome::Error(message), error_retention);
+                let outcome = Outcome::Error(message);
+                (self.engine).save_job_outcome(now, key, outcome, error_retention, generation);
             }
             ExecutionResult::Transient(message) => {
                 let retry_after = duration.max(MIN_TRANSIENT_RETRY_DELAY);
@@ -95,6 +98,7 @@ impl<S: Storage> Executor<S> {
                     retry_after,
                 };
                 self.engine.release_claim(now, key, notice.clone());
+                self.set_phase(key, Phase::Parked(work));
                 self.finish_job(now, key, notice.into(), out);
             }
             ExecutionResult::Crashed(message) => {

@@ -30,9 +30,10 @@ impl<S: Storage> Executor<S> {
                 (self.scheduler).remove_queued_job(work.function_index, work.get_ticket());
             }
             Phase::HandedOff { token, .. } => self.work_stealer.end_handoff(*token),
-            Phase::Claiming(work) => self
-                .scheduler
-                .end_claim(work.function_index, work.get_ticket()),
+            Phase::Claiming(work) => {
+                self.scheduler
+                    .end_claim(work.function_index, key, work.get_ticket())
+            }
             Phase::Granted { work, .. } => self.scheduler.remove_grant(work.function_index, key),
             Phase::Deferred(_) => self.rerun_gate.remove_rerun(key),
             _ => {}
@@ -116,8 +117,22 @@ impl<S: Storage> Executor<S> {
         self.finish_job(now, key, reply, out);
     }
 
-    /// Removes a job that has no operation in the claims engine, and answers its waiters.
+    /// Removes a job that has no operation in the claims engine, and answers its waiters. A transient
+    /// error is no answer to a `submit`, so the job is then parked until its acceptance has ended.
     pub(super) fn finish_job(&mut self, now: Time, key: Key, reply: Reply, out: &mut impl Outbox) {
+        let job = self.jobs.get_job(key);
+        if matches!(&reply, Reply::Failure(failure)
+            if failure.code == ErrorCode::Unavailable && failure.retry_after_ms.is_some())
+            && job.waiters.has_submitter()
+            && job
+                .phase
+                .get_work()
+                .is_some_and(|work| work.ticket.is_some())
+        {
+            let work = self.take_work(now, key, out);
+            self.set_phase(key, Phase::Parked(work));
+            return self.answer_waiters(now, key, |waiter| !waiter.is_submitter(), &reply, out);
+        }
         self.complete_submitted_job(now, key, &reply);
         self.leave_phase(now, key, out);
         self.engine.leave_upload_election(key, false);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use nearfield_wire::{Key, Time};
 use smallvec::SmallVec;
 
-use super::function::{FunctionState, Grant, Run};
+use super::function::{FunctionState, Grant, Run, SlotHold};
 use super::queue::{Flow, Precedence, Ticket};
 use super::sharing::STALL_TIMEOUT;
 use super::{MAX_GRANT_WAIT, RunId, Scheduler};
@@ -14,6 +14,9 @@ use super::{MAX_GRANT_WAIT, RunId, Scheduler};
 /// A claim counts as at most this much slower than the average. One that a fault has delayed then
 /// changes little, while a lasting delay is followed, so that it does not idle the workers.
 const MAX_CLAIM_EXCESS: Duration = Duration::from_millis(15);
+
+/// A read that a fault delays idles a worker for at most this long.
+const MAX_SLOT_HOLD: Duration = Duration::from_millis(20);
 
 impl Scheduler {
     /// Selects the queued job that should claim now: by rank, and then from the function that has
@@ -49,8 +52,19 @@ impl Scheduler {
             .push(ticket.get_precedence());
     }
 
-    pub fn end_claim(&mut self, index: usize, ticket: &Ticket) {
-        let claims = &mut self.get_function_mut(index).claims;
+    /// Lasts until the claim of `key` ends.
+    pub fn hold_slot(&mut self, now: Time, index: usize, key: Key, ticket: &Ticket) {
+        self.get_function_mut(index).slot_holds.push(SlotHold {
+            key,
+            rank: ticket.flow.rank,
+            expires_at: now + MAX_SLOT_HOLD,
+        });
+    }
+
+    pub fn end_claim(&mut self, index: usize, key: Key, ticket: &Ticket) {
+        let function = self.get_function_mut(index);
+        function.slot_holds.retain(|hold| hold.key != key);
+        let claims = &mut function.claims;
         let position = claims
             .iter()
             .position(|claim| *claim == ticket.get_precedence());
@@ -110,7 +124,13 @@ impl Scheduler {
                     .iter()
                     .map(|grant| grant.precedence.rank)
                     .max()?;
-                (start_time <= now && self.get_share(now, function).may_start_run(rank))
+                let count_used = |other: &FunctionState| {
+                    let holds = (other.slot_holds.iter())
+                        .filter(|hold| hold.rank > rank && now < hold.expires_at);
+                    other.runs.len() + holds.count().div_ceil(other.batch_size)
+                };
+                let share = self.get_share(now, function);
+                (start_time <= now && share.count_available_slots(rank, count_used) > 0)
                     .then_some((Reverse(rank), start_time, *index))
             });
         let (_, _, index) = candidates.min()?;
@@ -176,6 +196,7 @@ impl Scheduler {
                 (has_queue && function.runs.is_empty()).then_some(stall_time),
                 function.get_batch_start_time(lead),
                 function.grants.iter().map(|grant| grant.expires_at).min(),
+                (function.slot_holds.iter().map(|hold| hold.expires_at)).find(|time| *time > now),
             ]
         });
         times.flatten().filter(|time| *time > now).min()

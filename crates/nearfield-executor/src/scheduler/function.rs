@@ -76,11 +76,21 @@ pub(super) struct FunctionState {
     pub queue: FairQueue,
     /// One entry for each claim in progress.
     pub claims: Vec<Precedence>,
+    /// The claims that are granted, and wait for the read of their job's register.
+    pub slot_holds: Vec<SlotHold>,
     /// Oldest first.
     pub grants: VecDeque<Grant>,
     pub runs: Vec<Run>,
     pub estimator: RuntimeEstimator,
     pub last_requested_at: Option<Time>,
+}
+
+/// Keeps a slot from the grants of lower ranks.
+#[derive(Debug)]
+pub(super) struct SlotHold {
+    pub key: Key,
+    pub rank: Rank,
+    pub expires_at: Time,
 }
 
 impl FunctionState {
@@ -96,6 +106,7 @@ impl FunctionState {
             ready_workers: None,
             queue: FairQueue::default(),
             claims: Vec::new(),
+            slot_holds: Vec::new(),
             grants: VecDeque::new(),
             runs: Vec::new(),
             estimator: RuntimeEstimator::new(warm_up_count),

@@ -81,11 +81,6 @@ impl<'a> Share<'a> {
         pool_count.min(self.function.get_slot_limit().saturating_sub(own_count))
     }
 
-    /// Returns whether a worker and a slot are free now.
-    pub fn may_start_run(&self, rank: Rank) -> bool {
-        self.count_available_slots(rank, |function| function.runs.len()) > 0
-    }
-
     /// A parent computes nothing while it waits, so each slot admits one child as well.
     fn get_child_limit(&self) -> usize {
         2 * self.get_pool().size

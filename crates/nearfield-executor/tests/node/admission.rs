@@ -331,20 +331,15 @@ fn accepted_job_joins_the_queue_of_a_busy_node_if_no_holder_can_run_it() {
     assert_eq!(*next_params, identity.as_ref().params);
 }
 
-mod known_issues {
-    use super::*;
-
-    /// Both claim at the same moment, and only the job reads its register after the grant.
-    #[test]
-    #[should_panic(expected = "the call of low priority has taken the slot")]
-    fn job_of_high_priority_starts_before_a_call_of_low_priority() {
-        let (mut cluster, identity) = queue_job_on_busy_node();
-        cluster.finish_execution(0, Ok(b"low"));
-        cluster.advance_time(500);
-        assert_eq!(
-            cluster.hosts[0].executions.last().unwrap().identity,
-            identity,
-            "the call of low priority has taken the slot"
-        );
-    }
+/// Both claim at the same moment, and only the job reads its register after the grant.
+#[test]
+fn job_of_high_priority_starts_before_a_call_of_low_priority() {
+    let (mut cluster, identity) = queue_job_on_busy_node();
+    cluster.finish_execution(0, Ok(b"low"));
+    cluster.advance_time(500);
+    assert_eq!(
+        cluster.hosts[0].executions.last().unwrap().identity,
+        identity,
+        "the call of low priority has taken the slot"
+    );
 }

@@ -47,6 +47,16 @@ fn submit_job_with_input(cluster: &mut Cluster) -> Identity {
     identity
 }
 
+fn remove_outcome(cluster: &mut Cluster, identity: &Identity, function: &str, is_reset: bool) {
+    if is_reset {
+        let executor = cluster.hosts[1].node.get_executor_mut().unwrap();
+        assert!(executor.start_reset(cluster.now, identity));
+    } else {
+        let selector = Selector::new(function.parse().unwrap());
+        cluster.edit_map(|_, delta| delta.deletions = vec![Deletion::new(delta.version, selector)]);
+    }
+}
+
 fn count_segments(cluster: &mut Cluster) -> [usize; NODE_COUNT] {
     std::array::from_fn(|index| cluster.get_disk(index).get_entry_count(Table::Segments))
 }
@@ -79,15 +89,7 @@ fn reset_and_deletion_clear_the_error_of_a_job_and_do_not_restart_it() {
         cluster.finish_execution(0, Err("error"));
         let reply = send_request(&mut cluster, 1, Method::Lookup, &identity);
         assert_eq!(reply, Reply::Failure(ErrorCode::FunctionError));
-        if is_reset {
-            let executor = cluster.hosts[1].node.get_executor_mut().unwrap();
-            assert!(executor.start_reset(cluster.now, &identity));
-        } else {
-            let selector = Selector::new(WITH_BLOBS.parse().unwrap());
-            cluster.edit_map(|_, delta| {
-                delta.deletions = vec![Deletion::new(delta.version, selector)]
-            });
-        }
+        remove_outcome(&mut cluster, &identity, WITH_BLOBS, is_reset);
         cluster.advance_time(8000);
         for index in 0..NODE_COUNT {
             let reply = send_request(&mut cluster, index, Method::Lookup, &identity);
@@ -149,4 +151,81 @@ fn read_after_the_grant_keeps_a_cancelled_job_from_running() {
     assert_eq!(count_runs_of_cancelled_job(), 0);
     REMOVED_RULE.set(Some(Rule::ReadJobAfterGrant));
     assert_eq!(count_runs_of_cancelled_job(), 1);
+}
+
+/// Node 0 saves the outcome of its job and crashes. The outcome goes before a replica has noticed it.
+fn count_runs_after_removal(result: Result<&[u8], &str>, is_reset: bool) -> usize {
+    let (mut cluster, identity) = (Cluster::new(), create_plain_identity(0));
+    cluster.move_shards([1, 2]);
+    send_request(&mut cluster, 0, Method::Submit, &identity);
+    let host = &mut cluster.hosts[0];
+    let result = result.map(Bytes::copy_from_slice).map_err(String::from);
+    let executor = host.node.get_executor_mut().unwrap();
+    let id = host.executions[0].id;
+    executor.handle_execution_ended(cluster.now, id, result.into(), &mut host.out);
+    for (face, frame) in host.run_batch(cluster.now, &mut cluster.network) {
+        cluster.network.send_frame(face, frame);
+    }
+    host.is_paused = true;
+    cluster.advance_time(10);
+    drop(cluster.network.hold_inputs(0));
+    cluster.start_next_incarnation(0, MemoryStorage::new());
+    cluster.advance_time(10);
+    assert_eq!(cluster.count_job_copies(), [0, 1, 1]);
+
+    // The nodes' random back-offs are equal here, so only one replica may have a free slot.
+    cluster.send_interest(2, &create_plain_identity(100));
+    remove_outcome(&mut cluster, &identity, PLAIN, is_reset);
+    cluster.advance_time(10_000);
+    let run_count = cluster.count_executions() - 1;
+    if run_count == 0 {
+        let reply = send_request(&mut cluster, 1, Method::Lookup, &identity);
+        assert_eq!(reply, Reply::Failure(ErrorCode::NotFound));
+        send_request(&mut cluster, 1, Method::Submit, &identity);
+        assert_eq!(cluster.count_executions(), 2, "a later job does not run");
+    }
+    run_count
+}
+
+#[test]
+fn job_whose_executor_crashes_before_its_end_does_not_run_again_when_its_outcome_goes() {
+    for (removed_rule, expected_count) in [(None, 0), (Some(Rule::RemovedOutcomeEndsJob), 1)] {
+        REMOVED_RULE.set(removed_rule);
+        for (result, is_reset) in [
+            (Ok(&b""[..]), false),
+            (Err("error"), false),
+            (Err("error"), true),
+        ] {
+            let run_count = count_runs_after_removal(result, is_reset);
+            assert_eq!(run_count, expected_count, "{result:?}, reset: {is_reset}");
+        }
+    }
+}
+
+/// The second submit meets the error that the replicas repeat.
+#[test]
+fn submit_is_accepted_although_its_run_has_a_transient_error_first() {
+    for is_first_run_submitted in [true, false] {
+        let (mut cluster, identity) = (Cluster::new(), create_plain_identity(0));
+        let submit = || Call {
+            method: Method::Submit,
+            ..Call::new()
+        };
+        cluster.delivers_executor_messages = !is_first_run_submitted;
+        let mut token = match is_first_run_submitted {
+            true => cluster.send_call(0, &identity, submit()),
+            false => cluster.send_interest(0, &identity),
+        };
+        cluster.end_execution(0, &identity, ExecutionResult::Transient("outage".into()));
+        if !is_first_run_submitted {
+            token = cluster.send_call(1, &identity, submit());
+        }
+        cluster.delivers_executor_messages = true;
+        cluster.advance_time(800);
+        let expected = Reply::Status(RequestState::Queued, None);
+        assert_eq!(cluster.get_reply(token), Some(expected));
+        assert_eq!(cluster.count_executions(), 1);
+        cluster.advance_time(5000);
+        assert_eq!(cluster.count_executions(), 2);
+    }
 }

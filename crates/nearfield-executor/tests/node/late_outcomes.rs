@@ -109,12 +109,12 @@ fn lagging_holder_does_not_end_a_job_resubmitted_after_a_reset() {
     }
 }
 
-/// Node 1 gets its copy from node 2, and so accepts the second `submit` without knowing of node 0.
+/// The reset ends the first job. Node 1 has a new disk, and so accepts the second `submit` without knowing of node 0.
 fn resubmit_beside_unknown_holder(cluster: &mut Cluster) {
     reset_error_of_paused_holder(cluster);
     cluster.start_next_incarnation(1, MemoryStorage::new());
     cluster.advance_time(1800);
-    assert_eq!(cluster.count_job_copies(), [0, 1, 1]);
+    assert_eq!(cluster.count_job_copies(), [0; 3]);
     occupy_slots(cluster, 1..2);
     let token = send_request(cluster, 1, Method::Submit);
     cluster.advance_time(350);

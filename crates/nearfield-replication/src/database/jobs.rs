@@ -82,6 +82,13 @@ impl<S: Storage> Database<S> {
         }
     }
 
+    pub fn has_pending_job(&self, job_key: Key) -> StorageResult<bool> {
+        Ok((self
+            .storage
+            .get(Table::Expiry, &encode_pending_key(job_key))?)
+        .is_some())
+    }
+
     /// Adds a stored `record` to the indexes, which a salvaged disk lacks.
     pub fn index_job(&mut self, job_key: Key, record: &OutcomeRecord) -> StorageResult {
         self.prepare_job_write(job_key, record, None)?;

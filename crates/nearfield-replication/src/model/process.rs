@@ -123,7 +123,13 @@ impl Process {
     pub fn finish_execution(&mut self) -> Vec<Envelope> {
         let content = Bytes::from(vec![self.topology.local.node.0 as u8]);
         self.drive_operation(|operation, context| {
-            operation.save_outcome(context, OutcomeKind::Result, &content, Stamp::default())
+            operation.save_outcome(
+                context,
+                OutcomeKind::Result,
+                &content,
+                Stamp::default(),
+                None,
+            )
         })
     }
 
@@ -135,6 +141,7 @@ impl Process {
                 OutcomeKind::Tombstone,
                 &Bytes::new(),
                 Stamp::default(),
+                None,
             )
         })
     }

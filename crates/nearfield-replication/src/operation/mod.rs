@@ -203,6 +203,7 @@ impl Operation {
         kind: OutcomeKind,
         content: &Bytes,
         stamp: Stamp,
+        job_generation: Option<Ballot>,
     ) {
         let (Phase::Running, Some(HeldClaim { ballot, attempt })) = (&self.phase, self.held_claim)
         else {
@@ -219,6 +220,7 @@ impl Operation {
             ..stamp
         };
         let mut header = OutcomeHeader::new(ballot, kind, attempt, stamp);
+        header.job_generation = job_generation;
         // Storing the error discards the grants and the tombstone that count the crashed attempts.
         if header.count_remaining_attempts() > 0 {
             header.tombstone_ballot = Some(ballot.get_predecessor());

@@ -1,5 +1,6 @@
 //! The acceptor: the claim records and outcomes of the shards that a node replicates.
 
+mod jobs;
 mod removal;
 mod stored_age;
 mod sweep;
@@ -261,6 +262,7 @@ impl<S: Storage> Replica<S> {
             entry.outcome = self.database.read_outcome(key)?.map(Arc::new);
         }
         let previous = entry.clone();
+        self.apply_ended_outcome(key, &mut entry)?;
         let expiries = Expiries {
             lifetimes: &self.lifetimes,
             expired_counter: self.expired_counter,
@@ -275,6 +277,12 @@ impl<S: Storage> Replica<S> {
             .as_deref()
             .filter(|outcome| Some(outcome.header) != previous_header)
         {
+            if let Some(replaced) = &previous.outcome
+                && outcome.is_tombstone()
+                && outcome.header.attempt == 0
+            {
+                self.end_job(key, replaced, true)?;
+            }
             if outcome.header.ballot != previous.get_outcome_ballot() {
                 self.index_expiry(key, outcome)?;
             }
