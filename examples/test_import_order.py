@@ -4,18 +4,19 @@ import json
 import subprocess
 import sys
 from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
 from test_deployment import run_function_command
 from test_examples import call_function
-from test_requirements import write_distribution
+from test_requirements import restart_node, write_distribution
 
 from local_cluster import LocalCluster, start_cluster
 
 HOST, PINNED = "SOURCE = 'host'", "SOURCE = 'pinned'"
-# Evaluates an expression in the function's process, and in two kinds of subprocess.
+# Evaluates an expression in the function's process, and in four kinds of subprocess.
 PROGRAM = """
-import importlib, importlib.metadata, importlib.util, json, multiprocessing, subprocess, sys
+import importlib, importlib.metadata, importlib.util, json, multiprocessing, os, subprocess, sys
 
 def read_source(name):
     return importlib.import_module(name).SOURCE
@@ -27,10 +28,17 @@ if sys.argv[1:] and __name__ == "__main__":
     print(json.dumps(evaluate(sys.argv[1])))
 elif __name__ == "__main__":
     expression = json.load(sys.stdin)["expression"]
-    output = subprocess.check_output([sys.executable, __file__, expression])
+    values = [
+        json.loads(subprocess.check_output([*command, __file__, expression]))
+        for command in (
+            [sys.executable],
+            ["python", "-E"],
+            ["env", "-u", "PYTHONPATH", sys.executable],
+        )
+    ]
     with multiprocessing.get_context("spawn").Pool(1) as pool:
         pool_value = pool.apply(evaluate, [expression])
-    print(json.dumps([evaluate(expression), json.loads(output), pool_value]))
+    print(json.dumps([evaluate(expression), *values, pool_value]))
 """
 NAMESPACE_PTH = (
     "import sys, types, os; module = sys.modules.setdefault('{0}', types.ModuleType('{0}')); "
@@ -87,13 +95,15 @@ PINNED_FILES = {
     "tariff-2.0.data/scripts/tariff-command": COMMAND.format("pinned"),
 }
 BACKPORTS = {"fractions.py": "raise ImportError('a backport')", "dataclasses/__init__.py": ""}
+# Stands for a tracing tool, whose `sitecustomize` runs no other.
+WRAPPER = 'PYTHONPATH="$PWD/tracer:$PYTHONPATH" exec "$@"'
+LAUNCHER = '#!/bin/sh\nLAUNCHER=used exec {} "$@"'
 
 
-@pytest.fixture(scope="module", params=[{}, BACKPORTS], ids=["plain", "backports"])
-def cluster(
-    request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory
-) -> Iterator[LocalCluster]:
-    host, code = tmp_path_factory.mktemp("host"), tmp_path_factory.mktemp("code")
+@pytest.fixture(scope="module")
+def host(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    """Returns the host's virtual environment."""
+    host = tmp_path_factory.mktemp("host")
     subprocess.run([sys.executable, "-m", "venv", "--without-pip", host], check=True)
     interpreter = str(host / "bin/python")
     wheels = [
@@ -103,14 +113,43 @@ def cluster(
         ["uv", "pip", "install", "-q", "--no-index", "--no-cache", "-p", interpreter, *wheels],
         check=True,
     )
+    (host / "shims").mkdir()
+    (host / "shims/python3").write_text(LAUNCHER.format(interpreter))
+    (host / "shims/python3").chmod(0o755)
+    return host
+
+
+@pytest.fixture(scope="module", params=[{}, BACKPORTS], ids=["plain", "backports"])
+def cluster(
+    request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory, host: Path
+) -> Iterator[LocalCluster]:
+    code, interpreter = tmp_path_factory.mktemp("code"), str(host / "bin/python")
     write_distribution(code / "wheels", "tariff", "2.0", PINNED_FILES | request.param)
     (code / "requirements.txt").write_text("--no-index\n--find-links wheels\ntariff==2.0\n")
     (code / "main.py").write_text(PROGRAM)
     (code / "own.py").write_text("SOURCE = 'own'")
+    (code / "script.py").write_text(f"#!{interpreter}{PROGRAM}")
+    (code / "script.py").chmod(0o755)
+    (code / "tracer").mkdir()
+    (code / "tracer/sitecustomize.py").write_text("SOURCE = 'tracer'")
+    commands = {
+        "/evaluate": [interpreter, "main.py"],
+        "/name": ["python3", "main.py"],
+        "/shebang": ["./script.py"],
+        "/shell": ["sh", "-c", f"exec {interpreter} main.py"],
+        "/launcher": ["python3", "main.py"],
+        "/traced/name": ["sh", "-c", WRAPPER, "sh", "python3", "main.py"],
+        "/traced/path": ["sh", "-c", WRAPPER, "sh", interpreter, "main.py"],
+        "/traced/shebang": ["sh", "-c", WRAPPER, "sh", "./script.py"],
+    }
+    directories = {"/launcher": host / "shims"}
     (code / "functions.toml").write_text(
-        f'[[function]]\nname = "/evaluate"\nkind = "program"\nfiles = ["wheels", "own.py"]\n'
-        f'command = {json.dumps([interpreter, "main.py"])}\nrequirements = "requirements.txt"\n'
-        f'environment.PATH = "{host}/bin:/usr/bin:/bin"\n'
+        "".join(
+            f'[[function]]\nname = "{name}"\nkind = "program"\ncommand = {json.dumps(command)}\n'
+            'files = ["wheels", "tracer", "*.py"]\nrequirements = "requirements.txt"\n'
+            f'environment.PATH = "{directories.get(name, host / "bin")}:/usr/bin:/bin"\n'
+            for name, command in commands.items()
+        )
     )
     with start_cluster() as cluster:
         run_function_command(cluster, "deploy", code / "functions.toml").check_returncode()
@@ -144,11 +183,69 @@ def cluster(
 def test_each_process_finds_the_right_module(
     cluster: LocalCluster, expression: str, expected: object
 ) -> None:
-    assert call_function(cluster, "/evaluate", {"expression": expression}) == [expected] * 3
+    assert call_function(cluster, "/evaluate", {"expression": expression}) == [expected] * 5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`-I` ignores PYTHONPATH")
-def test_an_isolated_subprocess_finds_the_requirements(cluster: LocalCluster) -> None:
-    source = "import redirected; print(redirected.SOURCE, end='')"
-    expression = f"subprocess.check_output([sys.executable, '-I', '-c', {source!r}], text=True)"
-    assert call_function(cluster, "/evaluate", {"expression": expression}) == ["pinned"] * 3
+@pytest.mark.parametrize("function", ["/evaluate", "/name", "/shebang", "/shell", "/launcher"])
+@pytest.mark.parametrize("interpreter", ["sys.executable", "'python3'"])
+def test_an_isolated_subprocess_finds_the_requirements(
+    cluster: LocalCluster, function: str, interpreter: str
+) -> None:
+    source = "import redirected, harbour.berths as b; print(redirected.SOURCE, b.SOURCE, end='')"
+    expression = f"subprocess.check_output([{interpreter}, '-I', '-c', {source!r}], text=True)"
+    assert call_function(cluster, function, {"expression": expression}) == ["pinned host"] * 5
+
+
+# Evaluates to the sources of the process's own `sitecustomize` and of a pinned namespace package.
+TRACED_EXPRESSION = "[read_source('sitecustomize'), read_source('cloud.storage')]"
+
+
+@pytest.mark.parametrize("function", ["/traced/name", "/traced/path"])
+def test_a_wrapper_may_have_its_own_sitecustomize(cluster: LocalCluster, function: str) -> None:
+    values = call_function(cluster, function, {"expression": TRACED_EXPRESSION})
+    assert values[0] == ["tracer", "pinned"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the kernel reads the `#!` line")
+def test_a_wrapper_with_its_own_sitecustomize_may_start_the_hosts_interpreter(
+    cluster: LocalCluster,
+) -> None:
+    values = call_function(cluster, "/traced/shebang", {"expression": TRACED_EXPRESSION})
+    assert values[0] == ["tracer", "pinned"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the kernel reads the `#!` line")
+def test_a_script_with_the_hosts_interpreter_needs_no_pythonpath(cluster: LocalCluster) -> None:
+    command = ["./script.py", "read_source('redirected')"]
+    expression = f"json.loads(subprocess.check_output({command!r}, env={{}}))"
+    assert call_function(cluster, "/evaluate", {"expression": expression}) == ["pinned"] * 5
+
+
+def test_the_hosts_prefix_and_commands_stay_visible(cluster: LocalCluster, host: Path) -> None:
+    expression = "[sys.prefix, os.path.realpath(os.path.dirname(sys.executable) + '/activate')]"
+    expected = [str(host), str(host / "bin/activate")]
+    assert call_function(cluster, "/evaluate", {"expression": expression}) == [expected] * 5
+
+
+def test_a_launcher_still_starts_the_interpreter(cluster: LocalCluster) -> None:
+    expression = "os.environ['LAUNCHER']"
+    assert call_function(cluster, "/launcher", {"expression": expression}) == ["used"] * 5
+
+
+def test_another_interpreter_keeps_its_executable(cluster: LocalCluster) -> None:
+    command = [sys.executable, "-c", "import sys; print(sys.executable, end='')"]
+    expression = f"subprocess.check_output({command!r}, text=True)"
+    assert call_function(cluster, "/evaluate", {"expression": expression}) == [sys.executable] * 5
+
+
+def test_a_node_repairs_the_virtual_environments_at_its_start(cluster: LocalCluster) -> None:
+    directories = list(cluster.data_directory.glob("nodes/compute-0/packages/*/venv-*"))
+    assert directories
+    for directory in directories:
+        (directory / "bin/python").unlink()
+        (directory / "pyvenv.cfg").unlink()
+        next(directory.glob("lib/*/site-packages/*.pth")).write_text("")
+    restart_node(cluster, "restart")
+    for key in range(12):
+        parameters = {"expression": "read_source('redirected')", "key": key}
+        assert call_function(cluster, "/evaluate", parameters) == ["pinned"] * 5

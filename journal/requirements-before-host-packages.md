@@ -30,7 +30,8 @@ raising, which breaks `importlib.util.find_spec`.
 **Cost.** An empty program started in 29.2 ms instead of 24.0 ms (medians of 100 alternating runs, Python 3.11, load average 48 on 32 cores). Only
 functions with `requirements` pay that, and a worker pays it once.
 
-**Limit.** A subprocess with `-I` or without `PYTHONPATH` gets the host's packages. Its test is an expected failure.
+**Limit.** A subprocess with `-I` or without `PYTHONPATH` gets the host's packages. Its test was an expected failure until
+[a virtual environment](requirements-virtual-environment.md) was added.
 
 ## The lock file
 

@@ -1,26 +1,25 @@
-//! Gives a function the variables through which it finds its installed requirements before the host's packages.
+//! Makes a function find its installed requirements before the host's packages.
 
 use std::collections::BTreeSet;
-use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::{env, fs};
+use std::{env, fs, io};
 
 use nearfield_membership::function::FunctionConfig;
 use nearfield_wire::compute_sha256;
 
+use super::find_interpreter;
+use super::virtual_environment::{VirtualEnvironment, create_link};
 use crate::disk::list_directory;
 use crate::{Package, PackageError, describe_io, format_short_digest};
 
-/// Holds only [`STARTUP_MODULE`], for all packages of a node.
-const STARTUP_DIRECTORY: &str = "python-startup";
-const STARTUP_MODULE: &str = "sitecustomize";
-const STARTUP_SOURCE: &str = include_str!("sitecustomize.py");
-/// Prints the interpreter's path, what decides which wheels and bytecode it can load, its version and its
-/// standard modules. An installation's key covers the first two lines.
+/// Prints one line for each variable in [`Interpreter::parse`]. An installation's key covers the first two.
 const INTERPRETER_QUERY: &str = "import pkgutil, sys, sysconfig; print(sys.executable); \
     print(sys.implementation.cache_tag, sysconfig.get_config_var('SOABI'), sysconfig.get_platform()); \
     print(sys.version_info[1]); \
-    print(*sys.builtin_module_names, *(module[1] for module in pkgutil.iter_modules()))";
+    print(*sys.builtin_module_names, *(module[1] for module in pkgutil.iter_modules())); \
+    print(sys.implementation.cache_tag + sys.abiflags); \
+    print(sys.base_prefix); print(sys.prefix); print(sys.exec_prefix); \
+    print(sysconfig.get_path('purelib', 'posix_prefix', {'base': '.'}))";
 
 /// The Python for which a node installs a function's requirements.
 pub struct Interpreter {
@@ -29,6 +28,13 @@ pub struct Interpreter {
     pub description: String,
     pub minor_version: u32,
     standard_modules: BTreeSet<String>,
+    /// Differs between two interpreters in one directory.
+    pub(super) abi_tag: String,
+    pub(super) base_prefix: String,
+    /// `sys.prefix` and `sys.exec_prefix` before `site` runs.
+    pub(super) prefixes: [String; 2],
+    /// Relative to a virtual environment.
+    pub(super) site_directory: String,
 }
 
 impl Interpreter {
@@ -36,36 +42,68 @@ impl Interpreter {
     pub const QUERY_ARGUMENTS: [&str; 4] = ["-I", "-S", "-c", INTERPRETER_QUERY];
 
     pub fn parse(output: &str) -> Option<Self> {
-        let [path, platform, minor_version, modules] = Vec::from_iter(output.lines())[..] else {
+        let [
+            path,
+            platform,
+            minor_version,
+            modules,
+            abi_tag,
+            base_prefix,
+            prefix,
+            exec_prefix,
+            site_directory,
+        ] = Vec::from_iter(output.lines())[..]
+        else {
             return None;
         };
         // Debian keeps its own `sitecustomize` among the standard modules.
-        let modules = modules.split(' ').filter(|name| *name != STARTUP_MODULE);
+        let modules = modules.split(' ').filter(|name| *name != "sitecustomize");
         Some(Self {
             path: path.into(),
             description: format!("{path}\n{platform}\n"),
             minor_version: minor_version.parse().ok()?,
             standard_modules: modules.map(String::from).collect(),
+            abi_tag: abi_tag.into(),
+            base_prefix: base_prefix.into(),
+            prefixes: [prefix.into(), exec_prefix.into()],
+            site_directory: site_directory.into(),
         })
     }
 
-    /// Puts the modules and the commands in `installation` first on the search paths of `config`. It blocks.
+    /// Makes `config` use the modules and the commands in `installation` before the host's. It blocks.
     pub fn activate_installation(
         &self,
         config: &mut FunctionConfig,
         package: &Package,
         installation: &Path,
     ) -> Result<(), PackageError> {
-        let startup_directory = package.disk.directory.join(STARTUP_DIRECTORY);
-        write_startup_module(&startup_directory).map_err(describe_io(&startup_directory))?;
         let modules_directory =
             (self.hide_backports(package, installation)).map_err(describe_io(installation))?;
+        let name = find_interpreter(config);
+        let environment = VirtualEnvironment::create(package, self, &name, &modules_directory)?;
+        // A launcher, such as a version manager's shim, may set variables that the interpreter needs.
+        let is_launcher = !self.is_executable(config, &name);
+        // No virtual environment applies to a `#!` line or a script that has the host's path.
         prepend_path(config, "PYTHONPATH", &modules_directory);
-        prepend_path(config, "PYTHONPATH", &startup_directory);
+        prepend_path(config, "PYTHONPATH", &environment.get_startup_directory());
         if installation.join("bin").is_dir() {
             prepend_path(config, "PATH", &installation.join("bin"));
         }
+        if !is_launcher {
+            prepend_path(config, "PATH", &environment.get_interpreters_directory());
+            let mut arguments = config.command.iter_mut();
+            if let Some(path) = arguments.find(|argument| **argument == name && name.contains('/'))
+            {
+                *path = environment.get_executable().to_string_lossy().into();
+            }
+        }
         Ok(())
+    }
+
+    /// Returns whether the command `name` is this interpreter's own executable.
+    fn is_executable(&self, config: &FunctionConfig, name: &str) -> bool {
+        which::which_in(name, get_variable(config, "PATH"), &config.directory)
+            .is_ok_and(|path| path.canonicalize().ok() == fs::canonicalize(&self.path).ok())
     }
 
     /// `PYTHONPATH` precedes the standard library. So if `installation` has a module with a standard name,
@@ -82,10 +120,7 @@ impl Interpreter {
         fs::create_dir_all(&directory)?;
         for path in others {
             let link = directory.join(path.file_name().unwrap_or_default());
-            match std::os::unix::fs::symlink(&path, link) {
-                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
-                result => result?,
-            }
+            create_link(&path, &link)?;
         }
         Ok(directory)
     }
@@ -98,21 +133,12 @@ impl Interpreter {
     }
 }
 
-/// Running functions may import the module meanwhile.
-fn write_startup_module(directory: &Path) -> io::Result<()> {
-    let path = directory.join(STARTUP_MODULE).with_extension("py");
-    if fs::read(&path).is_ok_and(|content| content == STARTUP_SOURCE.as_bytes()) {
-        return Ok(());
-    }
-    fs::create_dir_all(directory)?;
-    let mut file = tempfile::NamedTempFile::new_in(directory)?;
-    file.write_all(STARTUP_SOURCE.as_bytes())?;
-    file.persist(path)?;
-    Ok(())
+fn get_variable(config: &FunctionConfig, variable: &str) -> Option<String> {
+    (config.environment.get(variable).cloned()).or_else(|| env::var(variable).ok())
 }
 
 fn prepend_path(config: &mut FunctionConfig, variable: &str, directory: &Path) {
-    let inherited = (config.environment.remove(variable)).or_else(|| env::var(variable).ok());
+    let inherited = get_variable(config, variable);
     let paths = [directory.to_string_lossy().into_owned()].into_iter();
     let paths = Vec::from_iter(paths.chain(inherited.filter(|value| !value.is_empty())));
     config.environment.insert(variable.into(), paths.join(":"));

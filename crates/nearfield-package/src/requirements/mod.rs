@@ -5,6 +5,7 @@ mod includes;
 mod local_wheels;
 mod lock;
 mod search_path;
+mod virtual_environment;
 
 use std::io::{BufRead, BufReader, Read};
 use std::path::{Component, Path};
@@ -223,10 +224,14 @@ pub fn find_interpreter(config: &FunctionConfig) -> String {
         .unwrap_or_else(|| "python3".into())
 }
 
-/// Accepts names such as `python`, `pypy3` and `/opt/bin/python3.13t`.
+/// Accepts an interpreter's name, or the path of an existing file with such a name.
 pub(crate) fn is_interpreter(config: &FunctionConfig, word: &str) -> bool {
     let name = word.rsplit('/').next().unwrap_or_default();
+    is_interpreter_name(name) && (name == word || config.directory.join(word).is_file())
+}
+
+/// Accepts names such as `python`, `pypy3` and `python3.13t`.
+fn is_interpreter_name(name: &str) -> bool {
     let version = name.strip_prefix("python").or(name.strip_prefix("pypy"));
     version.is_some_and(|version| version.chars().all(|c| "0123456789.t".contains(c)))
-        && (name == word || config.directory.join(word).is_file())
 }

@@ -1,4 +1,5 @@
-//! Checks that a command keeps `PYTHONPATH`, through which Python finds the installed wheels.
+//! Checks that a command keeps `PYTHONPATH`. An interpreter that a launcher, a `#!` line or a script starts
+//! by its path on the host is outside the function's virtual environment, and finds the wheels only there.
 
 use std::fs::File;
 use std::io::Read;

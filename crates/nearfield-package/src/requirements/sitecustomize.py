@@ -1,8 +1,12 @@
 """Makes Python behave as if a function's requirements had been installed over the host's packages.
 
-A node puts this module's directory on PYTHONPATH, followed by the installed requirements. Their
-position suffices for a regular package. It does not for a namespace package, for a module that only
-the host's release of a distribution has, or after the host's `.pth` files have run.
+A node appends a call of `configure_process` to this source, and a process imports it in one of two
+ways. The function's virtual environment has a `.pth` file, which needs no environment variable. An
+interpreter that is started by its path on the host finds it as `sitecustomize` on PYTHONPATH.
+
+The position of the requirements on `sys.path` suffices for a regular package. It does not for a
+namespace package, for a module that only the host's release of a distribution has, or after the
+host's `.pth` files have run.
 
 Every process of a function imports this, so it loads little, and runs on Python 3.6.
 """
@@ -110,7 +114,7 @@ def add_pinned_roots(roots: "list[str]") -> None:
     for root in filter(os.path.isdir, roots):
         pinned_roots.append(root)
         pinned_names.update(name.partition(".")[0] for name in os.listdir(root))
-    pinned_names.discard(__name__)
+    pinned_names.discard("sitecustomize")
     modules = {name: name.partition(".")[0] for name in sys.modules}
     stale_names = {
         package
@@ -127,10 +131,15 @@ def is_stale(module: object) -> bool:
     return is_host_path(path) if path else hasattr(module, "__path__")
 
 
-def configure_imports() -> None:
-    entries = [os.path.abspath(path) for path in os.environ["PYTHONPATH"].split(os.pathsep)]
-    index = entries.index(os.path.abspath(os.path.dirname(__file__)))
-    own_roots, installation = entries[: index + 2], entries[index + 1]
+def list_python_path() -> "list[str]":
+    value = "" if sys.flags.ignore_environment else os.environ.get("PYTHONPATH", "")
+    return [os.path.abspath(path) for path in value.split(os.pathsep)] if value else []
+
+
+def configure_imports(installation: str) -> None:
+    entries = list_python_path()
+    preceding_roots = entries[: entries.index(installation)] if installation in entries else []
+    own_roots = [*preceding_roots, installation]
     # An `easy-install.pth` puts its entries first.
     sys.path.sort(key=lambda path: path not in own_roots)
     standard_library = os.path.dirname(os.__file__)
@@ -144,10 +153,11 @@ def configure_imports() -> None:
     site.addsitedir(installation)
     add_pinned_roots([path for path in sys.path if path not in known_paths])
 
-    # This module hides the `sitecustomize` of the requirements or of the host.
-    spec = machinery.PathFinder.find_spec(
-        __name__, [path for path in sys.path if path not in entries[: index + 1]]
-    )
+
+def run_next_sitecustomize() -> None:
+    """Runs the `sitecustomize` of the requirements or of the host, which this module hides."""
+    index = sys.path.index(os.path.dirname(__file__))
+    spec = machinery.PathFinder.find_spec(__name__, sys.path[index + 1 :])
     if spec and spec.loader:
         from importlib.util import module_from_spec
 
@@ -155,4 +165,40 @@ def configure_imports() -> None:
         spec.loader.exec_module(module)
 
 
-configure_imports()
+def configure_process(
+    environment: str, installation: str, host_executable: str, prefixes: "list[str]", abi_tag: str
+) -> None:
+    """`prefixes` are `sys.prefix` and `sys.exec_prefix` of `host_executable` before `site` runs."""
+    environment, installation = os.path.abspath(environment), os.path.abspath(installation)
+    executable = os.path.join(environment, "bin", "python")
+    execute_sitecustomize = site.execsitecustomize
+
+    def repeat_site_as_host() -> None:
+        """Gives the process the host's site directories, `.pth` files and `sys.prefix`."""
+        sys.path[:] = [path for path in sys.path if not path.startswith(f"{environment}/")]
+        if installation not in sys.path:
+            sys.path.insert(0, installation)
+        sys.executable, (sys.prefix, sys.exec_prefix) = host_executable, prefixes
+        site.PREFIXES, site.ENABLE_USER_SITE = prefixes, None
+        # Python 3.6 has imported this module, which caches `sys.prefix`.
+        sys.modules.pop("sysconfig", None)
+        site.execsitecustomize = finish_site
+        site.main()
+
+    def finish_site() -> None:
+        sys.executable, site.execsitecustomize = executable, execute_sitecustomize
+        configure_imports(installation)
+        execute_sitecustomize()
+
+    if __name__ != "sitecustomize":
+        # `site.main` calls this after the last `.pth` file, and before any `sitecustomize`.
+        site.execsitecustomize = repeat_site_as_host
+        return
+    # Any other interpreter of the host inherits PYTHONPATH too, and keeps its own executable.
+    if f"{sys.implementation.cache_tag}{sys.abiflags}" == abi_tag and os.path.samefile(
+        os.path.dirname(sys.executable) or "/", os.path.dirname(host_executable)
+    ):
+        sys.executable = executable
+        os.environ["PATH"] = os.pathsep.join([f"{environment}/interpreters", *os.get_exec_path()])
+    configure_imports(installation)
+    run_next_sitecustomize()
