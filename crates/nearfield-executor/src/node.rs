@@ -6,7 +6,7 @@ use nearfield_membership::function::FunctionConfig;
 use nearfield_membership::{Agent, AgentAction, AgentConfig, VersionProposal};
 use nearfield_replication::{
     Engine, OpenError, Storage, is_salvaged, read_age_report, read_disk_label,
-    read_left_generation, read_stored_map,
+    read_left_generation, read_outcome_position, read_stored_map,
 };
 use nearfield_wire::{Channel, Endpoint, FaceId, Outbox, Packet, Peer, Role, Sha256Digest, Time};
 
@@ -51,6 +51,8 @@ impl<S: Storage> ComputeNode<S> {
             stored_age: read_age_report(&storage).map_err(convert_open_error)?,
             stored_map: read_stored_map(&storage).map_err(convert_open_error)?,
         };
+        let mut agent = Agent::new(agent_config, now);
+        agent.record_outcome_position(read_outcome_position(&storage).map_err(convert_open_error)?);
         Ok(Self {
             startup: Some(Startup {
                 storage,
@@ -58,8 +60,7 @@ impl<S: Storage> ComputeNode<S> {
                 scheduler: Scheduler::new(&config.settings),
             }),
             config,
-            agent: Agent::new(agent_config, now),
-
+            agent,
             executor: None,
             peers: Peers::default(),
             kill_timer: None,
@@ -373,6 +374,8 @@ impl<S: Storage> Endpoint for ComputeNode<S> {
                 .for_each(|step| self.agent.report_step(step));
             self.agent
                 .set_copy_stalled(executor.engine.is_copy_stalled());
+            self.agent
+                .record_outcome_position(executor.engine.get_outcome_position());
             self.agent.set_has_work(!executor.may_exit());
             if self.has_moved_shards
                 && executor.may_exit()

@@ -10,6 +10,7 @@
 mod activation;
 mod agent;
 mod controller;
+mod disk_position;
 pub mod function;
 mod lease;
 mod map;

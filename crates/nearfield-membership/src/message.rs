@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::disk_position::DiskPosition;
 use crate::map::{
     AgeCounter, ClusterId, ClusterMap, ControllerSet, FunctionVersion, HostLockId, Incarnation,
     Launch, MapDelta, MapPosition, NodeDescriptor, Step,
@@ -32,6 +33,8 @@ pub struct Registration {
     pub disk_label: Option<DiskLabel>,
     /// The map on the node's disk.
     pub map_position: Option<MapPosition>,
+    /// As in a [`Heartbeat`].
+    pub outcome_position: Option<MapPosition>,
     /// The disk has no label, but the outcomes of a corrupt store.
     pub is_salvaged: bool,
     /// The disk's last incarnation, if it has exited after a drain. No controller may have heard of
@@ -42,6 +45,13 @@ pub struct Registration {
 }
 
 impl Registration {
+    pub(crate) fn get_disk_position(&self) -> Option<DiskPosition> {
+        Some(DiskPosition {
+            map: self.map_position?,
+            outcomes: self.outcome_position,
+        })
+    }
+
     pub(crate) fn has_empty_disk(&self) -> bool {
         self.disk_label.is_none() && !self.is_salvaged
     }
@@ -68,6 +78,17 @@ pub struct MapReport {
     pub incarnation: Option<Incarnation>,
     /// The node's map, or before its registration the one on its disk.
     pub map: Option<Arc<ClusterMap>>,
+    /// As in a [`Heartbeat`].
+    pub outcome_position: Option<MapPosition>,
+}
+
+impl MapReport {
+    pub(crate) fn get_disk_position(&self) -> Option<DiskPosition> {
+        Some(DiskPosition {
+            map: self.map.as_ref()?.get_position(),
+            outcomes: self.outcome_position,
+        })
+    }
 }
 
 /// A version in a node's own functions file that the map lacks, or has with other settings.
@@ -108,6 +129,8 @@ pub struct Heartbeat {
     pub has_lease: bool,
     /// The sender's map, which also acknowledges the witness sets in it.
     pub map_position: MapPosition,
+    /// A later position than that, if the disk has outcomes from a map that the sender has not received.
+    pub outcome_position: Option<MapPosition>,
     /// The sender has missed a delta.
     pub needs_snapshot: bool,
     pub intent: Intent,
@@ -120,6 +143,15 @@ pub struct Heartbeat {
     /// The sender's disk is too full or too slow to receive shards.
     pub is_copy_stalled: bool,
     pub age_report: Option<AgeReport>,
+}
+
+impl Heartbeat {
+    pub(crate) fn get_disk_position(&self) -> DiskPosition {
+        DiskPosition {
+            map: self.map_position,
+            outcomes: self.outcome_position,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -57,6 +57,8 @@ pub enum Rule {
     RefuseForks,
     /// A restored deletion ends at the first map version that did not precede its original.
     EndDeletionsAtFork,
+    /// No map version gets the number of a lost one under which a reporting disk has outcomes.
+    CheckOutcomePosition,
 }
 
 #[cfg(any(test, feature = "simulation"))]

@@ -36,8 +36,8 @@ mod topology;
 
 pub use ballot::Ballot;
 pub use database::{
-    OpenError, is_salvaged, read_disk_label, read_left_generation, read_stored_map,
-    repair_salvaged_outcomes,
+    OpenError, is_salvaged, read_disk_label, read_left_generation, read_outcome_position,
+    read_stored_map, repair_salvaged_outcomes,
 };
 pub use engine::{
     Engine, GrantReport, KeyReport, Match, OutcomeReport, ResultSample, SearchPage, Statistics,

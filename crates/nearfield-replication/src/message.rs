@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use nearfield_membership::{ClusterMap, Configuration, Copyset, Incarnation, NodeId, Step};
+use nearfield_membership::{
+    BranchId, ClusterMap, Configuration, Copyset, Incarnation, NodeId, Step,
+};
 use nearfield_wire::link::RangeRequest;
 use nearfield_wire::{Key, Priority, Shard, decode_message};
 use rangemap::RangeSet;
@@ -18,6 +20,16 @@ use crate::listing::{Listing, LogPosition};
 use crate::outcome::{OutcomeRecord, SegmentedBody};
 use crate::topology::VoterSet;
 use crate::{Ballot, Notice};
+
+/// Precedes each [`Message`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Header {
+    /// The sender's.
+    pub generation: u32,
+    /// With `branch`, the latest map that the sender has or has heard of.
+    pub map_version: u64,
+    pub branch: BranchId,
+}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Message {
@@ -361,7 +373,7 @@ impl Message {
 
 /// Formats the payload of a message on the Replica channel, for traces.
 pub fn describe_message(payload: &[u8]) -> String {
-    format!("{:?}", decode_message::<(u32, Message)>(payload))
+    format!("{:?}", decode_message::<(Header, Message)>(payload))
 }
 
 pub(crate) fn covers_range(shards: &ShardSet, range: &Range<Shard>) -> bool {

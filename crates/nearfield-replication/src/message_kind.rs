@@ -2,7 +2,7 @@
 
 use nearfield_wire::{Key, decode_message};
 
-use crate::message::{ClaimMessage, Message, Reply, Request, StepMessage, Vote};
+use crate::message::{ClaimMessage, Header, Message, Reply, Request, StepMessage, Vote};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::VariantArray)]
 pub enum MessageKind {
@@ -28,7 +28,7 @@ pub enum MessageKind {
 
 /// Returns the kind of the message in `payload`, and its identity if it has exactly one.
 pub fn classify_message(payload: &[u8]) -> (MessageKind, Option<Key>) {
-    match decode_message::<(u32, Message)>(payload).map(|(_, message)| message) {
+    match decode_message::<(Header, Message)>(payload).map(|(_, message)| message) {
         Ok(Message::Claim(key, message)) => (classify_claim_message(&message), Some(key)),
 
         Ok(Message::Step(_, StepMessage::Reassert(..))) => (MessageKind::Reassert, None),

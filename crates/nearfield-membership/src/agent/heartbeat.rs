@@ -43,6 +43,7 @@ impl Agent {
             request,
             has_lease: self.lease.is_valid(now),
             map_position: map.get_position(),
+            outcome_position: self.get_outcome_position(),
             needs_snapshot: self.needs_snapshot,
             intent: self.intent,
             has_work: self.has_work,
@@ -74,6 +75,7 @@ impl Agent {
                 .stored_map
                 .as_ref()
                 .map(|map| map.get_position()),
+            outcome_position: self.get_outcome_position(),
             is_salvaged: self.config.is_salvaged,
             left_generation: self.config.left_generation,
             age_report: self.config.stored_age,

@@ -76,6 +76,7 @@ pub struct Agent {
     config: AgentConfig,
     /// Set by the registration.
     membership: Option<(Incarnation, Arc<ClusterMap>)>,
+    outcome_position: Option<MapPosition>,
     needs_snapshot: bool,
     map_problem: Option<String>,
     published_controllers: ControllerSet,
@@ -111,6 +112,7 @@ impl Agent {
         let mut agent = Self {
             config,
             membership: None,
+            outcome_position: None,
             needs_snapshot: false,
             map_problem: None,
             published_controllers: ControllerSet::default(),
@@ -180,6 +182,18 @@ impl Agent {
     /// Returns the node's map, or before its registration the stored one.
     fn get_latest_map(&self) -> Option<&Arc<ClusterMap>> {
         self.get_map().or(self.config.stored_map.as_ref())
+    }
+
+    /// Records a `position` that bounds the map versions of the disk's outcomes. The driver passes the
+    /// stored one before the first timeout.
+    pub fn record_outcome_position(&mut self, position: Option<MapPosition>) {
+        self.outcome_position = position.or(self.outcome_position);
+    }
+
+    /// Returns that position until the node's map has reached its version.
+    fn get_outcome_position(&self) -> Option<MapPosition> {
+        let map_version = self.get_latest_map()?.get_version();
+        (self.outcome_position).filter(|position| position.version > map_version)
     }
 
     /// Returns the time by which a node that holds a claim must be dead. It never decreases.
@@ -347,6 +361,7 @@ impl Agent {
                     message: ControlMessage::MapReport(MapReport {
                         incarnation: self.get_incarnation(),
                         map: self.get_latest_map().cloned(),
+                        outcome_position: self.get_outcome_position(),
                     }),
                 });
             }

@@ -109,16 +109,26 @@ impl MapRecovery {
         }
         let base = base.ok_or(RecoveryError::NoStoredMap)?;
         let forks = list_forks(base, &self.reports);
+        let forked_outcomes = self.reports.iter().filter_map(|(name, report)| {
+            Some((
+                name.as_str(),
+                report.get_disk_position()?.find_forked_position(base)?,
+            ))
+        });
+        let fork_positions: BTreeMap<_, _> = (forks.iter())
+            .map(|(name, fork)| (*name, fork.get_position()))
+            .chain(forked_outcomes)
+            .collect();
         let excluded_nodes = offline_nodes
             .map(String::as_str)
-            .chain(forks.keys().copied());
+            .chain(fork_positions.keys().copied());
         let maps = forks.values().copied().chain([&**base]);
         let (shard_count, holders) = find_dependent_shards(maps, &excluded_nodes.collect());
         if shard_count > 0 && !options.force {
             let nodes = holders.into_iter().map(String::from).collect();
             return Err(RecoveryError::NeedsForce { nodes, shard_count });
         }
-        let positions = forks.values().map(|fork| fork.get_position()).collect();
+        let positions = fork_positions.into_values().collect();
         let map = rebuild_map(base, &self.reports, branch);
         *self = Self::default();
         Ok((map, positions))

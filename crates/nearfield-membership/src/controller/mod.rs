@@ -228,11 +228,11 @@ impl Controller {
             ControlMessage::Register(ref registration) => {
                 self.age_reports
                     .record_report(from, registration.age_report);
-                Some(registration.map_position)
+                Some(registration.get_disk_position())
             }
             ControlMessage::Heartbeat(ref heartbeat) => {
                 self.age_reports.record_report(from, heartbeat.age_report);
-                Some(Some(heartbeat.map_position))
+                Some(Some(heartbeat.get_disk_position()))
             }
             _ => None,
         };
@@ -242,7 +242,9 @@ impl Controller {
                 .record_position(from, position, is_from_disk);
         }
         let verdict = match (&self.map, position.flatten()) {
-            (Some(map), Some(position)) => self.verification.judge_position(map, position),
+            (Some(map), Some(position)) => self
+                .verification
+                .judge_position(map, position.select_position(map)),
             _ => Verdict::Accepted,
         };
         let Some(map) = self.map.as_ref().filter(|_| verdict == Verdict::Accepted) else {

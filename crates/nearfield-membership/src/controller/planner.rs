@@ -10,6 +10,7 @@ use super::reconfiguration::Reconfigurator;
 use super::recovery::Context;
 use super::registrations::add_incarnation;
 use super::verification::Verification;
+use crate::disk_position::DiskPosition;
 use crate::map::*;
 use crate::{ControlSettings, Heartbeat, Intent, LeaseRequest, Operation, Registration};
 
@@ -54,6 +55,10 @@ impl Planner {
         position: Option<MapPosition>,
         is_from_disk: bool,
     ) {
+        let position = position.map(|map| DiskPosition {
+            map,
+            outcomes: None,
+        });
         self.verification
             .record_position(name, position, is_from_disk);
     }
@@ -123,6 +128,7 @@ impl Planner {
             },
             has_lease: true,
             map_position: self.map.get_position(),
+            outcome_position: None,
             needs_snapshot: false,
             intent: Intent::Serve,
             has_work: false,

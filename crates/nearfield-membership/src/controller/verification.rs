@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::disk_position::DiskPosition;
 use crate::rules::Rule;
 use crate::{ClusterId, ClusterMap, MapPosition, NodeId, NodeState, REPLICA_COUNT};
 
@@ -52,7 +53,7 @@ pub(super) enum Verdict {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Verification {
     /// The latest position that each node has reported to this process. `None` is a disk without a map.
-    positions: BTreeMap<String, Option<MapPosition>>,
+    positions: BTreeMap<String, Option<DiskPosition>>,
     /// The nodes whose first report came from their disks, of which one may be stale.
     restarted_nodes: BTreeSet<String>,
     /// The cluster that this process has bootstrapped.
@@ -66,7 +67,7 @@ impl Verification {
     pub fn record_position(
         &mut self,
         name: &str,
-        position: Option<MapPosition>,
+        position: Option<DiskPosition>,
         is_from_disk: bool,
     ) {
         match self.positions.get_mut(name) {
@@ -82,7 +83,7 @@ impl Verification {
     /// Returns whether node `id` may have acted on versions that `map` has lost: it has not reported to
     /// this process or has a fork, and no operator has given it up.
     pub fn may_have_newer_map(&self, map: &ClusterMap, id: NodeId) -> bool {
-        let is_fork = |position| map.conflicts_with(position);
+        let is_fork = |position: DiskPosition| map.conflicts_with(position.select_position(map));
         map[id].state != NodeState::ForceRemoved
             && (self.positions.get(&map[id].name))
                 .is_none_or(|position| position.is_some_and(is_fork))
@@ -116,7 +117,7 @@ impl Verification {
         verdict: Verdict,
     ) -> impl Iterator<Item = (&'a String, MapPosition)> {
         (self.positions.iter())
-            .filter_map(|(node, position)| Some((node, (*position)?)))
+            .filter_map(|(node, position)| Some((node, (*position)?.select_position(map))))
             .filter(move |(_, position)| self.judge_position(map, *position) == verdict)
     }
 
@@ -124,7 +125,8 @@ impl Verification {
     fn is_accepted_by_majority(&self, map: &ClusterMap) -> bool {
         let members = (map.get_nodes().iter()).filter(|node| node.state == NodeState::Member);
         let positions = (members.clone()).filter_map(|node| *self.positions.get(&node.name)?);
-        let accepted = positions.filter(|position| map.includes_position(*position));
+        let accepted =
+            positions.filter(|position| map.includes_position(position.select_position(map)));
         2 * accepted.count() > members.count()
     }
 
@@ -136,7 +138,7 @@ impl Verification {
         let positions = self
             .positions
             .iter()
-            .filter_map(|(node, position)| Some((node, (*position)?)));
+            .filter_map(|(node, position)| Some((node, (*position)?.map)));
         let cluster_id = map.map(ClusterMap::get_cluster_id);
         let foreign = positions.filter(|(_, position)| Some(position.cluster_id) != cluster_id);
         let find_lost_map = || {
@@ -176,7 +178,7 @@ impl Verification {
         let required_count = majority + usize::from(may_have_stale_disk && majority < member_count);
         let missing_nodes = members.filter(|node| {
             self.positions.get(&node.name).is_none_or(|position| {
-                position.is_some_and(|position| position.cluster_id != own.cluster_id)
+                position.is_some_and(|position| position.map.cluster_id != own.cluster_id)
             })
         });
         let connected_count = member_count - missing_nodes.clone().count();

@@ -60,6 +60,13 @@ impl History {
 }
 
 impl ClusterMap {
+    /// Returns the branch of the latest version up to `max_version` that this map descends from.
+    pub(crate) fn find_last_branch(&self, max_version: u64) -> Option<BranchId> {
+        self.get_history()
+            .truncate_to(max_version + 1)
+            .get_last_branch()
+    }
+
     pub fn get_history(&self) -> History {
         let lineages = self.iter_lineages();
         History {

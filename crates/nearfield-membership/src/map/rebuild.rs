@@ -71,9 +71,13 @@ pub(crate) fn rebuild_map(
 ) -> ClusterMap {
     let forks = Vec::from_iter(list_forks(base, reports).into_values());
     let mut map = base.clone();
+    let outcome_positions = (reports.values())
+        .filter_map(|report| report.outcome_position)
+        .filter(|position| position.cluster_id == base.cluster_id);
     map.version = forks
         .iter()
         .map(|fork| fork.version)
+        .chain(outcome_positions.map(|position| position.version))
         .fold(base.version, u64::max)
         + VERSION_GAP;
     (map.recovery_bases).push((base.version, base.lineage.clone()));

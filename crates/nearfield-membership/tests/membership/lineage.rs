@@ -465,6 +465,7 @@ fn a_leader_without_a_recent_quorum_advises_no_recovery() {
         launch: Launch::default(),
         dead_host_locks: Vec::new(),
         disk_label: None,
+        outcome_position: None,
         map_position: Some(MapPosition {
             version: map.get_version() + 1,
             ..map.get_position()

@@ -20,6 +20,7 @@ fn a_delayed_registration_does_not_kill_its_successor() {
         dead_host_locks,
         disk_label,
         map_position: None,
+        outcome_position: None,
         is_salvaged: false,
         age_report: None,
         left_generation: None,

@@ -3,7 +3,7 @@
 use nearfield_membership::{ClusterId, ClusterMap, DiskLabel, Incarnation, NodeId};
 use serde::{Deserialize, Serialize};
 
-use super::{Database, MetadataTag, RecentWrites, StorageResult, read_value};
+use super::{Database, MapPositions, MetadataTag, RecentWrites, StorageResult, read_value};
 use crate::listing::LogPosition;
 use crate::{Storage, StorageError, SyncId, Table};
 
@@ -107,6 +107,7 @@ impl<S: Storage> Database<S> {
             header,
             next_sequence: 0,
             recent_writes: RecentWrites::default(),
+            map_positions: MapPositions::new(map.get_position()),
             job_events: Vec::new(),
             buffer: Vec::new(),
             has_uncovered_writes: false,

@@ -5,6 +5,7 @@ mod identity;
 mod indexes;
 mod jobs;
 mod migration;
+mod outcome_position;
 mod outcomes;
 mod recent_writes;
 mod salvage;
@@ -15,6 +16,8 @@ use std::ops::ControlFlow;
 
 use identity::DiskHeader;
 pub use identity::{OpenError, read_disk_label, read_left_generation};
+use outcome_position::MapPositions;
+pub use outcome_position::read_outcome_position;
 pub(crate) use outcomes::{get_first_key, get_next_key};
 use recent_writes::RecentWrites;
 pub use salvage::{is_salvaged, repair_salvaged_outcomes};
@@ -38,6 +41,8 @@ pub(crate) enum MetadataTag {
     UnreferencedBody = 4,
     /// Followed by a map version and a chunk index: a record of the cluster map.
     ClusterMap = 16,
+    /// The position of a map that was later than the stored one when an outcome of it arrived.
+    OutcomePosition = 33,
     /// Followed by a gap: its latest report, until the replica has closed it.
     GapReport = 5,
     /// Followed by a generation: the shards in which that incarnation has polled since it joined.
@@ -67,6 +72,7 @@ pub(crate) struct Database<S> {
     /// The sequence number of the next change log entry.
     next_sequence: u64,
     pub recent_writes: RecentWrites,
+    pub map_positions: MapPositions,
     /// The changes of the pending jobs that the engine has yet to report.
     pub job_events: Vec<JobEvent>,
     /// Reused for encoding values, and empty between calls.

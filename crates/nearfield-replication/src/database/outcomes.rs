@@ -76,6 +76,7 @@ impl<S: Storage> Database<S> {
         record: &OutcomeRecord,
         previous: Option<&OutcomeRecord>,
     ) -> StorageResult {
+        self.record_outcome_position(record.header.stamp.map_version)?;
         let replaced_body = (previous.and_then(OutcomeRecord::get_segmented_body))
             .filter(|body| Some(*body) != record.get_segmented_body());
         if let Some(body) = replaced_body {

@@ -1,7 +1,8 @@
 //! Keeps the node's cluster map in the store.
 //!
 //! A store holds a prefix of its writes, and each map is written before the node acts on it. So no
-//! disk has data from a map that is newer than its stored one.
+//! disk has data from a map that is newer than its stored one, except for
+//! [other nodes' outcomes](super::outcome_position).
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
@@ -92,6 +93,7 @@ impl<S: Storage> Database<S> {
                 self.delete(Table::Metadata, key)?;
             }
         }
+        self.map_positions.record_stored_map(map.get_position());
         self.schedule_sync();
         Ok(())
     }

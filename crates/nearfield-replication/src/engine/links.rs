@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use hashbrown::HashMap;
-use nearfield_membership::{ClusterMap, NodeId, NodeState};
+use nearfield_membership::{ClusterMap, MapPosition, NodeId, NodeState};
 use nearfield_wire::{Channel, FaceId, Outbox, Time, encode_message};
 use smallvec::SmallVec;
 
 use crate::limits::{MAX_MESH_NODES, MAX_QUEUED_BYTES, MAX_SILENT_INTERVALS};
-use crate::message::Message;
+use crate::message::{Header, Message};
 use crate::topology::Topology;
 
 #[derive(Default)]
@@ -224,7 +224,12 @@ impl Links {
     }
 
     /// Hands the queued messages to `out`, dialing where needed, and returns how many it has sent.
-    pub fn flush(&mut self, topology: &Topology, out: &mut impl Outbox) -> u64 {
+    pub fn flush(
+        &mut self,
+        topology: &Topology,
+        latest_position: MapPosition,
+        out: &mut impl Outbox,
+    ) -> u64 {
         self.silent_faces.drain(..).for_each(|face| out.close(face));
         self.obsolete_dials
             .drain(..)
@@ -240,6 +245,11 @@ impl Links {
                 self.dials.dial_node(&topology.map, node.id, out);
             }
         }
+        let header = Header {
+            generation: topology.local.generation,
+            map_version: latest_position.version,
+            branch: latest_position.branch,
+        };
         let mut sent_count = 0;
         for (node, message) in self.outgoing.drain(..) {
             let link = get_or_insert_link(&mut self.links, node);
@@ -254,11 +264,7 @@ impl Links {
                 continue;
             }
             let write = |buffer: &mut Vec<u8>| {
-                encode_message(
-                    buffer,
-                    Channel::Replica,
-                    &(topology.local.generation, &message),
-                )
+                encode_message(buffer, Channel::Replica, &(header, &message))
             };
             if message.is_bulk() {
                 out.send_bulk(face, write)

@@ -51,7 +51,7 @@ use self::uploads::Uploads;
 use self::wakeup::Wakeup;
 use crate::database::{Database, StorageResult};
 use crate::limits::{BACKGROUND_PAUSE, MAINTENANCE_INTERVAL};
-use crate::message::Message;
+use crate::message::{Header, Message};
 use crate::topology::Topology;
 use crate::{Event, OpenError, Settings, Storage, StorageError, SyncId};
 
@@ -135,12 +135,14 @@ impl<S: Storage> Engine<S> {
         let Some(node) = self.shared.links.record_arrival(face) else {
             return;
         };
-        let Ok((generation, message)) = decode_message(payload) else {
+        let Ok((header, message)) = decode_message::<(Header, Message)>(payload) else {
             self.shared.counters.malformed_messages += 1;
             return;
         };
-        let sender = Incarnation::new(node, generation);
+        let sender = Incarnation::new(node, header.generation);
         if !self.shared.topology.is_dead(sender) {
+            let positions = &mut self.acceptor.replica.database.map_positions;
+            positions.record_peer_position(header.map_version, header.branch);
             self.process_input(now, |engine| engine.dispatch_or_park(sender, message));
         }
     }
@@ -204,8 +206,12 @@ impl<S: Storage> Engine<S> {
                     .send_when_durable(&mut engine.shared, observer, message);
             }
             engine.acceptor.flush_writes(&mut engine.shared)?;
+            let latest_position = engine.acceptor.replica.database.map_positions.latest;
             engine.shared.counters.messages_sent +=
-                engine.shared.links.flush(&engine.shared.topology, out);
+                engine
+                    .shared
+                    .links
+                    .flush(&engine.shared.topology, latest_position, out);
             Ok(())
         });
     }

@@ -105,6 +105,11 @@ impl<S: Storage> Engine<S> {
         self.shared.topology.map.get_version()
     }
 
+    /// Returns a position that bounds the stored outcomes' map versions, if one has exceeded this node's.
+    pub fn get_outcome_position(&self) -> Option<nearfield_membership::MapPosition> {
+        self.acceptor.replica.database.map_positions.outcomes
+    }
+
     /// Returns whether this node votes on every shard that the map assigns to it.
     pub fn is_ready(&self) -> bool {
         self.storage_error.is_none() && self.count_joining_shards() == 0

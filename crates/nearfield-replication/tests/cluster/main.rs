@@ -5,6 +5,7 @@ mod catch_up;
 mod claims;
 mod cold_reads;
 mod committed_results;
+mod copied_disks;
 mod deletion;
 mod expiring_errors;
 mod full_disks;

@@ -279,28 +279,15 @@ fn a_record_without_a_history_is_restored_once() {
     assert_eq!([(); 2].map(|()| model.restore_deletions()), [1, 0]);
 }
 
-/// A replica accepts outcomes from executors whose maps are newer than its own.
-fn check_outcome_from_after_the_copied_map(events: &[Event]) {
+/// A replica accepts outcomes from executors whose maps are newer than its own. Its report then makes the
+/// controllers ask for a recovery.
+#[test]
+fn after_a_recovery_a_deletion_covers_outcomes_that_are_newer_than_every_map() {
     let mut model = Model::new();
     model.apply_events(&[Event::Elect, Event::CopyDisks, Event::Commit]);
     let map_version = model.disks.map.get_version();
     model.apply_event(&Event::Delete(None));
     model.disks = model.copies[1].clone();
-    model.apply_events(events);
+    model.apply_events(&[Event::Recover, Event::Restore]);
     assert!(model.is_deleted(0, map_version), "the outcome has returned");
-}
-
-#[test]
-fn after_a_recovery_a_deletion_covers_outcomes_that_are_newer_than_every_map() {
-    check_outcome_from_after_the_copied_map(&[Event::Recover, Event::Restore]);
-}
-
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "the outcome has returned")]
-    fn without_a_recovery_a_deletion_covers_outcomes_that_are_newer_than_every_map() {
-        check_outcome_from_after_the_copied_map(&[Event::Elect, Event::Restore]);
-    }
 }

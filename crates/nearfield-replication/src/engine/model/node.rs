@@ -83,6 +83,7 @@ impl Node {
             dead_host_locks: Vec::new(),
             disk_label: read_disk_label(&self.disk).unwrap(),
             map_position: self.position,
+            outcome_position: None,
             is_salvaged: false,
             age_report: None,
             left_generation: None,

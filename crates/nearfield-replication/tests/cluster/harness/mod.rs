@@ -13,7 +13,7 @@ use nearfield_membership::{
 };
 use nearfield_replication::{
     Engine, Event, FailureReason, MemoryStorage, Outcome, Settings, read_age_report,
-    read_disk_label, read_left_generation, read_stored_map,
+    read_disk_label, read_left_generation, read_outcome_position, read_stored_map,
 };
 use nearfield_wire::Time;
 use nearfield_wire::harness::{Network, VirtualClock};
@@ -140,6 +140,7 @@ impl Cluster {
             stored_map: read_stored_map(&node.disk).unwrap(),
         };
         let mut agent = Agent::new(config, self.now);
+        agent.record_outcome_position(read_outcome_position(&node.disk).unwrap());
         agent.handle_peer_up(self.now, CONTROLLER_NAME);
         self.controller.handle_peer_up(self.now, &index.to_string());
         node.process = Some(Process {

@@ -209,6 +209,9 @@ impl Cluster {
             engine.start_drain();
         }
         process.agent.set_has_work(engine.has_unfinished_claims());
+        process
+            .agent
+            .record_outcome_position(engine.get_outcome_position());
         process.agent.set_copy_stalled(engine.is_copy_stalled());
         while let Some(event) = engine.poll_event() {
             if let Event::Step(step) = event {
