@@ -47,14 +47,7 @@ A property test compares it with a model in which each version has a unique iden
   `restore` spares them; the time bound did not. No rule without a clock can do otherwise. The same disks and log arise if Tuesday's copies were
   made after the deletion, from Monday's copies without a `restore`, and their results must then stay.
 - **An outcome that is newer than its disk's map.** A replica accepts outcomes from executors with a later map. If its copy is made just then, and
-  the copies of the executor and the controllers are older, the new history uses that outcome's version again and `restore` spares it. This is open.
-  A recovery skips those numbers, so the manual asks for one after such copies.
-
-| Option for the last case | Verdict |
-|---|---|
-| Store the branch in each outcome | Exact, but it adds bytes to every outcome and a lineage lookup to every read, and stamps are raised to their grantors' deletion numbers, which have no branch. |
-| A replica waits for the map of an outcome | Saves would stop while the controllers are down after a partial broadcast. |
-| Stamp with the configuration's number instead of the map version | Leaves a smaller window, but a deletion that never committed would then cover later results. |
-| Skip version numbers at each election | Leaves the window at elections. |
+  the copies of the executor and the controllers are older, the new history uses that outcome's version again and `restore` spares it.
+  That has [its own fix](outcomes-of-a-newer-map.md).
 
 Log entries of earlier releases have no history. They keep their time bound, and also end at their own number.
