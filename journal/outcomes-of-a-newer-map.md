@@ -9,6 +9,10 @@ An ordinary `delete` after the copies are put back misses the outcome too, until
 must have lagged by more versions than a start takes. `copied_disks.rs` shows both with the real engines, agents and controller, when
 the rule is removed.
 
+On real processes, one of six nodes was isolated while the map changed, and then healed while the controllers were isolated. It was
+copied after 40 new requests, and the other nodes before all this. After `delete`, the copies and `restore`, 17 of the 40 results came
+back. With the fix none did, and `up` ran the recovery by itself. That is one run of each.
+
 ## Options
 
 Only the last was built. The others were rejected by argument.
