@@ -35,7 +35,7 @@ The cost is 13 bytes for each function in an identity, on the wire and before co
   sends `7#`, which matches only the bare label.
 - **A fork's epoch can be the higher one.** The edge router would then resolve the label to the lost code, which satisfies the invariant but not the
   operator. A router now ignores a node without a lease that gives a confirmed label other code, and `deploy` and `activate` wait for
-  the digests, not the labels.
+  the digests, not the labels. That was [not enough if a router survives too](router-survives-fork.md).
 - **Release 0.3.0 pinned nothing,** and its map names only functions that were activated. So the migration cannot list its versions. In such a map,
   the versions that the nodes first propose for a function stay bare. That includes a function that is installed later.
 

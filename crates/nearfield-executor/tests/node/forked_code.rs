@@ -2,7 +2,8 @@
 //!
 //! Each compute node switches at random between two maps that give version 1 of a function different
 //! code. Unlike real forks, the nodes keep their leases, their disks and their links to each other. Real
-//! routers with caches are in front of them.
+//! routers with caches are in front of them. The routers would refuse a function whose routes conflict,
+//! so they get the latest routes from every node.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,7 +15,8 @@ use nearfield_forwarder::{
 use nearfield_membership::function::FunctionConfig;
 use nearfield_membership::{ControlMessage, Function, FunctionVersion, MapDelta};
 use nearfield_wire::harness::{Input, Network};
-use nearfield_wire::{Endpoint, Method, Peer, Role};
+use nearfield_wire::link::{Announcement, LinkMessage};
+use nearfield_wire::{Endpoint, Method, Packet, Peer, Role};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -55,6 +57,8 @@ struct ForkedCluster {
     /// Links the routers and, under their own indexes, the compute nodes.
     network: Network,
     routers: BTreeMap<usize, Forwarder<()>>,
+    /// The last announcement of each compute node, by its index.
+    announcements: BTreeMap<usize, Announcement>,
     device: LocalFace,
     /// The function index of code 0 on each node. That of code 1 follows it.
     first_function_indexes: Vec<usize>,
@@ -105,6 +109,7 @@ impl ForkedCluster {
             is_qualified,
             network,
             routers,
+            announcements: BTreeMap::new(),
             device,
             first_function_indexes,
             ended_executions: BTreeSet::new(),
@@ -164,12 +169,30 @@ impl ForkedCluster {
         }
     }
 
+    /// Passes `frame` on. The routes of an announcement replace those of every node.
+    fn send_to_router(&mut self, source: usize, frame: Vec<u8>) {
+        let message = match Packet::parse(&frame).unwrap() {
+            Packet::Message(_, payload) => LinkMessage::decode(payload).ok(),
+            _ => None,
+        };
+        let Some(LinkMessage::Announcement(latest)) = message else {
+            return self.network.send_to_node(source, ROUTER, frame);
+        };
+        self.announcements.insert(source, latest.clone());
+        for (&node_index, announcement) in &mut self.announcements {
+            announcement.functions = latest.functions.clone();
+            let mut frame = Vec::new();
+            LinkMessage::Announcement(announcement.clone()).encode(&mut frame);
+            self.network.send_to_node(node_index, ROUTER, frame);
+        }
+    }
+
     fn advance_time(&mut self, duration_ms: u64) {
         for _ in 0..duration_ms {
             self.cluster.advance_time(1);
             let now = self.cluster.now;
-            for (source, frame) in self.cluster.router_frames.as_mut().unwrap().drain(..) {
-                self.network.send_to_node(source, ROUTER, frame);
+            for (source, frame) in std::mem::take(self.cluster.router_frames.as_mut().unwrap()) {
+                self.send_to_router(source, frame);
             }
             for router in self.routers.values_mut() {
                 router.handle_timeout(now, &mut self.network);

@@ -68,6 +68,7 @@ impl<O: Observer> Forwarder<O> {
         function: &[u8],
         named_version: &str,
     ) -> Result<Rc<Target>, Refusal> {
+        (self.fib.check_dispute(function)).map_err(|failure| (failure.code, failure.message))?;
         match format_name(function).parse::<FunctionName>() {
             Ok(name)
                 if name.as_bytes() == function

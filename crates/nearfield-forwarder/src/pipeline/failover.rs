@@ -98,7 +98,10 @@ impl<O: Observer> Forwarder<O> {
     fn move_entry(&mut self, now: Time, id: EntryId, cause: Cause, out: &mut impl Outbox) {
         let entry = self.pit.get(id);
         if !entry.target.has_route() {
-            if self.fib.has_functions() {
+            if let Err(failure) = self.fib.check_dispute(entry.target.function.as_bytes()) {
+                let failure = self.replier.create_failure(failure.code, failure.message);
+                self.finish_entry(now, id, Reply::Failure(&failure), out);
+            } else if self.fib.has_functions() {
                 // If the function exists, `finish_entry` admits the waiters under its version.
                 let (code, message) = refuse_unknown_function(entry.target.function.as_bytes());
                 let failure = self.replier.create_failure(code, message);

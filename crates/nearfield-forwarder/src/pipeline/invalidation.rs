@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use nearfield_wire::limits::MAX_CLOCK_RATIO;
 use nearfield_wire::link::Announcement;
-use nearfield_wire::{FunctionName, Time, Trace};
+use nearfield_wire::{FunctionName, Outbox, Time, Trace};
 
 use super::Forwarder;
 use crate::Observer;
 use crate::table::entry_id::EntryId;
 use crate::table::fib::Fib;
+use crate::table::next_hop::{Locality, NextHop};
 use crate::table::target::Target;
 
 impl<O: Observer> Forwarder<O> {
@@ -56,6 +57,24 @@ impl<O: Observer> Forwarder<O> {
                     .is_some_and(|retention| retention < known.retention.unwrap_or(Duration::MAX));
             if has_shorter_retention || announced.deletion_number > known.deletion_number {
                 self.clear_cached_results(&announced.function);
+            }
+        }
+    }
+
+    /// Handles an `announcement` that gives a label other code than the adopted description does. The
+    /// forks' deletion numbers are not comparable, and a compute node's last announcement may be outdated.
+    pub(super) fn check_for_fork(
+        &mut self,
+        now: Time,
+        announcement: &Announcement,
+        out: &mut impl Outbox,
+    ) {
+        for announced in &announcement.functions {
+            let known = self.fib.find_description(&announced.function);
+            if known.is_some_and(|known| known.conflicts_with(announced)) {
+                self.clear_cached_results(&announced.function);
+                let is_direct = |hop: &NextHop| hop.locality == Locality::Direct;
+                self.liveness.probe_hops(now, &mut self.fib, is_direct, out);
             }
         }
     }

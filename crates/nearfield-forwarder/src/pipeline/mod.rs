@@ -247,6 +247,7 @@ impl<O: Observer> Forwarder<O> {
             }
             (LinkMessage::Announcement(announcement), Some(hop)) => {
                 self.clear_outdated_results(&announcement);
+                self.check_for_fork(now, &announcement, out);
                 if announcement.draining && !self.fib.get_hop(hop).announcement.draining {
                     self.mark_admitted_entries(hop);
                 }
@@ -397,6 +398,9 @@ impl<O: Observer> Endpoint for Forwarder<O> {
         self.progress.send_batches(out);
         self.check_orphaned_entries(now, out);
         let has_suspicion_change = self.liveness.take_suspicion_change();
+        if has_suspicion_change {
+            self.fib.handle_suspicion_change();
+        }
         let has_route_change = self.route_changes.take_change() || has_suspicion_change;
         if has_route_change {
             self.load.refresh_shares(&mut self.fib);

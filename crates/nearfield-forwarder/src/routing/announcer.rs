@@ -44,7 +44,9 @@ impl Announcer {
             functions: if self.role == Role::Edge {
                 Vec::new()
             } else {
-                fib.list_functions(is_direct_only)
+                let mut routes = fib.list_functions(is_direct_only);
+                routes.extend(fib.list_disputed_routes(is_direct_only));
+                routes
             },
             draining: self.drain_started_at.is_some(),
             ..Announcement::default()

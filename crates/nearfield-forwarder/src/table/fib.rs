@@ -6,10 +6,13 @@ use hashbrown::{HashMap, HashSet};
 use nearfield_wire::binding::{RouteTable, get_binding, is_within_size_limit, strip_binding};
 use nearfield_wire::limits::{MAX_VERSION_BYTES, SHARD_COUNT};
 use nearfield_wire::link::{Announcement, FunctionRoute, VERSION_TTL, ZoneLoad};
-use nearfield_wire::{Failure, FunctionName, NameError, Shard, Time};
+use nearfield_wire::{ErrorCode, Failure, FunctionName, NameError, Shard, Time};
 use smallvec::SmallVec;
 
 use super::bound_targets::BoundTargets;
+use super::forks::{
+    AnnouncedRoute, list_disputed_functions, remove_overruled_routes, summarize_routes,
+};
 use super::next_hop::{HopIndex, Locality, NextHop};
 pub use super::route::Route;
 use super::route::{FULL_SHARE, FunctionEntry, find_cost, find_share};
@@ -23,6 +26,11 @@ pub struct Fib {
     routes: Vec<Route>,
     functions: Vec<FunctionEntry>,
     function_indexes: HashMap<FunctionName, usize>,
+    /// The functions with a label for which this router cannot tell the current code from a fork's.
+    /// They are not listed.
+    disputed_functions: Vec<FunctionName>,
+    /// Whether a compute node's lease has overruled another route.
+    has_overruled_routes: bool,
     bound_targets: BoundTargets,
     /// The same keys as text, so that an HTTP call parses no name.
     names: HashMap<String, FunctionName>,
@@ -105,6 +113,48 @@ impl Fib {
         has_change
     }
 
+    /// Only a responsive compute node overrules a fork's routes.
+    pub fn handle_suspicion_change(&mut self) {
+        if self.has_overruled_routes || !self.disputed_functions.is_empty() {
+            self.rebuild();
+        }
+    }
+
+    /// Fails if `function` is disputed.
+    pub fn check_dispute(&self, function: &[u8]) -> Result<(), Failure> {
+        let mut functions = self.disputed_functions.iter();
+        let Some(function) = functions.find(|name| name.as_bytes() == function) else {
+            return Ok(());
+        };
+        let message = format!(
+            "forks of the cluster map give a version of {function} different code; run `nearfield status`"
+        );
+        Err(Failure::new(ErrorCode::Unavailable, message))
+    }
+
+    /// Lists the conflicting routes of each disputed function, so that receivers detect the dispute too.
+    /// With `is_direct_only`, it omits the adopted description, which routers would echo to each other.
+    pub fn list_disputed_routes(&self, is_direct_only: bool) -> Vec<FunctionRoute> {
+        let list_routes = |function: &FunctionName| {
+            let announced = (self.iter_hops())
+                .filter(|(_, hop)| !is_direct_only || hop.locality == Locality::Direct)
+                .flat_map(|(_, hop)| &hop.announcement.functions)
+                .filter(|route| route.function == *function);
+            let adopted =
+                (self.find_description(function).filter(|_| !is_direct_only)).map(|description| {
+                    FunctionRoute {
+                        is_unconfirmed: true,
+                        ..description.clone()
+                    }
+                });
+            summarize_routes(announced.chain(&adopted))
+        };
+        self.disputed_functions
+            .iter()
+            .flat_map(list_routes)
+            .collect()
+    }
+
     /// Lowers each epoch above `latest_epoch` to below it, and returns the functions that had one. A
     /// compute node's own announcement is never from a lost map, and keeps its epoch.
     pub fn lower_lost_epochs(&mut self, latest_epoch: u64) -> HashSet<FunctionName> {
@@ -181,6 +231,7 @@ impl Fib {
         is_named: bool,
     ) -> Result<Rc<Target>, Failure> {
         let Some(entry) = self.find_function(target.function.as_bytes()) else {
+            self.check_dispute(target.function.as_bytes())?;
             return Ok(target.clone());
         };
         let selected = match is_named {
@@ -355,23 +406,20 @@ impl Fib {
                 .filter(move |description| {
                     !(hop.is_expired && fib.is_withdrawn(&description.function))
                 })
-                .map(move |description| (index, hop.locality, description))
+                .map(move |description| (index, hop, description))
         });
-        let (unconfirmed, confirmed): (Vec<_>, Vec<_>) =
-            descriptions.partition(|(.., description)| description.is_unconfirmed);
-        let descriptions = confirmed.into_iter().chain(unconfirmed);
-        let merged = Vec::from_iter(descriptions.filter_map(|(hop, locality, description)| {
-            let is_usable = !description.is_unconfirmed
+        let mut descriptions = Vec::from_iter(descriptions);
+        descriptions.sort_by_key(|(.., description)| description.is_unconfirmed);
+        self.resolve_conflicts(&mut descriptions);
+        let mut merged = Vec::new();
+        for (index, hop, description) in descriptions {
+            if !description.is_unconfirmed
                 || self.accepts_unconfirmed_routes(&hops, &description.function)
-                    && !self.is_forked(description);
-            is_usable.then(|| {
-                (
-                    hop,
-                    description,
-                    self.merge_description(description, locality),
-                )
-            })
-        }));
+            {
+                let function_index = self.merge_description(description, hop.locality);
+                merged.push((index, description, function_index));
+            }
+        }
         for route in &mut self.routes {
             route.costs.clear();
             route.costs.resize(hops.len(), None);
@@ -421,14 +469,35 @@ impl Fib {
         parents.len() >= self.neighbour_count.max(1)
     }
 
-    /// Returns whether `description` gives a label other code than a confirmed route has. It then comes
-    /// from a fork of the map, whose epoch says nothing about its age.
-    fn is_forked(&self, description: &FunctionRoute) -> bool {
-        (self.function_indexes.get(&description.function))
-            .map(|index| &self.functions[*index])
-            .is_some_and(|entry| {
-                entry.was_confirmed && entry.description.conflicts_with(description)
-            })
+    /// Removes the `routes` that are overruled or disputed. Confirmed routes must come first.
+    ///
+    /// An adopted description that conflicts with undisputed routes may be a fork's. A confirmed route
+    /// replaces it, whatever the epochs are. An unconfirmed one may be the fork's itself.
+    fn resolve_conflicts(&mut self, routes: &mut Vec<AnnouncedRoute<'_>>) {
+        self.has_overruled_routes = remove_overruled_routes(routes);
+        let mut disputed_functions = list_disputed_functions(routes);
+        let mut replaced_functions = Vec::new();
+        for (.., route) in routes.iter() {
+            let function = &route.function;
+            let Some(&index) = self.function_indexes.get(function) else {
+                continue;
+            };
+            let adopted = &mut self.functions[index].description;
+            if !adopted.conflicts_with(route)
+                || disputed_functions.contains(function)
+                || replaced_functions.contains(&function)
+            {
+                continue;
+            }
+            if route.is_unconfirmed {
+                disputed_functions.push(function.clone());
+            } else {
+                (adopted.epoch, adopted.deletion_number) = (0, 0);
+                replaced_functions.push(function);
+            }
+        }
+        routes.retain(|(.., route)| !disputed_functions.contains(&route.function));
+        self.disputed_functions = disputed_functions;
     }
 
     /// Adopts `description` unless a later epoch is known. The epoch outlives the function's last

@@ -8,6 +8,7 @@ pub mod entry;
 pub mod entry_id;
 pub mod face;
 pub mod fib;
+mod forks;
 pub mod inputs;
 mod lists;
 pub mod next_hop;

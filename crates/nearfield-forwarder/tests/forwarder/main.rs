@@ -6,6 +6,7 @@ mod bounds;
 mod direct;
 mod downloads;
 mod failover;
+mod forks;
 mod identity;
 mod known_issues;
 mod large_results;

@@ -8,7 +8,7 @@ use crate::network::{Network, NodeId, parse_link_message};
 use crate::peers::*;
 
 /// Version 1 of both functions has `digest`.
-fn create_qualified_announcement(digest: &str, epoch: u64) -> Announcement {
+pub fn create_qualified_announcement(digest: &str, epoch: u64) -> Announcement {
     let mut announcement = create_announcement("1", epoch);
     for route in &mut announcement.functions {
         route.qualified_versions = [("1".into(), format!("1#{digest}"))].into();
@@ -16,7 +16,7 @@ fn create_qualified_announcement(digest: &str, epoch: u64) -> Announcement {
     announcement
 }
 
-fn create_named_call(id: usize, version: &'static str) -> Call {
+pub fn create_named_call(id: usize, version: &'static str) -> Call {
     let mut call = Call::new(id);
     call.options.version = version.as_bytes();
     call

@@ -1,0 +1,66 @@
+//! Finds routes that give one label different code.
+//!
+//! One history of the map never does that, so such routes come from forks, whose epochs are not
+//! comparable. See `journal/router-survives-fork.md`.
+
+use std::collections::BTreeMap;
+
+use hashbrown::HashMap;
+use nearfield_wire::FunctionName;
+use nearfield_wire::link::FunctionRoute;
+
+use super::next_hop::{HopIndex, Locality, NextHop};
+
+/// A route in a next hop's announcement.
+pub type AnnouncedRoute<'a> = (HopIndex, &'a NextHop, &'a FunctionRoute);
+
+/// Removes the unconfirmed routes that conflict with a responsive compute node that has a lease, and
+/// returns whether there were any. The last announcement of a silent node may predate the fork.
+pub fn remove_overruled_routes(routes: &mut Vec<AnnouncedRoute<'_>>) -> bool {
+    let leased_routes: HashMap<_, _> = (routes.iter())
+        .filter(|(_, hop, route)| {
+            hop.locality == Locality::Direct && !hop.silence.is_suspected() && !route.is_unconfirmed
+        })
+        .map(|&(.., route)| (&route.function, route))
+        .collect();
+    let route_count = routes.len();
+    routes.retain(|(.., route)| {
+        let leased_route = leased_routes.get(&route.function);
+        !(route.is_unconfirmed && leased_route.is_some_and(|leased| leased.conflicts_with(route)))
+    });
+    routes.len() < route_count
+}
+
+/// Lists the functions that have a label to which two of `routes` give different code.
+pub fn list_disputed_functions(routes: &[AnnouncedRoute<'_>]) -> Vec<FunctionName> {
+    let mut qualified_versions = HashMap::new();
+    let mut functions = Vec::new();
+    for (.., route) in routes {
+        for label in route.list_labels() {
+            let version = route.get_qualified_version(label);
+            let first_version = qualified_versions.entry((&route.function, label));
+            if *first_version.or_insert(version) != version && !functions.contains(&route.function)
+            {
+                functions.push(route.function.clone());
+            }
+        }
+    }
+    functions
+}
+
+/// Returns the latest of `routes` for each set of qualified versions, with and without a lease. They
+/// have no costs, because the sender forwards no request for a disputed function.
+pub fn summarize_routes<'a>(routes: impl Iterator<Item = &'a FunctionRoute>) -> Vec<FunctionRoute> {
+    let mut routes = Vec::from_iter(routes);
+    routes.sort_by_key(|route| route.epoch);
+    let latest_routes = BTreeMap::from_iter(routes.into_iter().map(|route| {
+        let versions = (route.list_labels()).map(|label| route.get_qualified_version(label));
+        ((Vec::from_iter(versions), route.is_unconfirmed), route)
+    }));
+    let mut summary = Vec::from_iter(latest_routes.into_values().cloned());
+    for route in &mut summary {
+        (route.cost, route.was_confirmed) = (None, false);
+        (route.other_versions.iter_mut()).for_each(|other| other.cost = None);
+    }
+    summary
+}
