@@ -28,7 +28,7 @@ one supersedes it.
 - A cancel takes three more round trips and two syncs. Beside a replica that has just failed it takes up to 0.95 s instead of 0.65 s.
 - A cancel that overlaps a submit of the same job can find a generation that it has not read, and replies `unavailable`.
 - The update lengthens the time between a cancel's stop and its commit. In a kill test, a call that arrived then restarted the cancelled work: its node
-  had the fence before any replica had a cutoff. The commit now checks such calls again.
+  had the fence before any replica had a cutoff. [A fence now brings its cutoff](fence-ahead-of-the-commit.md).
 - A job's run starts one read after its grant. It keeps its slot from lower priorities for up to 20 ms meanwhile.
 
 **Found in review.**

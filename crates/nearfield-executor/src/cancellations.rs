@@ -80,9 +80,10 @@ struct Lock {
 
 #[derive(Debug)]
 struct FenceEntry {
-    fence: Fence,
+    /// It accompanies its fence, so each node that it names knows the cutoff ahead of the commit.
+    cancellation: Cancellation,
     cutoff: Cutoff,
-    /// When this node learned of `fence`. Every node's cutoff is earlier.
+    /// When this node learned of the fence. Every node's cutoff is earlier.
     recorded_at: Time,
     /// Moves `cutoff` back, to before the call that has restarted the work.
     cutoff_margin: Duration,
@@ -97,7 +98,11 @@ pub(crate) struct CancellationTable {
 
 impl CancellationTable {
     pub fn find_fence(&self, key: Key) -> Option<Fence> {
-        self.fences.get(key).map(|entry| entry.fence)
+        (self.find_cancellation(key)).map(|cancellation| cancellation.fence)
+    }
+
+    pub fn find_cancellation(&self, key: Key) -> Option<&Cancellation> {
+        self.fences.get(key).map(|entry| &entry.cancellation)
     }
 
     pub fn find_cutoff(&self, key: Key) -> Option<(Fence, Cutoff)> {
@@ -106,7 +111,7 @@ impl CancellationTable {
             Cutoff::Known(time) => Cutoff::Known(time - entry.cutoff_margin),
             cutoff => cutoff,
         };
-        Some((entry.fence, cutoff))
+        Some((entry.cancellation.fence, cutoff))
     }
 
     /// Returns the margin that moves every node's cutoff of `key` to `time` or earlier.
@@ -122,7 +127,7 @@ impl CancellationTable {
     }
 
     fn find_entry(&mut self, key: Key, fence: Fence) -> Option<&mut FenceEntry> {
-        (self.fences.get_mut(key)).filter(|entry| entry.fence == fence)
+        (self.fences.get_mut(key)).filter(|entry| entry.cancellation.fence == fence)
     }
 
     /// Does nothing unless `fence` is the latest of `key`. A known cutoff only advances.
@@ -134,28 +139,37 @@ impl CancellationTable {
         }
     }
 
-    /// Forgets that no replica knew a cutoff of `fence`, and returns whether that was recorded.
-    pub fn clear_absent_cutoff(&mut self, key: Key, fence: Fence) -> bool {
-        let entry = (self.find_entry(key, fence)).filter(|entry| entry.cutoff == Cutoff::Absent);
-        entry.map(|entry| entry.cutoff = Cutoff::Unknown).is_some()
-    }
-
     /// Returns 0 if this node knows of no cancellation of `key`.
     pub fn get_epoch(&self, key: Key) -> u64 {
         self.find_fence(key).map_or(0, |fence| fence.epoch)
     }
 
-    /// Returns whether `fence` is later than any that this node knew.
-    pub fn record_fence(&mut self, now: Time, key: Key, fence: Fence) -> bool {
-        let is_new = fence.epoch > self.get_epoch(key);
+    /// Returns whether the fence of `cancellation` is later than any that this node knew. Within an
+    /// epoch an orphan's is the earlier, since it fails no call. `process_id` names this node.
+    pub fn record_fence(
+        &mut self,
+        now: Time,
+        key: Key,
+        cancellation: &Cancellation,
+        process_id: u64,
+    ) -> bool {
+        let get_rank = |other: &Cancellation| (other.fence.epoch, !other.is_for_orphan);
+        let is_new = Some(get_rank(cancellation)) > self.find_cancellation(key).map(get_rank);
         if is_new {
             let entry = FenceEntry {
-                fence,
+                cancellation: cancellation.clone(),
                 cutoff: Cutoff::Unknown,
                 recorded_at: now,
                 cutoff_margin: Duration::ZERO,
             };
             self.fences.insert(key, entry);
+        }
+        let cutoff = match cancellation.is_for_orphan {
+            true => is_new.then_some(Cutoff::Absent),
+            false => cancellation.find_lock_time(process_id).map(Cutoff::Known),
+        };
+        if let Some(cutoff) = cutoff {
+            self.record_cutoff(key, cancellation.fence, cutoff);
         }
         is_new
     }

@@ -9,7 +9,7 @@ use nearfield_wire::binding::strip_callees;
 use nearfield_wire::{Channel, FaceId, FunctionName, IdentityRef, Key, Outbox, Sha256Digest};
 use serde::{Deserialize, Serialize};
 
-use crate::cancellations::Fence;
+use crate::cancellations::{Cancellation, Fence};
 use crate::queries::{JobQuery, QueryResult};
 use crate::submissions::SubmissionMessage;
 
@@ -80,7 +80,7 @@ pub(crate) enum PeerMessage<'a> {
         directory_key: Key,
     },
     /// The latest cancellation of an identity of which the receiver has a job.
-    Fence(Key, Fence),
+    Fence(Key, Cancellation),
     Submission(SubmissionMessage),
     /// Asks for a report of all packages.
     PackageQuery,

@@ -8,7 +8,7 @@ use nearfield_wire::{Key, Outbox, Source, Time};
 
 use super::Executor;
 use crate::Action;
-use crate::cancellations::{Cancellation, Cutoff, LockedJob};
+use crate::cancellations::{Cancellation, LockedJob};
 use crate::job::{Job, Phase, Work};
 use crate::queries::{Answer, JobQuery, QueryResult, Requester};
 
@@ -121,20 +121,10 @@ impl<S: Storage> Executor<S> {
             }
         }
         if let Some(lock_time) = lock_time.filter(|_| !cancellation.is_for_orphan) {
-            self.cancel_waiters(now, key, fence, lock_time, out);
+            self.cancel_waiters(now, key, cancellation, lock_time, out);
         }
-        // The fence of a stopped run can arrive first, and the replicas then had no cutoff yet.
-        let is_new_fence = self.cancellations.record_fence(now, key, fence)
-            || !cancellation.is_for_orphan && self.cancellations.clear_absent_cutoff(key, fence);
-        let cutoff = match cancellation.is_for_orphan {
-            true => Some(Cutoff::Absent),
-            false => cancellation
-                .find_lock_time(self.jobs.get_process_id())
-                .map(Cutoff::Known),
-        };
-        if let Some(cutoff) = cutoff {
-            self.cancellations.record_cutoff(key, fence, cutoff);
-        }
+        let process_id = self.jobs.get_process_id();
+        let is_new_fence = (self.cancellations).record_fence(now, key, cancellation, process_id);
         if is_new_fence || lock_time.is_some() {
             self.apply_fence(now, key, fence, out);
         }

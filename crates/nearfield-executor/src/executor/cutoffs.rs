@@ -24,15 +24,16 @@ const MAX_CONFIRMATION_DELAY: Duration = Duration::from_millis(20);
 const RECHECK_PERIOD: Duration = Duration::from_millis(1500);
 
 impl<S: Storage> Executor<S> {
-    /// Answers the calls that the job had at `lock_time`, and that `fence` applies to.
+    /// Answers the calls that the job had at `lock_time`, and that `cancellation` applies to.
     pub(super) fn cancel_waiters(
         &mut self,
         now: Time,
         key: Key,
-        fence: Fence,
+        cancellation: &Cancellation,
         lock_time: Time,
         out: &mut impl Outbox,
     ) {
+        let fence = cancellation.fence;
         let is_cancelled = |waiter: &Waiter| {
             waiter.is_call()
                 && waiter.received_at <= lock_time
@@ -42,7 +43,7 @@ impl<S: Storage> Executor<S> {
         for waiter in self.jobs.remove_waiters(key, is_cancelled) {
             // The donor then ends its hand-off, and checks each of its own calls.
             if waiter.is_handoff {
-                PeerMessage::Fence(key, fence).send(waiter.face, out);
+                PeerMessage::Fence(key, cancellation.clone()).send(waiter.face, out);
             }
             let call_cutoff = CallCutoff::from_interest_age(waiter.received_at, lock_time);
             let reply =
@@ -64,30 +65,28 @@ impl<S: Storage> Executor<S> {
         let kind = QueryKind::Cutoff {
             sent_at_ns: now.as_nanos(),
         };
-        let cancellation = Cancellation {
-            fence,
-            ..Cancellation::default()
-        };
+        let cancellation = self.cancellations.find_cancellation(key).cloned();
+        let cancellation = cancellation.expect("the fence is recorded");
         let mut query = self.create_query(&self.jobs.get_job(key).identity, kind, cancellation);
         query.includes_directory = false;
         self.query_replicas(now, Purpose::Cutoff(key, fence), query, out);
     }
 
+    /// The query can precede the commit. The answer is then this node's lock time in `cancellation`.
     pub(super) fn answer_cutoff_query(
         &self,
         now: Time,
         key: Key,
-        fence: Fence,
+        cancellation: &Cancellation,
         sent_at_ns: u64,
     ) -> Answer {
-        match self.cancellations.find_cutoff(key) {
-            Some((latest_fence, Cutoff::Known(cutoff))) if latest_fence == fence => {
-                Answer::Cutoff {
-                    time_ns: convert_cutoff(now, cutoff, sent_at_ns),
-                }
-            }
-            _ => Answer::Absent,
-        }
+        let cutoff = match self.cancellations.find_cutoff(key) {
+            Some((fence, Cutoff::Known(cutoff))) if fence == cancellation.fence => Some(cutoff),
+            _ => cancellation.find_lock_time(self.jobs.get_process_id()),
+        };
+        cutoff.map_or(Answer::Absent, |cutoff| Answer::Cutoff {
+            time_ns: convert_cutoff(now, cutoff, sent_at_ns),
+        })
     }
 
     pub(super) fn finish_cutoff_query(

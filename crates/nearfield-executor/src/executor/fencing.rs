@@ -12,7 +12,7 @@ use nearfield_wire::{ErrorCode, FaceId, Key, Outbox, Time};
 
 use super::Executor;
 use super::admission::Preparation;
-use crate::cancellations::{Cutoff, Fence};
+use crate::cancellations::{Cancellation, Cutoff, Fence};
 use crate::job::{Phase, Work};
 use crate::peer_message::PeerMessage;
 use crate::reply::Reply;
@@ -22,8 +22,8 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl<S: Storage> Executor<S> {
     pub(super) fn send_fence(&self, key: Key, face: FaceId, out: &mut impl Outbox) {
-        if let Some(fence) = self.cancellations.find_fence(key) {
-            PeerMessage::Fence(key, fence).send(face, out);
+        if let Some(cancellation) = self.cancellations.find_cancellation(key) {
+            PeerMessage::Fence(key, cancellation.clone()).send(face, out);
         }
     }
 
@@ -40,11 +40,12 @@ impl<S: Storage> Executor<S> {
         &mut self,
         now: Time,
         key: Key,
-        fence: Fence,
+        cancellation: &Cancellation,
         out: &mut impl Outbox,
     ) {
-        if self.cancellations.record_fence(now, key, fence) {
-            self.apply_fence(now, key, fence, out);
+        let process_id = self.jobs.get_process_id();
+        if (self.cancellations).record_fence(now, key, cancellation, process_id) {
+            self.apply_fence(now, key, cancellation.fence, out);
         }
     }
 

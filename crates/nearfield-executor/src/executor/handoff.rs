@@ -149,7 +149,9 @@ impl<S: Storage> Executor<S> {
             PeerMessage::BatchedAnswer { id, are_absent } => {
                 self.finish_lookup_batch(now, id, &are_absent, out)
             }
-            PeerMessage::Fence(key, fence) => self.handle_fence(now, key, fence, out),
+            PeerMessage::Fence(key, cancellation) => {
+                self.handle_fence(now, key, &cancellation, out)
+            }
             PeerMessage::CutoffMargin(key, fence, margin) => {
                 (self.cancellations).record_cutoff_margin(key, fence, margin)
             }

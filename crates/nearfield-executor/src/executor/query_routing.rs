@@ -144,7 +144,7 @@ impl<S: Storage> Executor<S> {
             QueryKind::Stop => self.stop_run(key, cancellation, requester),
             QueryKind::Commit => Some(self.commit_cancellation(now, key, cancellation, out)),
             QueryKind::Cutoff { sent_at_ns } => Some(
-                self.answer_cutoff_query(now, key, cancellation.fence, sent_at_ns)
+                self.answer_cutoff_query(now, key, cancellation, sent_at_ns)
                     .into(),
             ),
             QueryKind::Abort => {

@@ -85,6 +85,17 @@ fn confirm_call(
     caller: u64,
     started_at: Time,
 ) {
+    push_confirmation(cluster, node_index, token, caller, started_at);
+    cluster.advance_time(10);
+}
+
+fn push_confirmation(
+    cluster: &mut Cluster,
+    node_index: usize,
+    token: u64,
+    caller: u64,
+    started_at: Time,
+) {
     let call = PendingCall {
         started_at_ns: (started_at + EDGE_OFFSET).as_nanos(),
         confirmed_at_ns: (cluster.now + EDGE_OFFSET).as_nanos(),
@@ -93,7 +104,6 @@ fn confirm_call(
     };
     let message = LinkMessage::ConfirmCall(token, call);
     cluster.hosts[node_index].push_frame(ROUTER, |buffer| message.encode(buffer));
-    cluster.advance_time(10);
 }
 
 #[test]
@@ -166,7 +176,7 @@ fn delayed_confirmation_of_an_earlier_call_starts_no_run() {
     assert!(cluster.hosts[0].failures[&token].call_cutoff.is_some());
 }
 
-/// The executor sends its fence to the donor of the job before any replica has a cutoff.
+/// The executor sends its fence to the donor of the job before any replica has the commit.
 #[test]
 fn earlier_call_that_arrives_between_the_stop_and_the_commit_starts_no_run() {
     let (mut cluster, identity) = (Cluster::with_slots(1), create_plain_identity(3));
@@ -198,6 +208,113 @@ fn earlier_call_that_arrives_between_the_stop_and_the_commit_starts_no_run() {
     assert_eq!(cluster.count_executions(), 3);
     let expected = Reply::Failure(ErrorCode::Cancelled);
     assert_eq!(cluster.get_reply(token), Some(expected));
+}
+
+#[derive(Clone, Copy, Debug)]
+enum ExecutorFault {
+    None,
+    Pause,
+    Kill,
+}
+
+/// What happens to the cancellation of a run that node 2 has handed to node 0.
+#[derive(Clone, Copy, Debug)]
+struct FaultSchedule {
+    /// Node 2 is paused until the run has stopped.
+    misses_first_round: bool,
+    fault: ExecutorFault,
+    /// This and the next are measured from the stop.
+    fault_delay_ms: u64,
+    /// No sync ends earlier, so neither does the round before the commit.
+    sync_delay_ms: u64,
+    confirmation_delay_ms: u64,
+}
+
+/// Returns the replies to the cancellation and to the earlier call, and the number of runs.
+fn cancel_handed_off_run(schedule: FaultSchedule) -> (Option<Reply>, Option<Reply>, usize) {
+    let (mut cluster, identity) = (Cluster::with_slots(1), create_plain_identity(3));
+    for index in [1, 2] {
+        cluster.send_interest(index, &create_plain_identity(index as u32));
+    }
+    let called_at = cluster.now;
+    let token = cluster.send_interest(2, &identity);
+    cluster.advance_time(500);
+    for index in [1, 2] {
+        cluster.finish_execution(index, Ok(b""));
+    }
+    cluster.hosts[2].confirms_cancellations = false;
+    cluster.hosts[2].is_paused = schedule.misses_first_round;
+    let call = Call {
+        method: Method::Cancel,
+        ..Call::new().with_flags(InterestFlags::MAY_CANCEL_RUNNING)
+    };
+    let cancel = cluster.send_call(1, &identity, call);
+    cluster.advance_time(700);
+    assert_eq!(cluster.hosts[0].cancelled_ids.len(), 1);
+    for host in &mut cluster.hosts[1..] {
+        host.are_syncs_paused = true;
+    }
+    cluster.end_execution(0, &identity, ExecutionResult::Cancelled);
+    cluster.hosts[2].is_paused = false;
+
+    let mut confirmation_times_ms = Vec::new();
+    for time_ms in 0..2500 {
+        if time_ms == schedule.fault_delay_ms {
+            cluster.hosts[0].is_paused = !matches!(schedule.fault, ExecutorFault::None);
+            if matches!(schedule.fault, ExecutorFault::Kill) {
+                cluster.close_faces_to_node(0);
+            }
+        }
+        for host in &mut cluster.hosts[1..] {
+            host.are_syncs_paused = time_ms < schedule.sync_delay_ms;
+        }
+        let check_count = cluster.hosts[2].check_count;
+        confirmation_times_ms.resize(check_count, time_ms + schedule.confirmation_delay_ms);
+        if confirmation_times_ms.contains(&time_ms) {
+            push_confirmation(&mut cluster, 2, token, 1, called_at);
+        }
+        cluster.advance_time(1);
+    }
+    let executions = cluster.hosts.iter().flat_map(|host| &host.executions);
+    let run_count = executions.filter(|run| run.identity == identity).count();
+    let (cancel_reply, call_reply) = (cluster.get_reply(cancel), cluster.get_reply(token));
+    (cancel_reply, call_reply, run_count)
+}
+
+#[test]
+fn earlier_call_starts_no_run_whenever_the_executor_fails_after_the_stop() {
+    let faults = [ExecutorFault::Pause, ExecutorFault::Kill]
+        .into_iter()
+        .flat_map(|fault| [0, 3, 30].map(|delay_ms| (fault, delay_ms)))
+        .chain([(ExecutorFault::None, 0)]);
+    let mut violations = Vec::new();
+    for (fault, fault_delay_ms) in faults {
+        for misses_first_round in [false, true] {
+            for sync_delay_ms in [0, 10, 100, 400] {
+                for confirmation_delay_ms in [0, 50] {
+                    let schedule = FaultSchedule {
+                        misses_first_round,
+                        fault,
+                        fault_delay_ms,
+                        sync_delay_ms,
+                        confirmation_delay_ms,
+                    };
+                    let cancel_reply = match (fault, fault_delay_ms, misses_first_round) {
+                        // Node 2 loses the claim's release, so the commit lacks a holder's answer.
+                        (ExecutorFault::Kill, 0, true) => Reply::Failure(ErrorCode::Unavailable),
+                        _ => Reply::Status(RequestState::Cancelled, None),
+                    };
+                    let call_reply = Reply::Failure(ErrorCode::Cancelled);
+                    let expected = (Some(cancel_reply), Some(call_reply), 1);
+                    let actual = cancel_handed_off_run(schedule);
+                    if actual != expected {
+                        violations.push(format!("{schedule:?}: {actual:?}"));
+                    }
+                }
+            }
+        }
+    }
+    assert!(violations.is_empty(), "{}", violations.join("\n"));
 }
 
 #[test]
