@@ -18,7 +18,6 @@ mod record;
 mod replaced_disks;
 mod retention;
 mod size;
-mod time_marks;
 mod unconfirmed_settings;
 mod waits;
 
@@ -44,7 +43,6 @@ pub use record::MapRecord;
 pub use retention::FormerRetention;
 use serde::{Deserialize, Serialize};
 pub use size::count_encoded_bytes;
-pub use time_marks::{ClockLag, TimeMark};
 
 use crate::rules::Rule;
 

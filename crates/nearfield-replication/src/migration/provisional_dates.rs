@@ -3,7 +3,8 @@
 //! A later *time mark* in the map corrected them. They are converted whenever they are read, and exactly
 //! as that release did, so that what it expired or deleted stays so on a disk that returns.
 
-use nearfield_membership::{AgeOrigin, ClockLag, Deletion, Incarnation, TimeMark};
+use nearfield_membership::migration::{ClockLag, TimeMark};
+use nearfield_membership::{AgeOrigin, Deletion, Incarnation};
 use serde::{Deserialize, Serialize};
 
 use crate::outcome::Stamp;

@@ -12,7 +12,8 @@ use nearfield_daemon::config::{ClusterArguments, ClusterConfig};
 use nearfield_daemon::controller::{
     Catalog, ControllerClient, DatedDeletion, LogEntry, PackageDownloader, RestoreLog,
 };
-use nearfield_membership::{ClusterMap, Deletion, TimeMark};
+use nearfield_membership::migration::TimeMark;
+use nearfield_membership::{ClusterMap, Deletion};
 use nearfield_transport::security::{CredentialsDirectory, merge_recorded_revocations};
 
 use super::archive::{ArchiveWriter, Files, Index, is_inside_directory};

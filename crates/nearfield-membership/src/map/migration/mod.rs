@@ -7,6 +7,7 @@
 pub mod released;
 #[cfg(test)]
 mod tests;
+mod time_marks;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use nearfield_wire::{OutcomeClass, Selector};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
+pub use time_marks::{ClockLag, TimeMark};
 
 use super::*;
 use crate::Command;
