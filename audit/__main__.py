@@ -12,7 +12,7 @@ from audit.clock import Clock
 from audit.functions import SHORT_FUNCTION, declare_functions, declare_parent, format_functions_file
 from audit.history import load_history
 from audit.links import NdnPorts, record_links
-from audit.load import LoadOptions, run_load, send_bulk_plans, send_crash_requests
+from audit.load import STOP_FILE, LoadOptions, run_load, send_bulk_plans, send_crash_requests
 from audit.local import FAULTS, LocalAudit, Schedule
 from audit.node_crashes import serve_crash_requests
 from audit.operations import OPERATIONS
@@ -95,8 +95,10 @@ def read_target(arguments: Namespace) -> Target:
 def run_command(arguments: Namespace) -> bool:
     """Returns False if a check failed."""
     if arguments.command == "local":
-        audit = LocalAudit(arguments.binary, arguments.output_directory)
         schedule = Schedule(arguments.rounds, arguments.seed, arguments.faults, arguments.scenarios)
+        if schedule.is_directed() and schedule.round_count < 1:
+            sys.exit("--faults and --scenarios apply to the random rounds; pass --rounds 1 or more")
+        audit = LocalAudit(arguments.binary, arguments.output_directory)
         audit.record_history(schedule)
         history = load_history(audit.cluster.history_directory, is_shared_host=True)
         return report_history(history, allows_unexercised=schedule.is_directed())
@@ -120,6 +122,7 @@ def run_command(arguments: Namespace) -> bool:
                 arguments.rate,
                 arguments.plan_seconds,
             )
+            (directory / STOP_FILE).unlink(missing_ok=True)
             run_load(options, arguments.processes)
         case "mark":
             arguments.time = Clock(directory).get_time()

@@ -73,12 +73,15 @@ class LocalCluster:
 
     @contextmanager
     def send_load(self, options: LoadOptions) -> Iterator[None]:
+        # The load's thread must not remove the file: a short body may have created it by then.
+        stop_file = self.history_directory / STOP_FILE
+        stop_file.unlink(missing_ok=True)
         with ThreadPoolExecutor() as pool:
             load = pool.submit(run_load, options, PROCESS_COUNT)
             try:
                 yield
             finally:
-                (self.history_directory / STOP_FILE).touch()
+                stop_file.touch()
             load.result()
 
     @contextmanager

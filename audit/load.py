@@ -154,7 +154,6 @@ def run_load_process(options: LoadOptions, is_bulk: bool) -> None:
 
 def run_load(options: LoadOptions, process_count: int) -> None:
     """Bulk transfers get an additional process, because they block its event loop."""
-    (options.history_directory / STOP_FILE).unlink(missing_ok=True)
     with ProcessPoolExecutor(process_count + 1, get_context("spawn"), os.nice, (NICENESS,)) as pool:
         list(pool.map(partial(run_load_process, options), [True] + [False] * process_count))
 

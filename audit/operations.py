@@ -38,7 +38,7 @@ IDLE_DELAY = 10
 CATCH_UP_DELAY = 3
 # Longer than the 13.5 s after which shards continue from one replica.
 SURVIVOR_DELAY = 15
-# Longer than the 10 s in which a node reads every other clock.
+# Spans many ticks of the age counter, which a wrong wall clock must not affect.
 CLOCK_FAULT_DURATION = 12
 # The time for which a restarted node may make its shards refuse new work.
 REJOIN_TIMEOUT = 20
@@ -77,7 +77,7 @@ class Operation:
         await self._finish_jobs(keys)
 
     async def lengthen_retention(self) -> None:
-        """The isolated node expires results that the others now keep."""
+        """The isolated node misses a longer retention, and must not apply the shorter one."""
         # A node with running work restarts when its lease ends, and expires nothing without a map.
         pause_file = self._cluster.history_directory / PAUSE_FILE
         pause_file.touch()

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from audit.cluster import PROCESS_COUNT, ROLES, WORKER_CONCURRENCY, LocalCluster
 from audit.functions import KEYS_SINCE_0_3, Declaration, declare_functions
-from audit.load import STOP_FILE, LoadOptions, send_crash_requests
+from audit.load import LoadOptions, send_crash_requests
 from audit.old_programs import MODULE_FUNCTION, PACKAGE_FUNCTION, OldPrograms
 from audit.replay import run_replay
 from audit.transport import Target
@@ -64,7 +64,6 @@ class UpgradeAudit:
             cluster.mark_phase("upgraded", healthy=True)
             self._check_saved_results(target)
 
-            (history_directory / STOP_FILE).unlink()
             with cluster.send_load(options):
                 self._run_scenarios(target)
                 self._call_old_programs(target)
