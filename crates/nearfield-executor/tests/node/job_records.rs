@@ -1,19 +1,22 @@
 //! A job's record decides whether it runs, keeps its error, and holds its inputs while it is pending.
 
 use std::ops::ControlFlow;
+use std::time::Duration;
 
 use bytes::Bytes;
-use nearfield_membership::Deletion;
+use nearfield_membership::{AgeCounter, Deletion, Function};
 use nearfield_replication::{
     MemoryStorage, REMOVED_RULE, Rule, Storage, Table, repair_salvaged_outcomes,
 };
 use nearfield_wire::link::RequestState;
-use nearfield_wire::{Attachments, ErrorCode, Identity, Method, Selector, Sha256Digest};
+use nearfield_wire::{Attachments, ErrorCode, FaceId, Identity, Method, Selector, Sha256Digest};
 
 use crate::cluster::*;
 use crate::transfers::create_blob_identity;
 
 const CANCELLED: Reply = Reply::Status(RequestState::Cancelled, None);
+/// Equals the default `error_retention`.
+const RETENTION: Duration = Duration::from_secs(60);
 
 /// Returns the identity of a job, and its input of several segments.
 pub fn create_job_with_input() -> (Identity, (Sha256Digest, Bytes)) {
@@ -47,13 +50,28 @@ fn submit_job_with_input(cluster: &mut Cluster) -> Identity {
     identity
 }
 
-fn remove_outcome(cluster: &mut Cluster, identity: &Identity, function: &str, is_reset: bool) {
-    if is_reset {
-        let executor = cluster.hosts[1].node.get_executor_mut().unwrap();
-        assert!(executor.start_reset(cluster.now, identity));
-    } else {
-        let selector = Selector::new(function.parse().unwrap());
-        cluster.edit_map(|_, delta| delta.deletions = vec![Deletion::new(delta.version, selector)]);
+#[derive(Clone, Copy, Debug)]
+enum Removal {
+    Deletion,
+    Reset,
+    Expiry,
+}
+
+fn remove_outcome(cluster: &mut Cluster, identity: &Identity, function: &str, removal: Removal) {
+    match removal {
+        Removal::Deletion => cluster.edit_map(|_, delta| {
+            let selector = Selector::new(function.parse().unwrap());
+            delta.deletions = vec![Deletion::new(delta.version, selector)];
+        }),
+        Removal::Reset => {
+            let executor = cluster.hosts[1].node.get_executor_mut().unwrap();
+            assert!(executor.start_reset(cluster.now, identity));
+        }
+        Removal::Expiry => cluster.edit_map(|map, delta| {
+            let mut counter = map.get_age().unwrap();
+            counter.seconds += 2 * RETENTION.as_secs();
+            delta.age = Some(counter);
+        }),
     }
 }
 
@@ -83,13 +101,13 @@ fn inputs_leave_the_disks_when_the_job_ends() {
 
 #[test]
 fn reset_and_deletion_clear_the_error_of_a_job_and_do_not_restart_it() {
-    for is_reset in [true, false] {
+    for removal in [Removal::Reset, Removal::Deletion] {
         let mut cluster = Cluster::new();
         let identity = submit_job_with_input(&mut cluster);
         cluster.finish_execution(0, Err("error"));
         let reply = send_request(&mut cluster, 1, Method::Lookup, &identity);
         assert_eq!(reply, Reply::Failure(ErrorCode::FunctionError));
-        remove_outcome(&mut cluster, &identity, WITH_BLOBS, is_reset);
+        remove_outcome(&mut cluster, &identity, WITH_BLOBS, removal);
         cluster.advance_time(8000);
         for index in 0..NODE_COUNT {
             let reply = send_request(&mut cluster, index, Method::Lookup, &identity);
@@ -153,52 +171,109 @@ fn read_after_the_grant_keeps_a_cancelled_job_from_running() {
     assert_eq!(count_runs_of_cancelled_job(), 1);
 }
 
-/// Node 0 saves the outcome of its job and crashes. The outcome goes before a replica has noticed it.
-fn count_runs_after_removal(result: Result<&[u8], &str>, is_reset: bool) -> usize {
-    let (mut cluster, identity) = (Cluster::new(), create_plain_identity(0));
+/// Returns a cluster with a running age counter, in which node 0 is no replica and results of `PLAIN` expire.
+fn create_cluster_with_retention() -> Cluster {
+    let mut cluster = Cluster::new();
     cluster.move_shards([1, 2]);
-    send_request(&mut cluster, 0, Method::Submit, &identity);
+    cluster.edit_map(|map, delta| {
+        let mut function = Function::clone(&map.get_functions()[PLAIN]);
+        function.versions[0].retention = Some(RETENTION);
+        function.versions[0].attempt_retention = None;
+        delta.functions.insert(PLAIN.into(), function.into());
+        let epoch = map.get_position();
+        delta.age = Some(AgeCounter { epoch, seconds: 0 });
+    });
+    cluster
+}
+
+/// Ends the run on node 0 and pauses that node. Returns its undelivered frames, which save the outcome.
+fn end_run(cluster: &mut Cluster, result: Result<&[u8], &str>) -> Vec<(FaceId, Vec<u8>)> {
     let host = &mut cluster.hosts[0];
     let result = result.map(Bytes::copy_from_slice).map_err(String::from);
     let executor = host.node.get_executor_mut().unwrap();
     let id = host.executions[0].id;
     executor.handle_execution_ended(cluster.now, id, result.into(), &mut host.out);
-    for (face, frame) in host.run_batch(cluster.now, &mut cluster.network) {
+    let frames = host.run_batch(cluster.now, &mut cluster.network);
+    host.is_paused = true;
+    frames
+}
+
+fn deliver_frames(cluster: &mut Cluster, frames: Vec<(FaceId, Vec<u8>)>) {
+    for (face, frame) in frames {
         cluster.network.send_frame(face, frame);
     }
-    host.is_paused = true;
     cluster.advance_time(10);
+}
+
+/// Node 0 has saved its job's outcome, and crashes. The outcome is removed before a replica has noticed it.
+fn count_runs_after_removal(cluster: &mut Cluster, removal: Removal) -> usize {
     drop(cluster.network.hold_inputs(0));
     cluster.start_next_incarnation(0, MemoryStorage::new());
     cluster.advance_time(10);
     assert_eq!(cluster.count_job_copies(), [0, 1, 1]);
+    let key = create_plain_identity(0).compute_key();
+    for host in &mut cluster.hosts[1..] {
+        let engine = host.node.get_executor_mut().unwrap().get_engine_mut();
+        assert!(engine.has_local_outcome(key), "the outcome is not saved");
+    }
 
     // The nodes' random back-offs are equal here, so only one replica may have a free slot.
     cluster.send_interest(2, &create_plain_identity(100));
-    remove_outcome(&mut cluster, &identity, PLAIN, is_reset);
+    remove_outcome(cluster, &create_plain_identity(0), PLAIN, removal);
     cluster.advance_time(10_000);
-    let run_count = cluster.count_executions() - 1;
-    if run_count == 0 {
-        let reply = send_request(&mut cluster, 1, Method::Lookup, &identity);
-        assert_eq!(reply, Reply::Failure(ErrorCode::NotFound));
-        send_request(&mut cluster, 1, Method::Submit, &identity);
-        assert_eq!(cluster.count_executions(), 2, "a later job does not run");
-    }
-    run_count
+    cluster.count_executions() - 1
 }
 
 #[test]
 fn job_whose_executor_crashes_before_its_end_does_not_run_again_when_its_outcome_goes() {
     for (removed_rule, expected_count) in [(None, 0), (Some(Rule::RemovedOutcomeEndsJob), 1)] {
         REMOVED_RULE.set(removed_rule);
-        for (result, is_reset) in [
-            (Ok(&b""[..]), false),
-            (Err("error"), false),
-            (Err("error"), true),
+        for (result, removal, expected_code) in [
+            (Ok(&b""[..]), Removal::Deletion, ErrorCode::NotFound),
+            (Err("error"), Removal::Deletion, ErrorCode::NotFound),
+            (Err("error"), Removal::Reset, ErrorCode::NotFound),
+            (Ok(b""), Removal::Expiry, ErrorCode::NotFound),
+            (Err("error"), Removal::Expiry, ErrorCode::FunctionError),
         ] {
-            let run_count = count_runs_after_removal(result, is_reset);
-            assert_eq!(run_count, expected_count, "{result:?}, reset: {is_reset}");
+            let (mut cluster, identity) =
+                (create_cluster_with_retention(), create_plain_identity(0));
+            send_request(&mut cluster, 0, Method::Submit, &identity);
+            let frames = end_run(&mut cluster, result);
+            deliver_frames(&mut cluster, frames);
+            let run_count = count_runs_after_removal(&mut cluster, removal);
+            assert_eq!(run_count, expected_count, "{result:?}, {removal:?}");
+            if run_count == 0 {
+                let reply = send_request(&mut cluster, 1, Method::Lookup, &identity);
+                assert_eq!(reply, Reply::Failure(expected_code), "{removal:?}");
+                send_request(&mut cluster, 1, Method::Submit, &identity);
+                assert_eq!(cluster.count_executions(), 2, "a later job does not run");
+            }
         }
+    }
+}
+
+/// Returns the count that `delete` shows for `PLAIN`.
+fn count_saved_outcomes(cluster: &mut Cluster) -> usize {
+    let selector = Selector::new(PLAIN.parse().unwrap());
+    let matches = cluster.hosts.iter_mut().flat_map(|host| {
+        let engine = host.node.get_executor_mut().unwrap().get_engine_mut();
+        let page = engine.search_outcomes(&selector, None).unwrap();
+        assert_eq!(page.next_key, None);
+        page.matches
+    });
+    matches.filter(|found| found.is_counted).count()
+}
+
+#[test]
+fn error_of_a_job_is_counted_once_until_it_is_deleted() {
+    let (mut cluster, identity) = (create_cluster_with_retention(), create_plain_identity(0));
+    send_request(&mut cluster, 0, Method::Submit, &identity);
+    assert_eq!(count_saved_outcomes(&mut cluster), 0);
+    cluster.finish_execution(0, Err("error"));
+    assert_eq!(count_saved_outcomes(&mut cluster), 1);
+    for (removal, expected_count) in [(Removal::Expiry, 1), (Removal::Deletion, 0)] {
+        remove_outcome(&mut cluster, &identity, PLAIN, removal);
+        assert_eq!(count_saved_outcomes(&mut cluster), expected_count);
     }
 }
 
@@ -227,5 +302,73 @@ fn submit_is_accepted_although_its_run_has_a_transient_error_first() {
         assert_eq!(cluster.count_executions(), 1);
         cluster.advance_time(5000);
         assert_eq!(cluster.count_executions(), 2);
+    }
+}
+
+/// An outcome names only the generation that its executor has read, so its removal ends no other.
+mod known_issues {
+    use super::*;
+
+    /// Node 1 accepts a submit, and node 0 receives none of the messages about it.
+    fn submit_beside_paused_executor(cluster: &mut Cluster) {
+        let call = Call {
+            method: Method::Submit,
+            ..Call::new()
+        };
+        cluster.hosts[0].is_paused = true;
+        let token = cluster.send_call(1, &create_plain_identity(0), call);
+        cluster.advance_time(400);
+        assert!(matches!(cluster.get_reply(token), Some(Reply::Status(..))));
+        drop(cluster.network.hold_inputs(0));
+        cluster.hosts[0].is_paused = false;
+    }
+
+    /// Node 1 waits for the outcome, so it too must crash before it has ended the job.
+    fn assert_job_does_not_run_again(cluster: &mut Cluster, frames: Vec<(FaceId, Vec<u8>)>) {
+        cluster.delivers_replica_messages = false;
+        deliver_frames(cluster, frames);
+        let disk = cluster.get_disk(1).clone();
+        cluster.start_next_incarnation(1, disk);
+        cluster.delivers_replica_messages = true;
+        let run_count = count_runs_after_removal(cluster, Removal::Deletion);
+        assert_eq!(run_count, 0, "the finished job has run again");
+    }
+
+    #[test]
+    #[should_panic(expected = "the finished job has run again")]
+    fn removed_outcome_ends_a_job_that_a_submit_has_joined_on_another_node() {
+        let mut cluster = create_cluster_with_retention();
+        send_request(&mut cluster, 0, Method::Submit, &create_plain_identity(0));
+        submit_beside_paused_executor(&mut cluster);
+        let frames = end_run(&mut cluster, Ok(b""));
+        assert_job_does_not_run_again(&mut cluster, frames);
+    }
+
+    #[test]
+    #[should_panic(expected = "the finished job has run again")]
+    fn removed_outcome_ends_a_job_that_was_accepted_after_its_run() {
+        let mut cluster = create_cluster_with_retention();
+        let call = Call {
+            method: Method::Submit,
+            ..Call::new()
+        };
+        // The first submit starts the run, but its reservations are lost.
+        cluster.delivers_executor_messages = false;
+        cluster.send_call(0, &create_plain_identity(0), call);
+        let frames = end_run(&mut cluster, Ok(b""));
+        cluster.delivers_executor_messages = true;
+        submit_beside_paused_executor(&mut cluster);
+        cluster.hosts[0].is_paused = true;
+        assert_job_does_not_run_again(&mut cluster, frames);
+    }
+
+    #[test]
+    #[should_panic(expected = "the finished job has run again")]
+    fn removed_outcome_of_a_call_ends_the_job_that_has_joined_it() {
+        let mut cluster = create_cluster_with_retention();
+        cluster.send_interest(0, &create_plain_identity(0));
+        submit_beside_paused_executor(&mut cluster);
+        let frames = end_run(&mut cluster, Ok(b""));
+        assert_job_does_not_run_again(&mut cluster, frames);
     }
 }

@@ -8,6 +8,7 @@ use nearfield_wire::{Identity, Key, Selector, Shard};
 
 use super::Engine;
 use crate::database::{get_first_key, get_next_key};
+use crate::job::convert_job_key;
 use crate::limits::{PREFETCH_WINDOW, SCAN_BATCH_SIZE};
 use crate::outcome::OutcomeRecord;
 use crate::{OutcomeKind, Storage, StorageError};
@@ -16,7 +17,8 @@ use crate::{OutcomeKind, Storage, StorageError};
 pub struct Match {
     pub identity: Identity,
     pub has_time: bool,
-    /// Of the replicas that report an outcome, one counts it. A tombstone or a job's error is not counted.
+    /// Of the replicas that report a result, an error, crashed attempts or a job's error, one counts it.
+    /// [`Engine::search_outcomes`] counts each identity once.
     pub is_counted: bool,
 }
 
@@ -170,14 +172,31 @@ impl<S: Storage> Engine<S> {
         let next_key = records
             .get(SCAN_BATCH_SIZE - 1)
             .map(|(key, _)| get_next_key(*key));
-        let matches = records
+        let failed_job_keys = (records.iter())
+            .filter(|(_, record)| record.get_job().is_some() && record.header.is_failure())
+            .map(|(key, _)| convert_job_key(*key));
+        if !database.prefetch_outcomes(failed_job_keys, PREFETCH_WINDOW) {
+            return Ok(SearchPage::retry_from(start));
+        }
+        let mut matches = Vec::new();
+        for (key, record) in records
             .into_iter()
             .filter(|(_, record)| is_included(record))
-            .filter_map(|(key, record)| self.match_outcome(selector, key, record));
-        Ok(SearchPage {
-            matches: matches.collect(),
-            next_key,
-        })
+        {
+            let is_job = record.get_job().is_some();
+            let Some(mut found) = self.match_outcome(selector, key, record) else {
+                continue;
+            };
+            // A job's error counts only if the identity's own outcome does not.
+            if is_job && found.is_counted {
+                let key = convert_job_key(key);
+                found.is_counted = !(self.acceptor.replica.database.read_outcome(key)?)
+                    .and_then(|outcome| self.match_outcome(selector, key, outcome))
+                    .is_some_and(|outcome| outcome.is_counted);
+            }
+            matches.push(found);
+        }
+        Ok(SearchPage { matches, next_key })
     }
 
     fn match_outcome(&self, selector: &Selector, key: Key, record: OutcomeRecord) -> Option<Match> {
@@ -193,8 +212,7 @@ impl<S: Storage> Engine<S> {
         Some(Match {
             has_time: saved_at.is_some(),
             is_counted: self.counts_shard(key.get_shard())
-                && !record.is_tombstone()
-                && record.get_job().is_none(),
+                && (!record.is_tombstone() || record.header.is_failure()),
             identity: record.identity,
         })
     }
