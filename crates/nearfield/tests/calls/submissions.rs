@@ -6,7 +6,7 @@ use std::net::TcpStream;
 
 use anyhow::Result;
 use nearfield_testkit::local::FaultAction;
-use nearfield_testkit::local::harness::wait_for_value;
+use nearfield_testkit::local::harness::{wait_for_value, wait_until};
 use nearfield_wire::compute_sha256;
 use nearfield_wire::limits::MAX_BLOB_BYTES;
 
@@ -390,5 +390,29 @@ fn explicit_error_retention_ends_the_error_of_a_job() -> Result<()> {
         })?;
     }
     assert_eq!(project.count_lines("runs"), 1);
+    Ok(())
+}
+
+#[test]
+fn parent_of_an_exhausted_callee_stays_pending_until_the_attempts_are_cleared() -> Result<()> {
+    let project = Project::start(&[])?;
+    let script = "[ -e $SHARED/repaired ] || kill -KILL $$; printf done";
+    project.deploy_program("/child", "1", "", script)?;
+    let script = "echo >> $SHARED/runs; call_http /child {}";
+    project.deploy_program("/parent", "1", "calls = ['/child']", script)?;
+    wait_until("the callee is exhausted", TIMEOUT, || {
+        let code = project.send_request("call/child", "{}")?.get_error_code();
+        Ok(code.as_deref() == Some("attempts-exhausted"))
+    })?;
+    project.run_command("submit /parent --params {}")?;
+    wait_until("the job is retried", TIMEOUT, || {
+        Ok(project.count_lines("runs") > 1)
+    })?;
+    assert_eq!(project.send_request("lookup/parent", "{}")?.status, 202);
+
+    fs::write(project.get_shared_path("repaired"), "")?;
+    let output = project.run_command("delete /child --params {} --yes")?;
+    assert!(output.starts_with("deleted 1 "), "{output}");
+    assert_eq!(wait_for_result(&project, "/parent", "{}")?, "done");
     Ok(())
 }
