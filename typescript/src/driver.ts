@@ -34,9 +34,11 @@ export class Driver {
   #isClosed = false;
 
   constructor(urls: URL[], silenceTimeoutMs: number, platform: Platform) {
-    this.#links = urls.map(
-      (url, edge) =>
-        new Link(url, platform, {
+    const { Device } = loadCore();
+    this.#device = new Device(urls.map(String), silenceTimeoutMs, this.#createHost());
+    this.#links = this.#device.listAddresses().map(
+      (address, edge) =>
+        new Link(new URL(address), platform, {
           onOpen: () => {
             this.#hasEverConnected = true;
             this.#runBatch((now) => this.#device.handleOpen(now, edge));
@@ -46,8 +48,6 @@ export class Driver {
           onClose: () => this.#runBatch((now) => this.#device.handleClose(now, edge)),
         }),
     );
-    const { Device } = loadCore();
-    this.#device = new Device(urls.map(String), silenceTimeoutMs, this.#createHost());
     this.#runBatch((now) => this.#device.start(now));
   }
 

@@ -40,13 +40,18 @@ impl Device {
             name: address.clone(),
             address,
         }));
-        Ok(Self {
-            device: nearfield_client::Device::new(DeviceConfig {
-                silence_timeout: Duration::from_nanos((silence_timeout_ms * NANOS_PER_MS) as u64),
-                ..DeviceConfig::new(edges.clone())
-            }),
-            out: HostOutbox::new(host, edges),
-        })
+        let device = nearfield_client::Device::new(DeviceConfig {
+            silence_timeout: Duration::from_nanos((silence_timeout_ms * NANOS_PER_MS) as u64),
+            ..DeviceConfig::new(edges)
+        });
+        let out = HostOutbox::new(host, device.get_dial_targets().to_vec());
+        Ok(Self { device, out })
+    }
+
+    /// Returns the address of each `edge` index. A sole edge router has two indexes.
+    #[wasm_bindgen(js_name = listAddresses)]
+    pub fn list_addresses(&self) -> Vec<String> {
+        Vec::from_iter(self.out.edges.iter().map(|edge| edge.address.clone()))
     }
 
     pub fn start(&mut self, now_ms: f64) {

@@ -43,7 +43,7 @@ extern "C" {
     pub fn handle_failure(this: &Host, id: f64, error: JsValue);
 }
 
-/// Translates faces and names to indexes into `edges`. An edge router has at most one open face.
+/// Translates faces and names to indexes into `edges`. An index has at most one open face.
 pub struct HostOutbox {
     pub host: Host,
     pub edges: Vec<Edge>,

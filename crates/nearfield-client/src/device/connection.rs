@@ -52,13 +52,13 @@ pub(super) struct Connection {
     /// The unacknowledged bytes that the last probe followed.
     backlog_bytes: usize,
     /// The time and the round trip of the last probe reply.
-    last_sample: Option<(Time, Duration)>,
+    pub last_sample: Option<(Time, Duration)>,
     pub slowness: u8,
     /// Until then, the device makes it the active connection only for lack of another.
     pub avoid_until: Time,
     /// The same, after the device has left it for slowness.
     pub slow_until: Time,
-    pub redial_time: Time,
+    redial_time: Time,
     pub activity_limiter: ActivityLimiter,
 }
 
@@ -157,6 +157,12 @@ impl Connection {
         }
     }
 
+    /// The driver then dials the edge router again.
+    pub fn abort(&mut self, out: &mut impl Outbox) {
+        self.redial_time = Time::MAX;
+        out.abort(self.face);
+    }
+
     pub fn send_probe(&mut self, now: Time, out: &mut impl Outbox) {
         self.backlog_bytes = out.get_unacknowledged_bytes(self.face);
         self.is_probed = true;
@@ -199,8 +205,7 @@ impl Connection {
 
     pub fn handle_timeout(&mut self, now: Time, is_waiting: bool, out: &mut impl Outbox) {
         if self.redial_time <= now {
-            self.redial_time = Time::MAX;
-            return out.abort(self.face);
+            return self.abort(out);
         }
         if self.get_stall_time() <= now {
             self.liveness = Liveness::Stalled;

@@ -13,13 +13,14 @@ use nearfield_wire::{FaceId, Outbox, RetryBudget, Time};
 use super::connection::{Connection, is_slower};
 use super::pool::Pool;
 use super::prober::{Prober, RETENTION_PERIOD};
+use super::redialer::Redialer;
 use crate::Edge;
 
 /// While the active edge router is closed or unreachable, the device dials one more at this interval.
 /// The interval quadruples while the connection is open, as the device's own link may be the cause.
 const DIAL_INTERVAL: Duration = Duration::from_millis(50);
 /// The interval while the edge router is reachable. It may be overloaded, and the others with it. For
-/// the same reason, slowness causes no dial for this long after a busy reply.
+/// the same reason, slowness causes no dial, and silence no redial, for this long after a busy reply.
 const OVERLOAD_DIAL_INTERVAL: Duration = Duration::from_secs(4);
 /// After a silence this long, overload is an unlikely cause, and pending calls have 1 s left to move.
 const HANG_TIMEOUT: Duration = Duration::from_secs(2);
@@ -35,6 +36,7 @@ pub(super) struct Links {
     pub pool: Pool,
     pub prober: Prober,
     pub retry_budget: RetryBudget,
+    redialer: Redialer,
     /// The last dial, unless the active edge router has been healthy since.
     last_dial: Option<Time>,
     dial_interval: Duration,
@@ -48,6 +50,7 @@ impl Links {
             pool: Pool::new(edges),
             prober: Prober::new(silence_timeout / 2),
             retry_budget: RetryBudget::new(MAX_ATTACHED_BYTES),
+            redialer: Redialer::new(silence_timeout / 2),
             last_dial: None,
             dial_interval: DIAL_INTERVAL,
             overloaded_until: Time::ZERO,
@@ -89,6 +92,7 @@ impl Links {
         let Some(open) = &mut self.pool.connections[edge] else {
             return;
         };
+        self.redialer.record_probe_reply(open.face);
         let is_slow = open.record_probe_reply(now, sent_at, round_trip, other_sample);
         if now < self.overloaded_until && other_sample.is_none() {
             open.slowness = 0;
@@ -125,7 +129,11 @@ impl Links {
 
     pub fn poll_timeout(&self, has_calls: bool) -> Option<Time> {
         let probe_timeout = self.prober.poll_timeout(&self.pool, has_calls)?;
-        Some(probe_timeout.min(self.get_dial_time()))
+        Some(
+            probe_timeout
+                .min(self.get_dial_time())
+                .min(self.get_redial_time()),
+        )
     }
 
     /// Reacts to the last event. `get_used_edges` returns the edges that have calls, as a mask.
@@ -152,6 +160,8 @@ impl Links {
             self.keep_spares_until = now + RETENTION_PERIOD;
             if !is_idle && self.get_dial_time() <= now {
                 self.dial_next_edge(now, out);
+            } else if !is_idle && self.get_redial_time() <= now {
+                self.redialer.redial(now, &mut self.pool, out);
             }
         } else if !self.pool.has_spares() {
             (self.last_dial, self.dial_interval) = (None, DIAL_INTERVAL);
@@ -218,6 +228,10 @@ impl Links {
         self.last_dial = Some(now);
     }
 
+    fn get_redial_time(&self) -> Time {
+        (self.redialer.get_redial_time(&self.pool, self.last_dial)).max(self.overloaded_until)
+    }
+
     fn get_dial_time(&self) -> Time {
         let interval = match self.pool.get_active() {
             None => DIAL_INTERVAL,
@@ -227,9 +241,7 @@ impl Links {
         };
         let is_alternative =
             |(edge, open): (usize, &Connection)| edge != self.pool.active && open.is_alternative();
-        if self.pool.connections.len() == self.pool.edges.len()
-            || self.pool.iter_connections().any(is_alternative)
-        {
+        if !self.pool.has_undialed_edge() || self.pool.iter_connections().any(is_alternative) {
             return Time::MAX;
         }
         let Some(last_dial) = self.last_dial else {

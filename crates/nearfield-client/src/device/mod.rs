@@ -7,6 +7,7 @@ mod connection;
 mod links;
 mod pool;
 mod prober;
+mod redialer;
 mod replies;
 mod slow_link;
 mod uploads;
@@ -168,6 +169,12 @@ impl Device {
     /// Dials the preferred edge router. Call it once, before anything else.
     pub fn start(&mut self, now: Time, out: &mut impl Outbox) {
         self.links.start(now, out);
+    }
+
+    /// Returns what the device may pass to [`Outbox::connect`]: its edge routers, in order. A sole
+    /// one is listed again as `NAME#2`, for the connection that replaces a dead one.
+    pub fn get_dial_targets(&self) -> &[Edge] {
+        &self.links.pool.edges
     }
 
     /// Returns whether the device has a connection to an edge router that is not draining.

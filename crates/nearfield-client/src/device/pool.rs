@@ -14,8 +14,10 @@ pub(super) struct Routes {
 }
 
 pub(super) struct Pool {
-    /// In order of preference.
+    /// In order of preference. A sole edge router has a duplicate, for a second connection.
     pub edges: Vec<Edge>,
+    /// The length of `edges` without the duplicate.
+    distinct_edge_count: usize,
     /// One element for each dialed edge. Those are always a prefix of `edges`.
     pub connections: Vec<Option<Connection>>,
     /// The index of the edge that gets new Interests.
@@ -23,9 +25,17 @@ pub(super) struct Pool {
 }
 
 impl Pool {
-    pub fn new(edges: Vec<Edge>) -> Self {
+    pub fn new(mut edges: Vec<Edge>) -> Self {
+        let distinct_edge_count = edges.len();
+        if let [edge] = &edges[..] {
+            edges.push(Edge {
+                name: format!("{}#2", edge.name),
+                address: edge.address.clone(),
+            });
+        }
         Self {
             edges,
+            distinct_edge_count,
             connections: Vec::new(),
             active: 0,
         }
@@ -68,6 +78,19 @@ impl Pool {
     /// Whether an edge after the active one is dialed.
     pub fn has_spares(&self) -> bool {
         self.connections.len() > self.active + 1
+    }
+
+    pub fn get_node_name(&self, edge: usize) -> &str {
+        &self.edges[edge % self.distinct_edge_count].name
+    }
+
+    /// The duplicate does not count, as it cannot be faster or readier than its original.
+    pub fn has_undialed_edge(&self) -> bool {
+        self.connections.len() < self.distinct_edge_count
+    }
+
+    pub fn has_undialed_duplicate(&self) -> bool {
+        self.edges.len() > self.distinct_edge_count.max(self.connections.len())
     }
 
     pub fn dial_next_edge(&mut self, out: &mut impl Outbox) {

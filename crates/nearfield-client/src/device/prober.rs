@@ -14,9 +14,6 @@ const MAX_SAMPLE_AGE: Duration = Duration::from_secs(2);
 /// A device is in use for this long after its last call. A spare connection stays open this long
 /// after its last cause, which bounds the rate of dials.
 pub(super) const RETENTION_PERIOD: Duration = Duration::from_secs(10);
-/// A device with one edge router redials it if a probe between calls is unanswered for this
-/// many probe timeouts beyond the last round trip. A NAT or firewall may have dropped its state.
-const IDLE_PROBE_TIMEOUT_COUNT: u32 = 10;
 
 #[derive(Default)]
 pub(super) struct Prober {
@@ -62,7 +59,7 @@ impl Prober {
         {
             return;
         }
-        self.send_probes(now, pool, has_calls, out);
+        self.send_probes(now, pool, out);
         if was_idle && let Some(open) = &mut pool.connections[pool.active] {
             // An old notice is no reason to dial. The probe renews it.
             open.is_ready = true;
@@ -71,7 +68,7 @@ impl Prober {
 
     /// Probes edge routers at once, so that their round trips are comparable. A spare is probed rarely
     /// unless the active one has been slower.
-    fn send_probes(&mut self, now: Time, pool: &mut Pool, has_calls: bool, out: &mut impl Outbox) {
+    fn send_probes(&mut self, now: Time, pool: &mut Pool, out: &mut impl Outbox) {
         self.last_probe = now;
         let (active, is_comparing) = (
             pool.active,
@@ -87,11 +84,6 @@ impl Prober {
             {
                 open.silence.start_waiting(now);
                 open.send_probe(now, out);
-                if !has_calls && pool.edges.len() == 1 {
-                    let (_, round_trip) = open.get_sample().unwrap_or_default();
-                    open.redial_time =
-                        now + round_trip + IDLE_PROBE_TIMEOUT_COUNT * self.probe_timeout;
-                }
             }
         }
     }
@@ -108,7 +100,7 @@ impl Prober {
             return;
         }
         if get_heartbeat_time(pool) <= now {
-            self.send_probes(now, pool, has_calls, out);
+            self.send_probes(now, pool, out);
         }
         for edge in [pool.active].into_iter().chain(0..pool.connections.len()) {
             let is_waiting = self.get_earliest_probe(pool, edge, has_calls) <= now;

@@ -206,7 +206,7 @@ impl Device {
 
     fn handle_edge_error(&mut self, edge: usize, id: u64, message: String, out: &mut impl Outbox) {
         let failure = Failure::new(ErrorCode::Unavailable, message)
-            .with_node(&self.links.pool.edges[edge].name);
+            .with_node(self.links.pool.get_node_name(edge));
         self.handle_failure(edge, id, failure, out);
     }
 

@@ -201,42 +201,6 @@ fn edge_is_not_suspected_while_the_upload_backlog_shrinks() {
 }
 
 #[test]
-fn redials_its_only_edge_1_s_after_an_idle_connection_gives_no_answer() {
-    let (mut harness, first) = Harness::start_with_edges(&["a"]);
-    harness.advance_to(3_000);
-    harness.submit(1, build_request().with_deadline(Duration::from_secs(2)));
-    harness.advance_to(3_999);
-    assert_eq!(harness.out.closed, []);
-    harness.advance_to(4_000);
-    assert_eq!(harness.out.closed, [first]);
-    harness.close_face(first);
-    let second = harness.accept_dial("a");
-    let interest = harness.take_interest(second);
-    harness.send_data(second, build_data(&interest));
-    assert_eq!(harness.take_content(), b"answer");
-}
-
-#[test]
-fn redials_its_only_edge_1_s_after_an_unanswered_heartbeat() {
-    let (mut harness, face) = Harness::start_with_edges(&["a"]);
-    harness.complete_call();
-    harness.advance_to(1_999);
-    assert_eq!(harness.out.closed, []);
-    harness.advance_to(2_000);
-    assert_eq!(harness.out.closed, [face]);
-}
-
-#[test]
-fn redials_its_only_edge_if_the_connection_dies_between_two_heartbeats() {
-    let (mut harness, face) = Harness::start_with_edges(&["a"]);
-    harness.complete_call();
-    harness.advance_responsively_to(face, 2_500);
-    harness.submit(1, build_request());
-    harness.advance_to(3_500);
-    assert_eq!(harness.out.closed, [face]);
-}
-
-#[test]
 fn keeps_its_only_edge_during_a_slow_upload_that_follows_an_answered_idle_probe() {
     let (mut harness, face) = Harness::start_with_edges(&["a"]);
     harness.advance_to(3_000);
@@ -304,7 +268,7 @@ fn confirms_a_moved_call_with_its_original_start_time() {
 }
 
 /// Advances while the edge routers' hosts acknowledge every frame and nothing answers.
-fn advance_silently_to(harness: &mut Harness, millis: u64) {
+pub fn advance_silently_to(harness: &mut Harness, millis: u64) {
     for step in harness.now.as_millis()..=millis {
         harness.out.frames.clear();
         harness.advance_to(step);
@@ -338,22 +302,4 @@ fn keeps_its_only_connection_while_progress_arrives_and_probes_are_queued() {
     }
     assert_eq!(harness.out.closed, []);
     assert_eq!(harness.take_reply(), None);
-}
-
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "the dead connection is still open")]
-    fn redials_its_only_edge_if_the_connection_dies_just_after_a_reply() {
-        let (mut harness, face) = Harness::start_with_edges(&["a"]);
-        harness.complete_call();
-        harness.submit(1, build_request());
-        advance_silently_to(&mut harness, 2_999);
-        assert_eq!(
-            harness.out.closed,
-            [face],
-            "the dead connection is still open"
-        );
-    }
 }

@@ -2,6 +2,7 @@
 
 mod failover;
 mod replies;
+mod roaming;
 mod selection;
 mod slow_link;
 mod transfers;
@@ -96,8 +97,9 @@ impl Harness {
     }
 
     fn open_face(&mut self, name: &str) -> FaceId {
+        let address = name.trim_end_matches("#2");
         assert!(
-            self.out.dials.contains(&(name.into(), Some(name.into()))),
+            (self.out.dials).contains(&(name.into(), Some(address.into()))),
             "{name} was not dialed"
         );
         let face = self.faces.insert(());
