@@ -21,6 +21,7 @@ from driver_process import (
     start_test_cluster,
 )
 from local_cluster import LocalCluster, wait_until
+from nat_proxy import start_nat_proxy
 
 FAULT = "/test/fault"
 LONG_FAULT = "/test/long-fault"
@@ -199,6 +200,21 @@ def test_calls_survive_the_loss_of_their_edge_router(
         wait_until(lambda: observer.run_request("call", FAULT, build_params()).kind == "result")
         for params, reply in zip(all_params, replies, strict=True):
             assert cluster.count_executions(assert_own_result(driver, params, reply)) == 1
+
+
+def test_call_survives_the_silent_loss_of_its_only_connection(
+    library: str, cluster: LocalCluster, record_property: Callable[[str, object], None]
+) -> None:
+    with (
+        start_nat_proxy(list_edges(library, cluster)[0]) as proxy,
+        start_driver(library, [proxy.address]) as driver,
+    ):
+        wait_until(lambda: driver.run_request("call", FAULT, "{}").kind == "result")
+        proxy.break_connections()
+        params, start_time = build_params(), time.monotonic()
+        reply = driver.run_request("call", FAULT, params)
+        record_property("recovery_ms", round(1000 * (time.monotonic() - start_time)))
+        assert cluster.count_executions(assert_own_result(driver, params, reply)) == 1
 
 
 @pytest.fixture(scope="module")

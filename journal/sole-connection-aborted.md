@@ -13,4 +13,4 @@ router of 0.5.0 sends no `Receiving` during an upload, and a device does not lea
 
 **Still open.** Calls fail, retryably, if a sole connection dies just after a reply:
 `known_issues::redials_its_only_edge_if_the_connection_dies_just_after_a_reply`. A fix needs a second connection to the same edge
-router while the first stays open. The pool holds one for each edge router.
+router while the first stays open. The pool holds one for each edge router. [It was built later](roaming-devices.md).
