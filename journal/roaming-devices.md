@@ -30,11 +30,18 @@ The added load is bounded as follows.
 - Redials are 4 s apart. That doubles up to 64 s while the old connection answers after all, as an overloaded edge router does.
 - A paused sole edge router still gets one handshake from each device in use. The deleted timer cost the same after 1 s.
 
+## What failed
+
+The first version made `single_download_finishes_at_100_kilobits_per_second` miss its deadline. That link delivers 16 KiB every 1.3 s,
+and gives each connection its own queue, so a fresh connection outpaces the one with the download. I had assumed that a slow link delays
+both alike. A probe that may be behind a transfer now gets 2.4 s, before a redial and before a move between two connections to one edge
+router. Such a link below about 55 kbit/s can still restart a transfer; the progress timeout ends it below 44 kbit/s (both calculated).
+
 ## Measurements
 
 Forty Python devices with TLS, in network namespaces with a 50 ms round trip and 2% packet loss. Each sends one request a second with
 a 2 s deadline, and the address changes four times, 8 s apart. Old and new clients ran side by side on a busy 32-core machine, with about
-1,150 requests a run.
+1,150 requests a run. These runs preceded the rule for transfers, of which they have none.
 
 | Edge routers of a device | Failed before | Failed after | p99 after |
 |---|---|---|---|

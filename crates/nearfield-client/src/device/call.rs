@@ -8,7 +8,7 @@ use nearfield_wire::limits::PROGRESS_TIMEOUT;
 use nearfield_wire::{Attachments, Outbox, Sha256Digest, Time};
 
 use super::Event;
-use super::connection::MAX_URGENT_BYTES;
+use super::connection::{Connection, MAX_URGENT_BYTES};
 use super::links::Links;
 use crate::{CallResult, Request};
 
@@ -40,6 +40,10 @@ pub(super) struct Call {
     pub has_sent_attachments: bool,
     /// An Interest has carried the content of an input.
     pub has_uploaded: bool,
+    /// The bytes of inputs that the last Interest carried.
+    uploaded_bytes: usize,
+    /// An edge router has requested a range of an input since the last Interest.
+    pub is_pulled: bool,
     /// The call has used its free second upload.
     pub has_moved: bool,
     /// An edge router has asked for the inputs, and they wait for the uplink.
@@ -79,6 +83,8 @@ impl Call {
             attachments,
             has_sent_attachments: false,
             has_uploaded: false,
+            uploaded_bytes: 0,
+            is_pulled: false,
             has_moved: false,
             is_upload_queued: false,
             has_met_backlog: false,
@@ -101,6 +107,16 @@ impl Call {
         self.download
             .as_ref()
             .is_some_and(|download| download.edge == edge)
+    }
+
+    /// Whether the call's bytes may be queued ahead of the probe that `open` sent at `probe_time`.
+    /// An upload of which no byte is acknowledged has not entered such a queue.
+    pub fn may_delay_probe(&self, open: &Connection, probe_time: Time) -> bool {
+        self.download.is_some()
+            || self.is_pulled
+            || self.last_slow_activity > self.sent_at
+            || (self.sent_at < probe_time
+                && self.uploaded_bytes > MAX_URGENT_BYTES.max(open.backlog_bytes))
     }
 
     pub fn remove_edge(&mut self, edge: usize) {
@@ -158,7 +174,8 @@ impl Call {
         if self.is_pending_at(edge) {
             return;
         }
-        self.has_uploaded |= self.count_attached_bytes() > 0;
+        (self.uploaded_bytes, self.is_pulled) = (self.count_attached_bytes(), false);
+        self.has_uploaded |= self.uploaded_bytes > 0;
         let attachments = Attachments::new(&self.attachments).unwrap_or_default();
         self.has_sent_attachments |= !attachments.is_empty();
         let has_offer = attachments

@@ -12,6 +12,9 @@ pub(super) const MAX_URGENT_BYTES: usize = 8 << 10;
 /// A connection that stays silent this long is closed and dialed again, because TCP's
 /// retransmission back-off would notice a healed partition much later.
 const REDIAL_TIMEOUT: Duration = Duration::from_secs(5);
+/// A transfer on a slow link arrives in TLS records of 16 KiB, so it is silent this long at 55 kbit/s.
+/// The rest of the progress timeout suffices to move its call.
+const TRANSFER_PROBE_TIMEOUT: Duration = Duration::from_millis(2_400);
 /// A cancel on a new connection takes five round trips. At this length they leave the cluster only a
 /// third of the progress timeout.
 const LONG_ROUND_TRIP: Duration = Duration::from_millis(400);
@@ -50,7 +53,9 @@ pub(super) struct Connection {
     /// When the first probe since the last probe reply was sent.
     first_probe_time: Option<Time>,
     /// The unacknowledged bytes that the last probe followed.
-    backlog_bytes: usize,
+    pub backlog_bytes: usize,
+    /// Whether a transfer may be delaying the unanswered probe. `None` unless it is suspected.
+    pub is_behind_transfer: Option<bool>,
     /// The time and the round trip of the last probe reply.
     pub last_sample: Option<(Time, Duration)>,
     pub slowness: u8,
@@ -75,6 +80,7 @@ impl Connection {
             is_probed: false,
             first_probe_time: None,
             backlog_bytes: 0,
+            is_behind_transfer: None,
             last_sample: None,
             slowness: 0,
             avoid_until: Time::ZERO,
@@ -136,6 +142,14 @@ impl Connection {
             || (self.last_sample).is_none_or(|(_, round_trip)| round_trip >= LONG_ROUND_TRIP)
     }
 
+    /// Returns the time until which a slow transfer explains the silence.
+    pub fn get_transfer_timeout(&self) -> Time {
+        match (self.is_behind_transfer, self.silence.get_unanswered_probe()) {
+            (Some(true), Some(sent_at)) => sent_at + TRANSFER_PROBE_TIMEOUT,
+            _ => Time::ZERO,
+        }
+    }
+
     pub fn is_slow(&self) -> bool {
         self.slowness == MAX_SLOWNESS
     }
@@ -174,6 +188,7 @@ impl Connection {
     pub fn record_reply(&mut self, now: Time, sent_at: Time) {
         self.silence.record_reply(now, sent_at);
         (self.liveness, self.is_probed) = (Liveness::Responsive, false);
+        self.is_behind_transfer = None;
         self.redial_time = Time::MAX;
     }
 
@@ -219,6 +234,7 @@ impl Connection {
             // The edge router acknowledges the upload ahead of the probe.
             self.silence.record_reply(now, Time::ZERO);
             self.silence.record_probe(now);
+            self.is_behind_transfer = None;
             self.redial_time = Time::MAX;
         } else if event == SilenceEvent::Suspect {
             self.redial_time = self.redial_time.min(now + REDIAL_TIMEOUT);

@@ -180,7 +180,9 @@ impl Links {
             else {
                 continue;
             };
+            // A slow transfer would only restart on another connection to the same edge router.
             let is_lost = open.is_serving()
+                && !(self.pool.has_duplicate() && now < open.get_transfer_timeout())
                 && (self.pool.iter_connections())
                     .filter_map(|(_, other)| other.get_sample())
                     .any(|sample| open.is_outpaced_by(now, sample));

@@ -265,6 +265,7 @@ impl Device {
     /// Moves the calls whose edge has closed, drains or is lost. Its result is still accepted if it
     /// comes first. An edge that is merely slow keeps its calls, and gets no new ones.
     fn route_calls(&mut self, now: Time, out: &mut impl Outbox) {
+        self.classify_silences();
         let get_used_edges = || (self.calls.values()).fold(0, |mask, call| mask | 1 << call.edge);
         (self.links).update(now, !self.calls.is_empty(), get_used_edges, out);
         let routes = self.links.pool.get_routes();
@@ -297,6 +298,21 @@ impl Device {
             self.finish_call(id, Err(failure), ReplyOrigin::EdgeLost, out);
         }
         self.send_uploads(now, out);
+    }
+
+    /// Scans the calls once for each connection that has become suspected.
+    fn classify_silences(&mut self) {
+        for (edge, entry) in self.links.pool.connections.iter_mut().enumerate() {
+            if let Some(open) = entry
+                && open.silence.is_suspected()
+                && open.is_behind_transfer.is_none()
+                && let Some(probe_time) = open.silence.get_unanswered_probe()
+            {
+                let mut calls = self.calls.values().filter(|call| call.edge == edge);
+                open.is_behind_transfer =
+                    Some(calls.any(|call| call.may_delay_probe(open, probe_time)));
+            }
+        }
     }
 
     /// Scans the calls. While replies arrive in time, this runs once per deadline interval.

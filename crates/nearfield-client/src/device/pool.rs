@@ -89,8 +89,12 @@ impl Pool {
         self.connections.len() < self.distinct_edge_count
     }
 
+    pub fn has_duplicate(&self) -> bool {
+        self.edges.len() > self.distinct_edge_count
+    }
+
     pub fn has_undialed_duplicate(&self) -> bool {
-        self.edges.len() > self.distinct_edge_count.max(self.connections.len())
+        self.has_duplicate() && self.connections.len() < self.edges.len()
     }
 
     pub fn dial_next_edge(&mut self, out: &mut impl Outbox) {

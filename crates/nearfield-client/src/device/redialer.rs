@@ -57,7 +57,9 @@ impl Redialer {
             return Time::MAX;
         }
         let wait_start = probe_time.max(last_dial.unwrap_or_default());
-        (wait_start + self.min_delay + 2 * round_trip).max(self.earliest_redial)
+        (wait_start + self.min_delay + 2 * round_trip)
+            .max(self.earliest_redial)
+            .max(active.get_transfer_timeout())
     }
 
     /// Replaces an inactive connection, or dials the only edge router a second time.

@@ -291,8 +291,10 @@ impl Device {
                 }
             }
             LinkMessage::Transfer(TransferMessage::Request(range)) => {
-                let call = self.calls.get(&range.token);
-                let content = call.and_then(|call| call.request.find_content(&range.digest));
+                let content = self.calls.get_mut(&range.token).and_then(|call| {
+                    call.is_pulled = true;
+                    call.request.find_content(&range.digest)
+                });
                 serve_range(source.face, &range, content, &mut send_to(out));
             }
             LinkMessage::Transfer(message) => {

@@ -202,6 +202,60 @@ fn stalled_link_keeps_its_connection_and_uploads_once() {
     assert_eq!(count_extra_handshakes(&harness), 1);
 }
 
+/// Starts a call whose result is large, and leaves its download unanswered.
+fn start_download(harness: &mut Harness, face: FaceId) {
+    harness.submit(2, build_request());
+    let interest = harness.take_interest(face);
+    let data = Data {
+        content: Content::Reference(BlobReference::from_content(&[7; 100_000])),
+        ..build_data(&interest)
+    };
+    harness.send_data(face, data);
+}
+
+#[test]
+fn pause_in_a_transfer_causes_a_redial_only_after_2_5_s() {
+    for is_upload in [false, true] {
+        let (mut harness, face) = Harness::start_with_edges(&["a"]);
+        if is_upload {
+            let blob = Blob::new(vec![7; 65_536]).unwrap();
+            harness.submit(1, build_request().with_blob(blob).unwrap());
+        } else {
+            start_download(&mut harness, face);
+        }
+        advance_silently_to(&mut harness, 2_499);
+        assert_eq!(count_extra_handshakes(&harness), 0);
+        advance_silently_to(&mut harness, 2_500);
+        let second = harness.accept_dial("a#2");
+        harness.take_interest(second);
+    }
+}
+
+#[test]
+fn upload_without_any_acknowledgement_does_not_delay_the_redial() {
+    let (mut harness, _) = Harness::start_with_edges(&["a"]);
+    let blob = Blob::new(vec![7; 65_536]).unwrap();
+    harness.submit(1, build_request().with_blob(blob).unwrap());
+    harness.advance_to(500);
+    finish_call_on(&mut harness, "a#2");
+}
+
+#[test]
+fn slow_download_does_not_restart_on_another_connection_to_the_same_edge() {
+    let (mut harness, first) = Harness::start_with_edges(&["a"]);
+    harness.submit(1, build_request());
+    harness.advance_to(500);
+    let second = finish_call_on(&mut harness, "a#2");
+    harness.answer_probes(first);
+    start_download(&mut harness, second);
+    for millis in (1_800..10_000).step_by(1_300) {
+        harness.advance_responsively_to(first, millis);
+        (harness.device).handle_slow_frame(harness.now, second, &mut harness.out);
+    }
+    assert!(!harness.take_events().contains(&Event::Resent { id: 2 }));
+    assert_eq!(harness.device.get_pending_count(), 1);
+}
+
 #[test]
 fn call_on_two_connections_to_one_edge_gets_one_reply() {
     let (mut harness, first) = Harness::start_with_edges(&["a"]);
