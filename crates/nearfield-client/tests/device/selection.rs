@@ -130,3 +130,25 @@ fn leaves_an_edge_that_is_not_ready_only_for_one_that_is() {
     harness.advance_with_delays(&[(first, 0), (second, 0)], 3_050);
     assert_eq!(harness.complete_call(), second);
 }
+
+mod known_issues {
+    use super::*;
+
+    /// Behind a load balancer, a new connection would reach another edge router.
+    #[test]
+    #[should_panic(expected = "the device did not connect again")]
+    fn connects_again_if_its_only_address_drains() {
+        let (mut harness, face) = Harness::start_with_edges(&["a"]);
+        let announcement = Announcement {
+            draining: true,
+            ..Announcement::default()
+        };
+        harness.send_message(face, LinkMessage::Announcement(announcement));
+        harness.submit(1, build_request());
+        harness.advance_responsively_to(face, 2_000);
+        assert!(
+            harness.out.dials.len() > 1 || harness.out.closed == [face],
+            "the device did not connect again"
+        );
+    }
+}

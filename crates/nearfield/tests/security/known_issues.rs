@@ -4,10 +4,11 @@ use std::fs;
 use std::io::{Read, Write};
 use std::process::Command;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use nearfield_testkit::local::FaultAction::Isolate;
-use nearfield_testkit::local::harness::wait_for_value;
+use nearfield_testkit::local::harness::{wait_for_value, wait_until};
 use nearfield_wire::Role;
 use tokio_rustls::rustls::crypto::cipher::{
     AeadKey, InboundOpaqueMessage, Iv, OutboundChunks, OutboundPlainMessage,
@@ -134,4 +135,34 @@ fn call_cut_off_edge_after_revocation() -> Result<u16> {
 fn cut_off_edge_serves_no_revoked_device() {
     let status = call_cut_off_edge_after_revocation().unwrap();
     assert_ne!(status, 200, "a revoked device got a result");
+}
+
+/// Returns the error of a `nearfield call` whose token is revoked during the run.
+fn revoke_during_call() -> Result<String> {
+    let cluster = SecureCluster::start(&[])?;
+    let local = &cluster.local;
+    let token_path = local.get_directory().join("crane-17.token");
+    let token = cluster.issue_token("crane-17", "--prefix=/test")?;
+    fs::write(&token_path, token)?;
+    let token_option = format!("--token-file={}", token_path.display());
+    let params = r#"{"run_ms": 100000}"#;
+    let arguments = ["call", FAULT_FUNCTION, "--params", params, &token_option];
+    std::thread::scope(|scope| {
+        let call = scope.spawn(|| local.run_command(&arguments));
+        wait_until("the function runs", TIMEOUT, || {
+            Ok(!local.find_executions(params)?.is_empty())
+        })?;
+        // The client would notice a revocation within 200 ms of its first call.
+        std::thread::sleep(Duration::from_secs(2));
+        local.run_command(&["credentials", "revoke", "crane-17"])?;
+        let error = call.join().unwrap().err().context("the call succeeded")?;
+        Ok(error.to_string())
+    })
+}
+
+#[test]
+#[should_panic(expected = "unavailable: no edge router is reachable")]
+fn pending_call_of_a_revoked_device_fails_with_the_cause() {
+    let message = revoke_during_call().unwrap();
+    assert!(message.contains("unauthenticated"), "{message}");
 }
