@@ -54,7 +54,7 @@ model, so that is no overhead. The test required 80% of the highest rate in seco
 | After | 0.50 | 0.52 | 0.91 | 1.09 | 1.34 | 1.04 | 0.94 | 0.88 |
 
 The backlog drains in time with some seeds and not with others, and any change of timing selects others. That assertion is now an
-expected failure over all eight seeds, with the same limit. Its cause is not known.
+expected failure over all eight seeds, with the same limit. Its cause was [found and fixed later](overload-relapse.md).
 
 ## What remains
 
