@@ -51,3 +51,14 @@ A property test compares it with a model in which each version has a unique iden
   That has [its own fix](outcomes-of-a-newer-map.md).
 
 Log entries of earlier releases have no history. They keep their time bound, and also end at their own number.
+
+That was not enough. An independent tester (a model) put back copies from 0.6.0, computed 40 results under 0.7.0, and ran `restore`, which
+deleted all 40. The age counter had resumed from the copies' time, and the new versions were still below the entry's number. Such an entry precedes
+everything that 0.7.0 has saved, so it now also ends at the version that began the age counter. A recovery of such copies comes before that
+version, so the numbers that it skips stay covered.
+
+The record has a flag for this. Testing for an empty history would have been wrong: a backup also writes one for a deletion of 0.7.0 whose
+terms the map has forgotten, and that deletion's results would have returned.
+
+One case now depends more on the manual. A copy of a running node of 0.6.0 can hold an outcome that is newer than every copied map. Without
+the recovery that the manual requires for such copies, it was deleted only if the new history had passed its version before `restore`. Now it is spared.

@@ -8,7 +8,7 @@ use std::collections::HashSet;
 use nearfield_wire::Selector;
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterMap, Deletion, History, MapPosition, Restoration};
+use super::{AgeOrigin, ClusterMap, Deletion, History, MapPosition, Restoration};
 use crate::rules::Rule;
 
 /// A deletion, independent of any map.
@@ -20,6 +20,10 @@ pub struct DeletionRecord {
     /// The versions below `end_version`. Releases up to 0.6.0 recorded none, so their `selector` ends
     /// at the deletion's time instead.
     pub history: History,
+    /// A release up to 0.6.0 wrote this record, so it precedes the map's [`AgeOrigin`].
+    /// An empty `history` does not imply that: a map forgets the terms of its oldest deletions.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub predates_age_counter: bool,
 }
 
 impl DeletionRecord {
@@ -30,17 +34,26 @@ impl DeletionRecord {
             selector,
             end_version,
             history: history.truncate_to(end_version),
+            predates_age_counter: false,
         }
     }
 
     /// Returns `None` if `history` is that of another cluster, which has none of the outcomes.
-    fn plan_restoration(&self, history: &History) -> Option<Restoration> {
+    fn plan_restoration(
+        &self,
+        history: &History,
+        age_origin: Option<AgeOrigin>,
+    ) -> Option<Restoration> {
         let unshared_version = match Rule::EndDeletionsAtFork.is_enforced() {
             true => history.find_first_unshared_version(&self.history),
             false => u64::MAX,
         };
+        let upgrade_version = match age_origin {
+            Some(origin) if self.predates_age_counter => origin.map_version,
+            _ => u64::MAX,
+        };
         (history.cluster_id == self.history.cluster_id).then(|| Restoration {
-            end_version: self.end_version.min(unshared_version),
+            end_version: self.end_version.min(unshared_version).min(upgrade_version),
             original: MapPosition {
                 cluster_id: history.cluster_id,
                 version: self.end_version,
@@ -51,7 +64,7 @@ impl DeletionRecord {
 
     /// Returns whether `entry` may be the restoration of this deletion by a release up to 0.6.0.
     fn is_restored_by_time(&self, entry: &Deletion) -> bool {
-        self.history.get_last_branch().is_none()
+        self.predates_age_counter
             && entry.selector.saved_before.is_some()
             && entry.selector.covers(&self.selector)
     }
@@ -64,10 +77,9 @@ impl ClusterMap {
         records: impl IntoIterator<Item = &'a DeletionRecord>,
     ) -> Vec<(Selector, Restoration)> {
         let history = self.get_history();
-        let mut plans = Vec::from_iter(
-            (records.into_iter())
-                .filter_map(|record| Some((record, record.plan_restoration(&history)?))),
-        );
+        let mut plans = Vec::from_iter((records.into_iter()).filter_map(|record| {
+            Some((record, record.plan_restoration(&history, self.age_origin)?))
+        }));
         plans.sort_by_key(|(record, plan)| (plan.end_version, record.end_version));
         // The map too drops a deletion that a later one covers.
         let mut effective: Vec<(&DeletionRecord, Restoration)> = Vec::new();
@@ -94,7 +106,9 @@ impl ClusterMap {
             .filter_map(|record| {
                 Some((
                     &record.selector,
-                    record.plan_restoration(&history)?.end_version,
+                    record
+                        .plan_restoration(&history, self.age_origin)?
+                        .end_version,
                 ))
             })
             .collect();

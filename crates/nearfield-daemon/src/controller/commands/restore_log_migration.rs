@@ -41,6 +41,7 @@ impl From<StoredDeletion> for DatedDeletion {
                     selector: deletion.selector.restrict_to_saved_before(saved_before),
                     end_version: deletion.number,
                     history: History::without_terms(cluster_id),
+                    predates_age_counter: true,
                 }
             }
         };
@@ -75,6 +76,7 @@ mod tests {
         assert_eq!(record.selector.saved_before, Some(101));
         assert!(record.selector.includes_undated);
         assert_eq!(record.end_version, 5);
+        assert!(record.predates_age_counter);
         assert_eq!(record.history, History::without_terms(ClusterId(u64::MAX)));
 
         let line = encode_checksummed_line(&entry);

@@ -8,7 +8,7 @@ use proptest::test_runner::{Config, RngSeed, TestRunner};
 
 use super::*;
 use crate::map::{Draft, rebuild_map};
-use crate::{BranchId, ClusterId, MapDelta, NodeDescriptor, REMOVED_RULE};
+use crate::{AgeCounter, BranchId, ClusterId, MapDelta, NodeDescriptor, REMOVED_RULE};
 
 const KEY_COUNT: u8 = 3;
 
@@ -27,6 +27,15 @@ fn create_map(cluster_id: u64) -> ClusterMap {
         address: name.into(),
     });
     ClusterMap::new(ClusterId(cluster_id), descriptors.into(), 2).unwrap()
+}
+
+fn create_record_of_0_6_0(end_version: u64) -> DeletionRecord {
+    DeletionRecord {
+        selector: create_selector(None).restrict_to_saved_before(100),
+        end_version,
+        history: History::without_terms(ClusterId(1)),
+        predates_age_counter: true,
+    }
 }
 
 /// The disks of a cluster, which hold an outcome of each key for each map version.
@@ -90,6 +99,14 @@ impl Model {
     fn start_term(&mut self) {
         self.branch.0 += 1;
         self.commit_version(|_| {});
+    }
+
+    /// Commits the first version after an upgrade from release 0.6.0, and returns its number.
+    fn start_age_counter(&mut self) -> u64 {
+        self.branch.0 += 1;
+        let epoch = self.disks.map.get_position();
+        self.commit_version(|draft| draft.set_age(AgeCounter { epoch, seconds: 90 }));
+        self.disks.map.get_version()
     }
 
     fn list_records(&self) -> impl Iterator<Item = &DeletionRecord> {
@@ -252,11 +269,7 @@ fn a_deletion_applies_to_disks_that_are_older_than_its_history() {
 
 #[test]
 fn a_record_without_a_history_is_restored_once() {
-    let record = DeletionRecord {
-        selector: create_selector(None).restrict_to_saved_before(100),
-        end_version: 50,
-        history: History::without_terms(ClusterId(1)),
-    };
+    let record = create_record_of_0_6_0(50);
     let count_missing = |edit: &dyn Fn(&mut ClusterMap)| {
         let mut map = create_map(1);
         map.version = 60;
@@ -277,6 +290,41 @@ fn a_record_without_a_history_is_restored_once() {
     let mut model = Model::new();
     model.log.push((record, BTreeSet::new()));
     assert_eq!([(); 2].map(|()| model.restore_deletions()), [1, 0]);
+}
+
+#[test]
+fn a_record_of_0_6_0_spares_the_versions_since_the_upgrade() {
+    let (copy, recovery) = (Event::Commit, Event::Recover);
+    // The last `end_version` follows a recovery in the lost history.
+    for (event, end_version) in [(&copy, 50), (&recovery, 50), (&recovery, 5_000_000)] {
+        let mut model = Model::new();
+        model.apply_events(&[Event::Elect, event.clone()]);
+        let upgrade_version = model.start_age_counter();
+        model.apply_events(&[Event::Commit, Event::Elect]);
+        let record = create_record_of_0_6_0(end_version);
+        model.log.push((record.clone(), BTreeSet::new()));
+        assert_eq!(model.restore_deletions(), 1);
+        model.apply_event(&Event::Recover);
+        assert_eq!(model.restore_deletions(), 0);
+
+        let map = &model.disks.map;
+        let end_versions = Vec::from_iter(map.deletions.iter().map(Deletion::get_end_version));
+        assert_eq!(end_versions, [end_version.min(upgrade_version)]);
+        assert_eq!(map.list_unrecorded_deletions([&record]), []);
+    }
+}
+
+#[test]
+fn a_record_whose_terms_the_map_had_forgotten_covers_the_versions_since_the_upgrade() {
+    let mut model = Model::new();
+    let upgrade_version = model.start_age_counter();
+    model.apply_events(&[Event::CopyDisks, Event::Delete(None)]);
+    model.apply_events(&vec![Event::Elect; 300]);
+    model.log.clear();
+    model.apply_events(&[Event::Backup, Event::PutBackDisks(1)]);
+    assert_eq!(model.log[0].0.history, History::without_terms(ClusterId(1)));
+    assert_eq!(model.restore_deletions(), 1);
+    assert!(model.is_deleted(0, upgrade_version));
 }
 
 /// A replica accepts outcomes from executors whose maps are newer than its own. Its report then makes the
