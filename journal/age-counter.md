@@ -40,6 +40,23 @@ controllers cannot register, so it serves nothing and needs no value.
 A wrong guess: reports first advanced at the node's own rate. A node that is cut off for a day with a clock 500 ppm fast
 would then move the counter 43 s past every other node's upper bound. They now advance by 1/1.1 of it.
 
+## The cost on a controller's disk
+
+Each commit rewrites `raft-state` whole, as JSON. Three real controllers of an idle six-node cluster each replaced it 36 times
+in 32 s: once per entry, and twice more for each snapshot. The sizes below are the JSON of a map from the test harness, and
+of deletions by age of distinct functions. The rates are those sizes times 1.125 a second, not measured on a cluster that large.
+
+| Map | File | Written per second | Per day |
+|---|---|---|---|
+| 6 nodes, real processes | 13 kB | 15 kB | 1.3 GB |
+| 570 nodes | 0.50 MB | 0.56 MB | 49 GB |
+| and 1,000 deletions | 0.60 MB | 0.68 MB | 59 GB |
+| and 100,000 deletions, about the limit | 11.3 MB | 12.7 MB | 1.1 TB |
+
+It is not fixed. A separate file for the snapshot would leave one large write in 16, and skipping the snapshots that differ
+only in the counter would remove that too. But operators and tests copy `raft-state` as one atomic file, and two files need a
+new format with its crash cases.
+
 ## What remains
 
 If every controller's disk goes back, and none of the nodes that report first has the last values, only absent nodes know

@@ -226,3 +226,37 @@ fn reported_age_counts_without_the_controller() {
     };
     assert!(matches!(age_seconds, Some(35..=50)), "{age_seconds:?}");
 }
+
+mod known_issues {
+    use super::*;
+
+    /// The counter advances on two of seven nodes, and the controller resumes it from the other five.
+    #[test]
+    #[should_panic(expected = "the result has returned")]
+    fn old_controller_disk_revives_no_result_after_an_outage_of_most_nodes() {
+        let mut cluster = start_cluster(7);
+        cluster.expect_outcome(Call::Claim, 0, 0);
+        run_for_seconds(&mut cluster, 2);
+        let survivors = [0, 1].map(|index| cluster.get_replicas(0)[index]);
+        let other_nodes = Vec::from_iter((0..7).filter(|node| !survivors.contains(node)));
+        other_nodes.iter().for_each(|node| cluster.kill_node(*node));
+        run_for_seconds(&mut cluster, 20);
+        let old_map = cluster.get_map().clone();
+        run_for_seconds(&mut cluster, RETENTION_SECONDS);
+        let event = cluster.run_call(Call::Lookup, survivors[0], 0);
+        let had_expired = matches!(event, Event::NotFound { .. });
+
+        survivors.iter().for_each(|node| cluster.kill_node(*node));
+        cluster.restart_controller(old_map);
+        other_nodes
+            .iter()
+            .for_each(|node| cluster.start_node(*node));
+        run_for_seconds(&mut cluster, 2);
+        survivors.iter().for_each(|node| cluster.start_node(*node));
+        cluster.wait_until_replicated();
+        assert!(
+            !(had_expired && is_saved(&mut cluster, 0)),
+            "the result has returned"
+        );
+    }
+}
