@@ -85,9 +85,6 @@ impl Simulation {
                     self.faults.removed_hosts.insert(host);
                     return self.exit_process(host, "removed");
                 }
-                Action::Exit(ExitReason::Refused(reason)) if reason.contains("has a fork") => {
-                    return self.erase_forked_disk(host);
-                }
                 Action::Exit(ExitReason::Drained) => return self.exit_process(host, "drained"),
                 Action::Exit(ExitReason::Evicted) => return self.exit_process(host, "evicted"),
                 Action::Exit(ExitReason::Storage(StorageError::Io(_))) => {

@@ -226,13 +226,6 @@ impl Simulation {
         true
     }
 
-    /// Ends the process of a node that the controllers have refused, and restarts it with an empty disk.
-    pub fn erase_forked_disk(&mut self, host: HostId) {
-        self.exit_process(host, "refused fork");
-        self.faults.lost_disks.insert(host);
-        self.hosts[host].disk.replace_content(MemoryStorage::new());
-    }
-
     fn pause_host(&mut self, host: HostId, duration: Duration) {
         self.record_edge_fault(host, duration);
         self.hosts[host].pause_count += 1;
