@@ -89,7 +89,7 @@ impl<S: Storage> Replica<S> {
         key: Key,
         record: &OutcomeRecord,
     ) -> StorageResult<bool> {
-        self.store_committed_age()?;
+        self.sync_age();
         self.end_job(key, record, false)?;
         self.expired_counter = self.expired_counter.max(record.header.ballot.counter);
         let tombstone = self.create_tombstone(key, record)?.map(Arc::new);
