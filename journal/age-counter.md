@@ -40,6 +40,47 @@ controllers cannot register, so it serves nothing and needs no value.
 A wrong guess: reports first advanced at the node's own rate. A node that is cut off for a day with a clock 500 ppm fast
 would then move the counter 43 s past every other node's upper bound. They now advance by 1/1.1 of it.
 
+## Reverted: half of the members sync each value first
+
+The commit "Commit an age only once half of the members have synced it" has this fix, with its tests and documentation. The
+next commit reverts it, so the bug remains, with an expected-failure test in `ages.rs`. The fix passed the tests of membership,
+replication, the executor and the simulator, except for one: `three_times_the_highest_rate_is_served_at_80_percent_after_6_s`
+served 0.66 of the highest rate with seed 2. We did not find out whether the fix causes that, or only selects another schedule.
+
+We first took this case for unavoidable: every controller's disk goes back, and none of the nodes that report first has the
+last values. An independent reviewer (a model) pointed out that the counter need not advance on a minority at all. A test
+with seven nodes reproduced it: five were down, the other two expired a result, the controller restarted from an old disk
+with those five, and the result returned.
+
+| Option | Verdict |
+|---|---|
+| Commit a value once half have synced the previous one | The last step can still be lost, and after a stall that step is as long as the stall. |
+| Allow a lag of a few seconds, and resume that much higher | Every restart of the controllers would wait those seconds before any node registers, or expire outcomes early. |
+| Report the synced reading in heartbeats | No new message, but outcomes expire one to two seconds later. |
+| Send the reading, let nodes report its sync at once, then commit it | Chosen. Still one Raft entry a second. Each node exchanges two more small messages a second. |
+
+The objection of an extra sync on idle nodes was wrong: the counter's write was already synced within 50 ms. Starting that
+sync at once saved the 50 ms, but gave busy nodes a sync of their own. With it, seed 0 of the simulated slow edge router had a p99
+of 1.206 times the steady one, over the test's 1.2; seeds 1 to 7 did not differ. The write now shares the next sync, as before.
+
+The new messages change the simulator's schedules. Seeds 115 and 124 of the suite `uploads` then showed a node with a higher
+priority that takes over from a queued puller, which is intended, and which that commit's check allows. With the immediate sync, seed
+190 had a failure notice after only 1.70 s of silence under packet loss. Its cause was not found. The suite has late notices in about
+one seed of 1,000, with and without this change.
+
+The map carries the reading beside the committed value, because a node that registers derives its upper bound from it. With
+the committed value alone it would backdate outcomes during a stall.
+
+A new leader that committed the highest current report would reopen the hole with one election during the outage. Its log
+can lack only values from before its process started, so it commits only each node's first report.
+
+A full disk used to skip the counter's write. With most disks full nothing would then expire, and expiry is what frees them.
+So it writes every fifth reading.
+
+One case is left even with the fix. A restarted controller cannot tell which reported readings were committed, so its first map
+version commits the highest. If most nodes stop before they store it, and the controllers' disks then go back, what that version
+expired can return. Closing it needs replicas to answer `unavailable` for those outcomes until the first commit of each epoch.
+
 ## The cost on a controller's disk
 
 Each commit rewrites `raft-state` whole, as JSON. Three real controllers of an idle six-node cluster each replaced it 36 times
@@ -60,7 +101,7 @@ new format with its crash cases.
 ## What remains
 
 If every controller's disk goes back, and none of the nodes that report first has the last values, only absent nodes know
-that the counter was higher. Waiting for them would prevent every start with a lost machine. Nothing expires early in that
+that the counter was higher. Waiting for them would prevent every start with a lost machine, but the reverted fix above avoids the need. Nothing expires early in that
 case, but what expired in the lost interval can return.
 
 A retention that release 0.5.0 lengthened left no time in the map. A disk that holds a result from before looks the same
