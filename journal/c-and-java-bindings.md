@@ -78,6 +78,34 @@ The rows for new images vary by up to 2.5 ms between callers that do the same wo
 both languages meet their targets with a wrapped image, and miss them at 2 MiB with a copied one: C by 14% to 15% against 10%, and Java
 by 1.3 to 2.8 ms against 1 ms. Copying stays the default. Without it, a caller that reuses its frame buffer would silently send another image.
 
+## On a quieter host
+
+All libraries were timed together at bc4993fb, with new images and optimized packages. The aims were C within 10% of Rust and the others
+within 1 ms. C and Python meet them. Java and Node.js miss them at 2 MiB, and Chromium at every size.
+
+| Blob | Library | Median of each round (ms) | Median |
+|---|---|---|---|
+| 64 KiB | c | 1.84 1.94 1.70 1.75 1.67 | 1.75 |
+| 64 KiB | chromium | 2.70 2.70 2.80 2.80 2.70 | 2.70 |
+| 64 KiB | java | 2.93 2.50 2.60 2.32 2.70 | 2.60 |
+| 64 KiB | python | 1.89 1.69 1.84 1.65 1.91 | 1.84 |
+| 64 KiB | rust | 1.87 1.68 1.50 1.53 1.83 | 1.68 |
+| 64 KiB | typescript | 2.57 2.23 2.28 2.06 2.42 | 2.28 |
+| 512 KiB | c | 3.62 3.72 3.27 3.57 3.09 | 3.57 |
+| 512 KiB | chromium | 9.35 9.30 9.25 9.40 8.15 | 9.30 |
+| 512 KiB | java | 4.39 4.13 3.94 3.97 3.56 | 3.97 |
+| 512 KiB | python | 3.54 3.42 3.46 3.52 3.13 | 3.46 |
+| 512 KiB | rust | 3.56 3.23 3.27 3.42 3.05 | 3.27 |
+| 512 KiB | typescript | 4.65 3.92 4.26 3.83 3.87 | 3.92 |
+| 2 MiB | c | 7.29 7.28 7.32 7.05 6.88 | 7.28 |
+| 2 MiB | chromium | 24.80 25.65 26.40 25.70 25.25 | 25.65 |
+| 2 MiB | java | 8.52 9.58 9.48 9.47 10.07 | 9.48 |
+| 2 MiB | python | 7.22 7.73 6.90 6.96 7.24 | 7.22 |
+| 2 MiB | rust | 7.05 7.80 6.78 6.71 7.27 | 7.05 |
+| 2 MiB | typescript | 8.76 8.95 8.14 7.98 8.92 | 8.76 |
+
+Load average: 20.9 on 32 cores
+
 ## aarch64
 
 The only Rust with an aarch64 standard library at hand was 1.94, which built the package once two features that 1.95 stabilized were
