@@ -55,3 +55,14 @@ In the simulator, even the variant without faster growth changed neither results
 `worker-overload` in four seeds.
 
 The first six seconds are unchanged, at 36% to 60% of the highest rate at three times that rate. Seed 11 has little margin without any relapse.
+
+## Reverted
+
+The change, 7b88d726, was reverted for two reasons.
+
+- It helps less than 16 seeds had suggested. Over seeds 0 to 39, five still missed 80%, down to 0.41. A second cause remains.
+- In the first full CI run with it, `random_faults_break_no_promise_and_the_cluster_recovers` got one `busy` among 300 requests after
+  the cluster had recovered. That is the symptom for which the removed rule had been added. The link is inferred: the refusal's
+  message was not kept, and the host was busy.
+
+The 80% goal is an expected failure again, as release 0.6.0 misses it too. Seed 0 must still serve 35% in that phase.

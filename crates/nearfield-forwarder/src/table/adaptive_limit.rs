@@ -7,8 +7,7 @@ use nearfield_wire::limits::PROGRESS_TIMEOUT;
 
 /// The limit begins once the samples have shown an overload for this long.
 const MIN_OVERLOAD_DURATION: Duration = Duration::from_millis(250);
-/// It ends after this long without an overloaded sample or a rejection. Prompt samples only raise
-/// it, since they also occur while it rejects most requests. See `journal/overload-relapse.md`.
+/// It ends after this long without an overloaded sample or a rejection, or with only prompt samples.
 const MEMORY_DURATION: Duration = Duration::from_secs(1);
 /// Rejections prolong it for this long after the last sample that had waited. Long runs can fill it
 /// and yield no sample, whereas an entry in a backlog ends within this time and admits another.
@@ -24,8 +23,6 @@ const DRAIN_DURATION: Duration = Duration::from_secs(2);
 const LARGE_STEP: f32 = 1.0 / 2.0;
 /// The same for samples that have waited.
 const SMALL_STEP: f32 = 1.0 / 16.0;
-/// The same once no sample has waited for `MEMORY_DURATION`.
-const RECOVERY_STEP: f32 = 1.0;
 
 #[derive(Debug, Default)]
 pub struct AdaptiveLimit {
@@ -89,14 +86,12 @@ impl AdaptiveLimit {
     #[inline]
     pub fn record_success(&mut self, now: Time, has_waited: bool, pending_count: usize) {
         self.score = self.score.saturating_sub(1);
-        let step = if has_waited {
+        if has_waited {
             self.waited_at = now;
-            SMALL_STEP
         } else if now > self.waited_at + MEMORY_DURATION {
-            RECOVERY_STEP
-        } else {
-            LARGE_STEP
-        };
+            self.value = None;
+        }
+        let step = if has_waited { SMALL_STEP } else { LARGE_STEP };
         self.adjust_value(step, pending_count);
     }
 
