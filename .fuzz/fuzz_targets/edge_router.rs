@@ -119,7 +119,7 @@ libfuzzer_sys::fuzz_target!(|events: Vec<(u8, Event)>| {
         router.handle_open(now, face, &peer, out);
         face
     });
-    router.handle_frame(now, faces[0], &encode_announcement(&function), out);
+    router.handle_frame(now, faces[0], &encode_announcement(&function).into(), out);
 
     for (face_index, event) in events {
         let face = faces[usize::from(face_index) % faces.len()];
@@ -129,7 +129,7 @@ libfuzzer_sys::fuzz_target!(|events: Vec<(u8, Event)>| {
         } else if let Some(frame) =
             encode_event(event, &function).filter(|_| !out.closed.contains(&face))
         {
-            router.handle_frame(now, face, &frame, out);
+            router.handle_frame(now, face, &frame.into(), out);
         }
         router.handle_batch_end(now, out);
     }

@@ -8,7 +8,9 @@ use nearfield_replication::{
     Engine, OpenError, Storage, is_salvaged, read_age_report, read_disk_label,
     read_left_generation, read_outcome_position, read_stored_map,
 };
-use nearfield_wire::{Channel, Endpoint, FaceId, Outbox, Packet, Peer, Role, Sha256Digest, Time};
+use nearfield_wire::{
+    Channel, Endpoint, FaceId, Frame, Outbox, Packet, Peer, Role, Sha256Digest, Time,
+};
 
 use crate::catalog::{Catalog, propose_versions};
 use crate::peers::Peers;
@@ -281,6 +283,8 @@ impl<S: Storage> ComputeNode<S> {
 }
 
 impl<S: Storage> Endpoint for ComputeNode<S> {
+    const VERIFIES_INPUTS: bool = true;
+
     fn handle_open(&mut self, now: Time, face: FaceId, peer: &Peer, out: &mut impl Outbox) {
         if !matches!(
             peer.role,
@@ -297,7 +301,7 @@ impl<S: Storage> Endpoint for ComputeNode<S> {
         }
     }
 
-    fn handle_frame(&mut self, now: Time, face: FaceId, frame: &[u8], out: &mut impl Outbox) {
+    fn handle_frame(&mut self, now: Time, face: FaceId, frame: &Frame, out: &mut impl Outbox) {
         let Some(role) = self.peers.get_role(face).filter(|_| !self.has_exited) else {
             return;
         };

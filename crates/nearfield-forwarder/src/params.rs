@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use bytes::Bytes;
 use nearfield_wire::limits::{MAX_INLINE_PARAMS_BYTES, MAX_PARAMS_BYTES};
 use nearfield_wire::{
-    BlobReference, ErrorCode, Interest, Packet, Sha256Digest, Time, compute_sha256,
+    BlobReference, ErrorCode, Frame, Interest, Packet, Sha256Digest, Time, compute_sha256,
 };
 
 /// Why a request has no canonical identity.
@@ -22,14 +22,14 @@ pub type HashedParams = (Sha256Digest, Bytes);
 pub struct PreparedFrame {
     /// The deadline counts from here.
     pub(crate) received_at: Time,
-    pub(crate) frame: Vec<u8>,
+    pub(crate) frame: Frame,
     /// `None` unless the frame is an Interest with large parameters.
     pub(crate) params: Option<Result<HashedParams, Refusal>>,
 }
 
 impl PreparedFrame {
     /// Accepts any frame.
-    pub fn new(received_at: Time, frame: Vec<u8>) -> Self {
+    pub fn new(received_at: Time, frame: Frame) -> Self {
         let params = match Packet::parse(&frame) {
             Ok(Packet::Interest(interest)) if interest.params.len() > MAX_INLINE_PARAMS_BYTES => {
                 let params = verify_digest(&interest).and_then(|_| canonicalize(interest.params));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use nearfield_transport::{Dialer, LocalNode, Reactor, create_runtime, read_frame};
 use nearfield_wire::config::NodeConfig;
-use nearfield_wire::{Endpoint, FaceId, Outbox, Peer, Role, Time};
+use nearfield_wire::{Endpoint, FaceId, Frame, Outbox, Peer, Role, Time};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpListener;
 
@@ -16,7 +16,7 @@ impl Endpoint for EventRecorder {
         self.0.push("open");
     }
 
-    fn handle_frame(&mut self, _: Time, _: FaceId, _: &[u8], _: &mut impl Outbox) {
+    fn handle_frame(&mut self, _: Time, _: FaceId, _: &Frame, _: &mut impl Outbox) {
         self.0.push("frame");
     }
 

@@ -2,7 +2,8 @@ use std::time::Duration;
 
 use nearfield_transport::{Dialer, Reactor, create_runtime, spawn_task};
 use nearfield_wire::{
-    ChunkedData, Content, Data, Endpoint, FaceId, IdentityRef, Outbox, Peer, Signature, Time, tlv,
+    ChunkedData, Content, Data, Endpoint, FaceId, Frame, IdentityRef, Outbox, Peer, Signature,
+    Time, tlv,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::task::yield_now;
@@ -19,7 +20,7 @@ impl Endpoint for Echo {
         self.faces.push(face);
     }
 
-    fn handle_frame(&mut self, _: Time, face: FaceId, frame: &[u8], out: &mut impl Outbox) {
+    fn handle_frame(&mut self, _: Time, face: FaceId, frame: &Frame, out: &mut impl Outbox) {
         self.events.push("frame");
         out.send(face, |buffer| buffer.extend_from_slice(frame));
     }

@@ -82,7 +82,7 @@ impl Device {
     #[wasm_bindgen(js_name = handlePacket)]
     pub fn handle_packet(&mut self, now_ms: f64, edge: usize, packet: &[u8]) {
         if let Some(face) = self.out.find_face(edge) {
-            (self.device).handle_frame(convert_time(now_ms), face, packet, &mut self.out);
+            (self.device).handle_frame(convert_time(now_ms), face, &packet.into(), &mut self.out);
         }
     }
 

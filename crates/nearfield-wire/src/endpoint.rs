@@ -3,10 +3,11 @@
 use std::fmt;
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::PROTOCOL_VERSION;
-use crate::{Channel, ChunkedData, FunctionName, Time, encode_message};
+use crate::{Channel, ChunkedData, Frame, FunctionName, Time, encode_message};
 
 slotmap::new_key_type! {
     /// One connection. A reconnection is a new face, and an identifier is never reused.
@@ -113,6 +114,16 @@ pub trait Outbox {
         self.send(face, write);
     }
 
+    /// Like [`send`](Self::send), for one frame that is the concatenation of `parts`.
+    fn send_parts(&mut self, face: FaceId, parts: Vec<Bytes>) {
+        self.send(face, |buffer| append_parts(buffer, &parts));
+    }
+
+    /// Like [`send_bulk`](Self::send_bulk), for one frame that is the concatenation of `parts`.
+    fn send_bulk_parts(&mut self, face: FaceId, parts: Vec<Bytes>) {
+        self.send_bulk(face, |buffer| append_parts(buffer, &parts));
+    }
+
     /// Queues a large packet at low priority.
     fn send_chunked(&mut self, face: FaceId, mut data: ChunkedData) {
         self.send_bulk(face, |buffer| {
@@ -164,26 +175,25 @@ pub trait Outbox {
     fn disconnect(&mut self, name: &str);
 }
 
+fn append_parts(buffer: &mut Vec<u8>, parts: &[Bytes]) {
+    buffer.reserve(parts.iter().map(Bytes::len).sum());
+    for part in parts {
+        buffer.extend_from_slice(part);
+    }
+}
+
 /// A protocol state machine. It reads no clock and performs no I/O, so that the socket driver and
 /// the simulator run the same code.
 pub trait Endpoint {
+    /// The endpoint verifies the inputs in its frames, so a driver with I/O threads should pass each
+    /// connection's frames through an [`InputHasher`](crate::InputHasher) there.
+    const VERIFIES_INPUTS: bool = false;
+
     /// A connection, dialed or accepted, has completed its handshake.
     fn handle_open(&mut self, now: Time, face: FaceId, peer: &Peer, out: &mut impl Outbox);
 
     /// One whole TLV has arrived.
-    fn handle_frame(&mut self, now: Time, face: FaceId, frame: &[u8], out: &mut impl Outbox);
-
-    /// Like [`handle_frame`](Self::handle_frame), for an endpoint that keeps a large frame and would
-    /// otherwise copy it.
-    fn handle_owned_frame(
-        &mut self,
-        now: Time,
-        face: FaceId,
-        frame: Vec<u8>,
-        out: &mut impl Outbox,
-    ) {
-        self.handle_frame(now, face, &frame, out);
-    }
+    fn handle_frame(&mut self, now: Time, face: FaceId, frame: &Frame, out: &mut impl Outbox);
 
     /// More bytes of a frame have arrived, at least [`SLOW_FRAME_INTERVAL`](crate::limits::SLOW_FRAME_INTERVAL)
     /// after its first ones or after the last call.

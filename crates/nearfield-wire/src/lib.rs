@@ -10,6 +10,7 @@ pub mod canonical;
 pub mod config;
 mod endpoint;
 mod failure;
+mod frame;
 #[cfg(feature = "harness")]
 pub mod harness;
 mod identity;
@@ -22,6 +23,7 @@ mod packet;
 mod packet_error;
 mod reference;
 mod retry_budget;
+mod segmented_bytes;
 mod selector;
 mod silence;
 mod time;
@@ -31,6 +33,7 @@ pub mod transfer;
 
 pub use endpoint::{Endpoint, FaceId, Outbox, Peer, Role};
 pub use failure::{ErrorCode, Failure, NO_ROUTE_REASON};
+pub use frame::{Frame, InputHasher, MIN_SHARED_BYTES};
 pub use identity::{
     BlobReference, Identity, IdentityRef, Key, Sha256Digest, Shard, compute_parameters_digest,
     compute_sha256, get_shard,
@@ -46,6 +49,7 @@ pub use packet::{
 pub use packet_error::PacketError;
 pub use reference::Reference;
 pub use retry_budget::RetryBudget;
+pub use segmented_bytes::SegmentedBytes;
 pub use selector::{OutcomeClass, Selector};
 pub use silence::{SilenceDetector, SilenceEvent};
 pub use time::Time;

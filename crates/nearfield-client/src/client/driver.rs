@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use nearfield_transport::{DeviceReactor, connect_device, create_work_spawner};
-use nearfield_wire::{Endpoint, ErrorCode, FaceId, Failure, Outbox, Peer, Time};
+use nearfield_wire::{Endpoint, ErrorCode, FaceId, Failure, Frame, Outbox, Peer, Time};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc, oneshot};
 
@@ -162,7 +162,7 @@ impl Endpoint for Driver {
         self.device.handle_open(now, face, peer, out);
     }
 
-    fn handle_frame(&mut self, now: Time, face: FaceId, frame: &[u8], out: &mut impl Outbox) {
+    fn handle_frame(&mut self, now: Time, face: FaceId, frame: &Frame, out: &mut impl Outbox) {
         self.device.handle_frame(now, face, frame, out);
     }
 

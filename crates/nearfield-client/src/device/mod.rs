@@ -20,7 +20,8 @@ use nearfield_wire::limits::PROGRESS_TIMEOUT;
 use nearfield_wire::link::{InterestUpdate, LinkMessage};
 use nearfield_wire::transfer::{Fetcher, LinkActivity, WorkSpawner, send_to};
 use nearfield_wire::{
-    Endpoint, ErrorCode, FaceId, Failure, InterestFlags, Method, Outbox, Peer, Priority, Time,
+    Endpoint, ErrorCode, FaceId, Failure, Frame, InterestFlags, Method, Outbox, Peer, Priority,
+    Time,
 };
 
 use self::call::Call;
@@ -400,7 +401,7 @@ impl Endpoint for Device {
         self.route_calls(now, out);
     }
 
-    fn handle_frame(&mut self, now: Time, face: FaceId, frame: &[u8], out: &mut impl Outbox) {
+    fn handle_frame(&mut self, now: Time, face: FaceId, frame: &Frame, out: &mut impl Outbox) {
         let Some(edge) = self.links.pool.find_edge(face) else {
             return;
         };

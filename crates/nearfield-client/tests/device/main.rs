@@ -175,7 +175,7 @@ impl Harness {
         let mut frame = Vec::new();
         encode(&mut frame);
         self.device
-            .handle_frame(self.now, face, &frame, &mut self.out);
+            .handle_frame(self.now, face, &frame.into(), &mut self.out);
     }
 
     fn send_message(&mut self, face: FaceId, message: LinkMessage) {

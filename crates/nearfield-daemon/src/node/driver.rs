@@ -10,7 +10,7 @@ use nearfield_executor::{Action, ComputeNode, Executor, ExitReason, TaskOutput};
 use nearfield_replication::{ResetResult, StorageError};
 use nearfield_store::DiskStorage;
 use nearfield_transport::{Links, Reactor, offload_work, spawn_task};
-use nearfield_wire::{Endpoint, FaceId, Failure, Key, Lineage, Outbox, Peer, Time};
+use nearfield_wire::{Endpoint, FaceId, Failure, Frame, Key, Lineage, Outbox, Peer, Time};
 use nearfield_worker::gateway::{Gateway, ParentRun};
 use nearfield_worker::{Execution, Runner};
 use tokio::sync::oneshot;
@@ -129,13 +129,15 @@ pub(crate) fn exit_process(reason: &ExitReason, node_directory: &Path) -> ! {
 }
 
 impl Endpoint for Driver {
+    const VERIFIES_INPUTS: bool = true;
+
     fn handle_open(&mut self, now: Time, face: FaceId, peer: &Peer, out: &mut impl Outbox) {
         self.packages.handle_open(face, peer);
 
         self.node.handle_open(now, face, peer, out);
     }
 
-    fn handle_frame(&mut self, now: Time, face: FaceId, frame: &[u8], out: &mut impl Outbox) {
+    fn handle_frame(&mut self, now: Time, face: FaceId, frame: &Frame, out: &mut impl Outbox) {
         if !self.packages.handle_frame(now, face, frame, out) {
             self.node.handle_frame(now, face, frame, out);
         }

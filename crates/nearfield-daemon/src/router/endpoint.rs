@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use nearfield_forwarder::Forwarder;
 use nearfield_transport::MAX_EVENT_LOOP_BYTES;
-use nearfield_wire::{Endpoint, FaceId, Outbox, Packet, Peer, Role, Time};
+use nearfield_wire::{Endpoint, FaceId, Frame, Outbox, Packet, Peer, Role, Time};
 
 use super::call_table::CallTable;
 use crate::router::recorder::ReplyRecorder;
@@ -13,7 +13,7 @@ pub(crate) struct LargeFrame {
     pub received_at: Time,
     pub face: FaceId,
     pub device: String,
-    pub frame: Vec<u8>,
+    pub frame: Frame,
 }
 
 pub(crate) struct RouterEndpoint {
@@ -41,29 +41,6 @@ impl RouterEndpoint {
         self.is_shut_down = true;
         self.forwarder.shut_down(now, out);
     }
-
-    #[inline]
-    fn dispatch_frame(
-        &mut self,
-        now: Time,
-        face: FaceId,
-        frame: impl AsRef<[u8]> + Into<Vec<u8>>,
-        out: &mut impl Outbox,
-    ) {
-        if is_large_packet(frame.as_ref())
-            && let Some(on_large_frame) = &self.on_large_frame
-            && let Some(device) = self.device_names.get(&face)
-        {
-            on_large_frame(LargeFrame {
-                received_at: now - out.get_input_delay(),
-                face,
-                device: device.clone(),
-                frame: frame.into(),
-            });
-        } else {
-            self.forwarder.handle_frame(now, face, frame.as_ref(), out);
-        }
-    }
 }
 
 impl Endpoint for RouterEndpoint {
@@ -75,18 +52,20 @@ impl Endpoint for RouterEndpoint {
     }
 
     #[inline]
-    fn handle_frame(&mut self, now: Time, face: FaceId, frame: &[u8], out: &mut impl Outbox) {
-        self.dispatch_frame(now, face, frame, out);
-    }
-
-    fn handle_owned_frame(
-        &mut self,
-        now: Time,
-        face: FaceId,
-        frame: Vec<u8>,
-        out: &mut impl Outbox,
-    ) {
-        self.dispatch_frame(now, face, frame, out);
+    fn handle_frame(&mut self, now: Time, face: FaceId, frame: &Frame, out: &mut impl Outbox) {
+        if is_large_packet(frame)
+            && let Some(on_large_frame) = &self.on_large_frame
+            && let Some(device) = self.device_names.get(&face)
+        {
+            on_large_frame(LargeFrame {
+                received_at: now - out.get_input_delay(),
+                face,
+                device: device.clone(),
+                frame: frame.clone(),
+            });
+        } else {
+            self.forwarder.handle_frame(now, face, frame, out);
+        }
     }
 
     fn handle_slow_frame(&mut self, now: Time, face: FaceId, out: &mut impl Outbox) {

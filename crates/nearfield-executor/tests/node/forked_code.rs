@@ -204,7 +204,7 @@ impl ForkedCluster {
                 };
                 match self.routers.get_mut(&delivery.receiver) {
                     Some(router) => {
-                        router.handle_frame(now, delivery.face, &frame, &mut self.network);
+                        router.handle_frame(now, delivery.face, &frame.into(), &mut self.network);
                         router.handle_batch_end(now, &mut self.network);
                     }
                     None => self.cluster.hosts[delivery.receiver]

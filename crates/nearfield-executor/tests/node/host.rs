@@ -199,7 +199,7 @@ impl Host {
             && let Input::Frame(frame) = delivery.input
         {
             self.node
-                .handle_frame(now, delivery.face, &frame, &mut self.out);
+                .handle_frame(now, delivery.face, &frame.into(), &mut self.out);
         }
         self.node.handle_batch_end(now, &mut self.out);
         while !self.are_syncs_paused

@@ -25,7 +25,9 @@ use std::rc::Rc;
 use foldhash::fast::FixedState;
 use nearfield_wire::link::{LinkMessage, TransferMessage};
 use nearfield_wire::transfer::{Fetcher, LinkActivity, send_to};
-use nearfield_wire::{Channel, Endpoint, FaceId, Outbox, Packet, Peer, RetryBudget, Role, Time};
+use nearfield_wire::{
+    Channel, Endpoint, FaceId, Frame, Outbox, Packet, Peer, RetryBudget, Role, Time,
+};
 
 use crate::blobs::BlobRelay;
 use crate::params::PreparedFrame;
@@ -166,7 +168,7 @@ impl<O: Observer> Forwarder<O> {
         &mut self,
         now: Time,
         id: FaceId,
-        frame: &[u8],
+        frame: &Frame,
         prepared: Option<&PreparedFrame>,
         out: &mut impl Outbox,
     ) {
@@ -347,7 +349,7 @@ impl<O: Observer> Endpoint for Forwarder<O> {
         self.announcer.send_announcement(&face, out);
     }
 
-    fn handle_frame(&mut self, now: Time, id: FaceId, frame: &[u8], out: &mut impl Outbox) {
+    fn handle_frame(&mut self, now: Time, id: FaceId, frame: &Frame, out: &mut impl Outbox) {
         self.dispatch_frame(now, id, frame, None, out);
     }
 

@@ -172,7 +172,7 @@ impl Network {
             };
             if self
                 .run_handler(node, |forwarder, now, out| {
-                    forwarder.handle_frame(now, face, &frame, out)
+                    forwarder.handle_frame(now, face, &frame[..].into(), out)
                 })
                 .is_none()
             {

@@ -179,7 +179,7 @@ fn prepared_frames_behave_like_others_and_keep_their_deadline() {
             lifetime_ms: 5000,
             ..Call::new_stock(json)
         };
-        let frame = PreparedFrame::new(network.now - Duration::from_secs(4), call.encode());
+        let frame = PreparedFrame::new(network.now - Duration::from_secs(4), call.encode().into());
         network.run_handler(zone.edges[0], |forwarder, now, out| {
             forwarder.handle_prepared_frame(now, face, &frame, out)
         });

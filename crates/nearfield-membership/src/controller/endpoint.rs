@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use nearfield_wire::{Channel, Endpoint, FaceId, Outbox, Packet, PacketError, Peer, Role, Time};
+use nearfield_wire::{
+    Channel, Endpoint, FaceId, Frame, Outbox, Packet, PacketError, Peer, Role, Time,
+};
 
 use super::{Command, Controller, ControllerAction};
 use crate::ControlSettings;
@@ -93,7 +95,7 @@ impl<L: ReplicatedLog> Endpoint for ControllerEndpoint<L> {
         self.faces.entry(peer.name.clone()).or_default().push(face);
     }
 
-    fn handle_frame(&mut self, now: Time, face: FaceId, frame: &[u8], out: &mut impl Outbox) {
+    fn handle_frame(&mut self, now: Time, face: FaceId, frame: &Frame, out: &mut impl Outbox) {
         if let Err(error) = self.dispatch_frame(now, face, frame) {
             tracing::warn!(%error, peer = self.peers.get(&face).map(|peer| &peer.name), "closing a link after an invalid frame");
             out.close(face);

@@ -94,8 +94,12 @@ impl Simulation {
             network: &mut self.network,
             timeline: &mut self.timeline,
         };
-        with_endpoint!(process, |endpoint| endpoint
-            .handle_frame(now, link.face, frame, out));
+        with_endpoint!(process, |endpoint| endpoint.handle_frame(
+            now,
+            link.face,
+            &frame.into(),
+            out
+        ));
     }
 
     fn record_progress_delay(&mut self, frame: &[u8], delay: Duration) {

@@ -1,6 +1,5 @@
 //! An endpoint with its faces and its timer. A reactor's tasks take turns on it.
 
-use std::borrow::Cow;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
@@ -128,11 +127,8 @@ impl<E: Endpoint> Core<E> {
                 FramerEvent::Frame(frame) if is_node && frame[0] == Channel::Hello as u8 => {
                     handle_hello(&frame, links)
                 }
-                FramerEvent::Frame(Cow::Borrowed(frame)) => {
-                    endpoint.handle_frame(now, face, frame, links)
-                }
-                FramerEvent::Frame(Cow::Owned(frame)) => {
-                    endpoint.handle_owned_frame(now, face, frame, links)
+                FramerEvent::Frame(frame) => {
+                    endpoint.handle_frame(now, face, &frame.into_owned().into(), links)
                 }
                 FramerEvent::Refused { .. } if is_node => links.close(face),
                 FramerEvent::Refused { head, failure } => links.send(face, |buffer| {

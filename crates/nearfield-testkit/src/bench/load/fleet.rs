@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use nearfield_client::{Device, DeviceConfig, Edge, EdgeLocation, select_spread_edges};
-use nearfield_wire::{Endpoint, FaceId, Outbox, Peer, Time};
+use nearfield_wire::{Endpoint, FaceId, Frame, Outbox, Peer, Time};
 use slotmap::SecondaryMap;
 
 use super::inputs::{Inputs, load_schedule};
@@ -130,7 +130,7 @@ impl Endpoint for Fleet {
         });
     }
 
-    fn handle_frame(&mut self, now: Time, face: FaceId, frame: &[u8], out: &mut impl Outbox) {
+    fn handle_frame(&mut self, now: Time, face: FaceId, frame: &Frame, out: &mut impl Outbox) {
         let position = self.positions_by_face[face];
         self.update_device(now, position, |device| {
             device.handle_frame(now, face, frame, out)
