@@ -29,7 +29,7 @@ pub(crate) struct Lifetimes {
     pub age: Age,
     age_origin: Option<AgeOrigin>,
     pub now: Time,
-    map_version: u64,
+    pub map_version: u64,
     pub retentions: Retentions,
     /// With their encoded function names.
     former_retentions: Vec<(FunctionName, FormerRetention)>,

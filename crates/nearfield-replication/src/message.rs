@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::age::AgeNotice;
 use crate::ballot::Reassertion;
 use crate::claim_record::ClaimRecord;
+use crate::job::RemovalHorizon;
 use crate::listing::{Listing, LogPosition};
 use crate::outcome::{OutcomeRecord, SegmentedBody};
 use crate::topology::VoterSet;
@@ -187,6 +188,8 @@ pub(crate) enum Request {
         /// The sender has an outcome, and no other can be saved on missing disks. That does not hold
         /// for a tombstone, one copy of which lets the next attempt start.
         passes_doubt: bool,
+        /// The key is that of a job's register, so the reply has a horizon.
+        is_job: bool,
     },
     /// `source` has the segments, if the record has any.
     Store {
@@ -233,6 +236,8 @@ pub(crate) struct Reply {
     pub observers_version: u64,
     /// Whether the replica may not know of an earlier attempt.
     pub has_missing_disks: bool,
+    /// Set in reply to the prepare of a job.
+    pub horizon: Option<RemovalHorizon>,
     pub vote: Vote,
 }
 
@@ -410,6 +415,7 @@ mod tests {
                 deletion_number: 0,
                 observers_version: 0,
                 has_missing_disks: false,
+                horizon: None,
                 vote,
             })
         };

@@ -67,8 +67,6 @@ pub(crate) struct OutcomeHeader {
     /// Set on a result or an error that has replaced a failure or a tombstone. A tombstone under this
     /// ballot supersedes that one, and no copy of this outcome.
     pub tombstone_ballot: Option<Ballot>,
-    /// That of the submitted job which the executor will end with this outcome.
-    pub job_generation: Option<Ballot>,
 }
 
 /// When an outcome was produced. Times are seconds of the age counter.
@@ -109,8 +107,6 @@ enum StoredFields {
     ),
     /// With `tombstone_ballot`.
     ErrorAfterFailure(u8, Stamp, Ballot),
-    /// With `is_committed`, `tombstone_ballot` and `job_generation`.
-    OfJob(OutcomeKind, u8, Stamp, bool, Option<Ballot>, Ballot),
 }
 
 impl From<OutcomeHeader> for StoredHeader {
@@ -123,15 +119,6 @@ impl From<OutcomeHeader> for StoredHeader {
                 header.is_committed,
                 header.tombstone_ballot,
                 provisional_date,
-            )
-        } else if let Some(generation) = header.job_generation {
-            StoredFields::OfJob(
-                header.kind,
-                header.attempt,
-                header.stamp,
-                header.is_committed,
-                header.tombstone_ballot,
-                generation,
             )
         } else if let (OutcomeKind::Error, Some(ballot)) = (header.kind, header.tombstone_ballot) {
             StoredFields::ErrorAfterFailure(header.attempt, header.stamp, ballot)
@@ -158,14 +145,9 @@ impl From<StoredHeader> for OutcomeHeader {
             StoredFields::ResultAfterFailure(.., is_committed, ballot) => {
                 (is_committed, Some(ballot))
             }
-            StoredFields::Provisional(.., is_committed, ballot, _)
-            | StoredFields::OfJob(.., is_committed, ballot, _) => (is_committed, ballot),
+            StoredFields::Provisional(.., is_committed, ballot, _) => (is_committed, ballot),
             StoredFields::ErrorAfterFailure(.., ballot) => (false, Some(ballot)),
             _ => (false, None),
-        };
-        let job_generation = match fields {
-            StoredFields::OfJob(.., generation) => Some(generation),
-            _ => None,
         };
         let create_stamp = |expires_at| Stamp {
             expires_at,
@@ -181,8 +163,7 @@ impl From<StoredHeader> for OutcomeHeader {
             StoredFields::Tombstone(attempt, expiry) => {
                 (OutcomeKind::Tombstone, attempt, create_stamp(expiry))
             }
-            StoredFields::Stamped(kind, attempt, stamp)
-            | StoredFields::OfJob(kind, attempt, stamp, ..) => (kind, attempt, stamp),
+            StoredFields::Stamped(kind, attempt, stamp) => (kind, attempt, stamp),
             StoredFields::ErrorAfterFailure(attempt, stamp, _) => {
                 (OutcomeKind::Error, attempt, stamp)
             }
@@ -202,7 +183,6 @@ impl From<StoredHeader> for OutcomeHeader {
             stamp,
             is_committed,
             tombstone_ballot,
-            job_generation,
         }
     }
 }
@@ -216,7 +196,6 @@ impl OutcomeHeader {
             stamp,
             is_committed: false,
             tombstone_ballot: None,
-            job_generation: None,
         }
     }
 

@@ -107,8 +107,12 @@ pub enum Rule {
     ReadSettlesPromise,
     /// A run that only a submitted job needs starts only if a read after the grant finds it pending.
     ReadJobAfterGrant,
-    /// A replica ends a pending job before it drops the outcome that names its generation.
+    /// A replica ends a pending job once the outcome that it has had beside it is removed.
     RemovedOutcomeEndsJob,
+    /// An outcome that a quorum had removed before a job's latest submit does not end that job.
+    SubmitFollowsRemovals,
+    /// A generation that has ended on a replica stays ended when its pending record is stored again.
+    EndOutlastsRewrite,
 }
 
 #[cfg(any(test, feature = "simulation"))]

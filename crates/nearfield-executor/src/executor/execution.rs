@@ -78,18 +78,17 @@ impl<S: Storage> Executor<S> {
             };
             (self.queries).send_answer(*canceller, answer.into(), out);
         }
-        let generation = (self.jobs.get_job(key).generation).map(|(generation, _)| generation);
         match result {
             _ if is_cancelled => self.end_stopped_run(now, key, work, &cancellers, out),
             ExecutionResult::Result(content) => {
                 self.set_phase(key, Phase::Saving);
                 let outcome = Outcome::Result(content);
-                (self.engine).save_job_outcome(now, key, outcome, retention, generation);
+                self.engine.save_outcome(now, key, outcome, retention);
             }
             ExecutionResult::Error(message) => {
                 self.set_phase(key, Phase::Saving);
                 let outcome = Outcome::Error(message);
-                (self.engine).save_job_outcome(now, key, outcome, error_retention, generation);
+                self.engine.save_outcome(now, key, outcome, error_retention);
             }
             ExecutionResult::Transient(message) => {
                 let retry_after = duration.max(MIN_TRANSIENT_RETRY_DELAY);

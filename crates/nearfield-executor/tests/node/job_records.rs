@@ -305,70 +305,62 @@ fn submit_is_accepted_although_its_run_has_a_transient_error_first() {
     }
 }
 
-/// An outcome names only the generation that its executor has read, so its removal ends no other.
-mod known_issues {
-    use super::*;
+/// Node 1 accepts a submit, and node 0 receives none of the messages about it.
+fn submit_beside_paused_executor(cluster: &mut Cluster) {
+    let call = Call {
+        method: Method::Submit,
+        ..Call::new()
+    };
+    cluster.hosts[0].is_paused = true;
+    let token = cluster.send_call(1, &create_plain_identity(0), call);
+    cluster.advance_time(400);
+    assert!(matches!(cluster.get_reply(token), Some(Reply::Status(..))));
+    drop(cluster.network.hold_inputs(0));
+    cluster.hosts[0].is_paused = false;
+}
 
-    /// Node 1 accepts a submit, and node 0 receives none of the messages about it.
-    fn submit_beside_paused_executor(cluster: &mut Cluster) {
-        let call = Call {
-            method: Method::Submit,
-            ..Call::new()
-        };
-        cluster.hosts[0].is_paused = true;
-        let token = cluster.send_call(1, &create_plain_identity(0), call);
-        cluster.advance_time(400);
-        assert!(matches!(cluster.get_reply(token), Some(Reply::Status(..))));
-        drop(cluster.network.hold_inputs(0));
-        cluster.hosts[0].is_paused = false;
-    }
+/// Node 1 waits for the outcome, so it too must crash before it has ended the job.
+fn assert_job_does_not_run_again(cluster: &mut Cluster, frames: Vec<(FaceId, Vec<u8>)>) {
+    cluster.delivers_replica_messages = false;
+    deliver_frames(cluster, frames);
+    let disk = cluster.get_disk(1).clone();
+    cluster.start_next_incarnation(1, disk);
+    cluster.delivers_replica_messages = true;
+    let run_count = count_runs_after_removal(cluster, Removal::Deletion);
+    assert_eq!(run_count, 0, "the finished job has run again");
+}
 
-    /// Node 1 waits for the outcome, so it too must crash before it has ended the job.
-    fn assert_job_does_not_run_again(cluster: &mut Cluster, frames: Vec<(FaceId, Vec<u8>)>) {
-        cluster.delivers_replica_messages = false;
-        deliver_frames(cluster, frames);
-        let disk = cluster.get_disk(1).clone();
-        cluster.start_next_incarnation(1, disk);
-        cluster.delivers_replica_messages = true;
-        let run_count = count_runs_after_removal(cluster, Removal::Deletion);
-        assert_eq!(run_count, 0, "the finished job has run again");
-    }
+#[test]
+fn removed_outcome_ends_a_job_that_a_submit_has_joined_on_another_node() {
+    let mut cluster = create_cluster_with_retention();
+    send_request(&mut cluster, 0, Method::Submit, &create_plain_identity(0));
+    submit_beside_paused_executor(&mut cluster);
+    let frames = end_run(&mut cluster, Ok(b""));
+    assert_job_does_not_run_again(&mut cluster, frames);
+}
 
-    #[test]
-    #[should_panic(expected = "the finished job has run again")]
-    fn removed_outcome_ends_a_job_that_a_submit_has_joined_on_another_node() {
-        let mut cluster = create_cluster_with_retention();
-        send_request(&mut cluster, 0, Method::Submit, &create_plain_identity(0));
-        submit_beside_paused_executor(&mut cluster);
-        let frames = end_run(&mut cluster, Ok(b""));
-        assert_job_does_not_run_again(&mut cluster, frames);
-    }
+#[test]
+fn removed_outcome_ends_a_job_that_was_accepted_after_its_run() {
+    let mut cluster = create_cluster_with_retention();
+    let call = Call {
+        method: Method::Submit,
+        ..Call::new()
+    };
+    // The first submit starts the run, but its reservations are lost.
+    cluster.delivers_executor_messages = false;
+    cluster.send_call(0, &create_plain_identity(0), call);
+    let frames = end_run(&mut cluster, Ok(b""));
+    cluster.delivers_executor_messages = true;
+    submit_beside_paused_executor(&mut cluster);
+    cluster.hosts[0].is_paused = true;
+    assert_job_does_not_run_again(&mut cluster, frames);
+}
 
-    #[test]
-    #[should_panic(expected = "the finished job has run again")]
-    fn removed_outcome_ends_a_job_that_was_accepted_after_its_run() {
-        let mut cluster = create_cluster_with_retention();
-        let call = Call {
-            method: Method::Submit,
-            ..Call::new()
-        };
-        // The first submit starts the run, but its reservations are lost.
-        cluster.delivers_executor_messages = false;
-        cluster.send_call(0, &create_plain_identity(0), call);
-        let frames = end_run(&mut cluster, Ok(b""));
-        cluster.delivers_executor_messages = true;
-        submit_beside_paused_executor(&mut cluster);
-        cluster.hosts[0].is_paused = true;
-        assert_job_does_not_run_again(&mut cluster, frames);
-    }
-
-    #[test]
-    #[should_panic(expected = "the finished job has run again")]
-    fn removed_outcome_of_a_call_ends_the_job_that_has_joined_it() {
-        let mut cluster = create_cluster_with_retention();
-        cluster.send_interest(0, &create_plain_identity(0));
-        submit_beside_paused_executor(&mut cluster);
-        let frames = end_run(&mut cluster, Ok(b""));
-        assert_job_does_not_run_again(&mut cluster, frames);
-    }
+#[test]
+fn removed_outcome_of_a_call_ends_the_job_that_has_joined_it() {
+    let mut cluster = create_cluster_with_retention();
+    cluster.send_interest(0, &create_plain_identity(0));
+    submit_beside_paused_executor(&mut cluster);
+    let frames = end_run(&mut cluster, Ok(b""));
+    assert_job_does_not_run_again(&mut cluster, frames);
 }

@@ -108,6 +108,7 @@ impl<S: Storage> Database<S> {
             next_sequence: 0,
             recent_writes: RecentWrites::default(),
             map_positions: MapPositions::new(map.get_position()),
+            pending_jobs: Default::default(),
             job_events: Vec::new(),
             buffer: Vec::new(),
             has_uncovered_writes: false,

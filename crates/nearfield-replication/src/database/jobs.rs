@@ -3,16 +3,25 @@
 use std::ops::ControlFlow;
 
 use nearfield_wire::Key;
+use serde::{Deserialize, Serialize};
 
 use super::{Database, StorageResult};
 use crate::job::convert_job_key;
 use crate::outcome::OutcomeRecord;
-use crate::{CancellationRecord, JobEvent, JobState, Storage, Table};
+use crate::{Ballot, CancellationRecord, JobEvent, JobState, Storage, Table};
 
 /// Both follow the index of failures.
 const PENDING_PREFIX: [u8; 2] = [0xff, 0];
 const CANCELLATION_PREFIX: [u8; 2] = [0xff, 1];
 const END_PREFIX: [u8; 2] = [0xff, 2];
+
+/// The outcome that this disk has had beside a pending job, without the content of a result.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct RetainedOutcome {
+    /// That of the job.
+    pub generation: Ballot,
+    pub record: OutcomeRecord,
+}
 
 fn encode_pending_key(job_key: Key) -> Vec<u8> {
     [&PENDING_PREFIX[..], &job_key.0].concat()
@@ -56,7 +65,9 @@ impl<S: Storage> Database<S> {
             self.delete(Table::Expiry, &encode_cancellation_key(&cancellation))?;
         }
         if record.is_pending_job() {
-            self.write(Table::Expiry, &encode_pending_key(job_key), &())?;
+            if !self.has_pending_job(job_key) {
+                self.set_retained_outcome(job_key, None)?;
+            }
             self.report_pending_job(job_key, record);
         }
         Ok(())
@@ -73,6 +84,7 @@ impl<S: Storage> Database<S> {
             && !record.is_some_and(OutcomeRecord::is_pending_job)
         {
             self.delete(Table::Expiry, &encode_pending_key(job_key))?;
+            self.pending_jobs.swap_remove(&job_key);
             let key = convert_job_key(job_key);
             self.job_events.push(JobEvent::Removed { key });
         }
@@ -82,11 +94,29 @@ impl<S: Storage> Database<S> {
         }
     }
 
-    pub fn has_pending_job(&self, job_key: Key) -> StorageResult<bool> {
-        Ok((self
-            .storage
-            .get(Table::Expiry, &encode_pending_key(job_key))?)
-        .is_some())
+    pub fn has_pending_job(&self, job_key: Key) -> bool {
+        self.pending_jobs.contains_key(&job_key)
+    }
+
+    pub fn find_retained_outcome(&self, job_key: Key) -> Option<&RetainedOutcome> {
+        self.pending_jobs.get(&job_key)?.as_ref()
+    }
+
+    pub fn iter_retained_outcomes(&self) -> impl Iterator<Item = (Key, &RetainedOutcome)> {
+        (self.pending_jobs.iter()).filter_map(|(key, retained)| Some((*key, retained.as_ref()?)))
+    }
+
+    /// Indexes the pending job of `job_key` with `retained`.
+    pub fn set_retained_outcome(
+        &mut self,
+        job_key: Key,
+        retained: Option<RetainedOutcome>,
+    ) -> StorageResult {
+        if self.pending_jobs.get(&job_key) != Some(&retained) {
+            self.write(Table::Expiry, &encode_pending_key(job_key), &retained)?;
+            self.pending_jobs.insert(job_key, retained);
+        }
+        Ok(())
     }
 
     /// Adds a stored `record` to the indexes, which a salvaged disk lacks.
@@ -103,10 +133,13 @@ impl<S: Storage> Database<S> {
     /// Reports each pending job on the disk.
     pub fn load_pending_jobs(&mut self) -> StorageResult {
         let (start, end) = (&PENDING_PREFIX, &CANCELLATION_PREFIX);
-        for (entry, ()) in self.read_range::<34, _>(Table::Expiry, start, end, usize::MAX)? {
+        for (entry, retained) in self.read_range::<34, _>(Table::Expiry, start, end, usize::MAX)? {
             let [_, _, job_key @ ..] = entry;
             match (self.read_outcome(Key(job_key))?).filter(OutcomeRecord::is_pending_job) {
-                Some(record) => self.report_pending_job(Key(job_key), &record),
+                Some(record) => {
+                    self.pending_jobs.insert(Key(job_key), retained);
+                    self.report_pending_job(Key(job_key), &record);
+                }
                 None => self.delete(Table::Expiry, &entry)?,
             }
         }

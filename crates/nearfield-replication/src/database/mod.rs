@@ -16,6 +16,7 @@ use std::ops::ControlFlow;
 
 use identity::DiskHeader;
 pub use identity::{OpenError, read_disk_label, read_left_generation};
+pub(crate) use jobs::RetainedOutcome;
 use outcome_position::MapPositions;
 pub use outcome_position::read_outcome_position;
 pub(crate) use outcomes::{get_first_key, get_next_key};
@@ -25,7 +26,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 pub use stored_map::read_stored_map;
 
-use crate::{JobEvent, Storage, StorageError, SyncId, Table};
+use crate::{JobEvent, KeyMap, Storage, StorageError, SyncId, Table};
 
 pub(crate) type StorageResult<T = ()> = Result<T, StorageError>;
 
@@ -73,6 +74,8 @@ pub(crate) struct Database<S> {
     next_sequence: u64,
     pub recent_writes: RecentWrites,
     pub map_positions: MapPositions,
+    /// A copy of the index of pending jobs, by the keys of their registers.
+    pending_jobs: KeyMap<Option<RetainedOutcome>>,
     /// The changes of the pending jobs that the engine has yet to report.
     pub job_events: Vec<JobEvent>,
     /// Reused for encoding values, and empty between calls.

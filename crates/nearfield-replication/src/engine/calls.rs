@@ -8,7 +8,7 @@ use nearfield_wire::{Identity, Key, Time};
 use super::Engine;
 use crate::message::Message;
 use crate::operation::{Operation, OperationKind};
-use crate::{Ballot, Notice, Outcome, OutcomeKind, Storage};
+use crate::{Notice, Outcome, OutcomeKind, Storage};
 
 impl<S: Storage> Engine<S> {
     /// Looks for a saved outcome or a running holder. It never claims.
@@ -54,35 +54,15 @@ impl<S: Storage> Engine<S> {
         outcome: Outcome,
         retention: Option<Duration>,
     ) {
-        self.save_job_outcome(now, key, outcome, retention, None);
-    }
-
-    /// Like [`save_outcome`](Self::save_outcome). If the submitted job with `generation` is still pending
-    /// when the outcome expires, or is deleted or reset, its replicas end it.
-    pub fn save_job_outcome(
-        &mut self,
-        now: Time,
-        key: Key,
-        outcome: Outcome,
-        retention: Option<Duration>,
-        generation: Option<Ballot>,
-    ) {
         let (kind, content) = outcome.into_parts();
-        self.store_record(now, key, kind, content, retention, generation);
+        self.store_record(now, key, kind, content, retention);
     }
 
     /// Records that the granted execution has used its attempt, and that its process is dead. The
     /// operation ends with [`NotFound`](crate::Event::NotFound) once two replicas have synced that. The count of
     /// attempts expires after `retention`, if there is one.
     pub fn report_crash(&mut self, now: Time, key: Key, retention: Option<Duration>) {
-        self.store_record(
-            now,
-            key,
-            OutcomeKind::Tombstone,
-            Bytes::new(),
-            retention,
-            None,
-        );
+        self.store_record(now, key, OutcomeKind::Tombstone, Bytes::new(), retention);
     }
 
     /// Ends the operation on `key` without an event, unless it is saving an outcome. A granted claim
@@ -156,18 +136,12 @@ impl<S: Storage> Engine<S> {
         kind: OutcomeKind,
         content: Bytes,
         retention: Option<Duration>,
-        job_generation: Option<Ballot>,
     ) {
         self.process_input(now, |engine| {
             let stamp = engine.acceptor.replica.lifetimes.create_stamp(retention);
-            engine.coordinator.save_outcome(
-                &mut engine.shared,
-                key,
-                kind,
-                &content,
-                stamp,
-                job_generation,
-            );
+            engine
+                .coordinator
+                .save_outcome(&mut engine.shared, key, kind, &content, stamp);
             Ok(())
         });
     }

@@ -300,6 +300,7 @@ impl<S: Storage> Engine<S> {
                 });
             self.acceptor.run_maintenance(shared);
             self.query_dependent_holders();
+            self.acceptor.replica.end_finished_jobs()?;
         }
         if self.shared.wakeup.check_deadline(now, self.next_deletion) {
             let has_more = self

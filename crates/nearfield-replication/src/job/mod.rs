@@ -4,6 +4,7 @@
 //! claimed. Every change is a prepare and a store, and every read takes a quorum. The record of an
 //! ended job is permanent, because only it supersedes a pending copy on a disk that was away.
 
+mod horizon;
 mod inputs;
 mod update;
 
@@ -13,6 +14,7 @@ use bytes::Bytes;
 use nearfield_wire::{Identity, IdentityRef, Key, Priority, Traceparent};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::horizon::RemovalHorizon;
 pub use self::inputs::JobInputs;
 pub(crate) use self::update::JobOperation;
 pub use self::update::{JobRequest, JobUpdate};
@@ -93,6 +95,8 @@ pub(crate) struct JobBody {
     pub job: JobRecord,
     /// The encoded [`JobInputs`] of a pending job.
     pub inputs: Body,
+    /// That of a pending job's latest submit. An imported job gets one when it is first read.
+    pub horizon: Option<RemovalHorizon>,
     /// The version vector of a pending job of release 0.5.0 or 0.6.0, until a submit joins it.
     pub imported_renewals: Option<BTreeMap<u64, u64>>,
 }
@@ -159,6 +163,7 @@ impl OutcomeRecord {
         let body = JobBody {
             job,
             inputs: Body::Inline(Bytes::new()),
+            horizon: None,
             imported_renewals: None,
         };
         Self::new_job(ballot, stamp, identity, body)
@@ -177,6 +182,10 @@ impl OutcomeRecord {
 
     pub fn is_pending_job(&self) -> bool {
         self.get_job().is_some_and(JobRecord::is_pending)
+    }
+
+    pub fn lacks_removal_horizon(&self) -> bool {
+        (self.get_job_body()).is_some_and(|body| body.job.is_pending() && body.horizon.is_none())
     }
 
     /// Returns whether neither deletions nor retention apply. Of a job, they apply only to its error.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use nearfield_membership::NodeId;
 use nearfield_wire::Identity;
 
-use super::{JobBody, JobDescription, JobInputs, JobRecord, JobState};
+use super::{JobBody, JobDescription, JobInputs, JobRecord, JobState, RemovalHorizon};
 use crate::Ballot;
 use crate::limits::MAX_INLINE_BYTES;
 use crate::operation::LocatedOutcome;
@@ -50,6 +50,8 @@ pub enum JobUpdate {
 pub(crate) struct JobOperation {
     pub update: Option<JobUpdate>,
     pub loads_inputs: bool,
+    /// Merges those of the replies to its prepares.
+    pub horizon: RemovalHorizon,
     stamp: Stamp,
     /// The origin of a segmented body is [`Ballot::ZERO`] until it is first proposed. Later rounds
     /// keep it, so that replicas continue their downloads.
@@ -67,6 +69,7 @@ impl JobOperation {
         let operation = Self {
             update,
             loads_inputs,
+            horizon: RemovalHorizon::default(),
             stamp,
             inputs: Body::from_parts(Ballot::ZERO, &parts),
         };
@@ -126,10 +129,13 @@ impl JobOperation {
         let Body::Job(body) = &mut record.body else {
             return record;
         };
+        if is_pending {
+            body.horizon.get_or_insert(self.horizon);
+        }
         match (&self.update, &mut body.job.state) {
             (Some(JobUpdate::Submit { description, .. }), JobState::Pending(pending)) => {
                 pending.merge(description);
-                body.imported_renewals = None;
+                (body.horizon, body.imported_renewals) = (Some(self.horizon), None);
                 if Rule::SubmitRenewsGeneration.is_enforced() {
                     body.job.generation = ballot;
                 }
@@ -157,6 +163,7 @@ impl JobOperation {
                         state: JobState::Pending(description.clone()),
                     },
                     inputs: self.inputs.clone(),
+                    horizon: Some(self.horizon),
                     imported_renewals: None,
                 };
                 return OutcomeRecord::new_job(ballot, self.stamp, identity, body);

@@ -123,13 +123,7 @@ impl Process {
     pub fn finish_execution(&mut self) -> Vec<Envelope> {
         let content = Bytes::from(vec![self.topology.local.node.0 as u8]);
         self.drive_operation(|operation, context| {
-            operation.save_outcome(
-                context,
-                OutcomeKind::Result,
-                &content,
-                Stamp::default(),
-                None,
-            )
+            operation.save_outcome(context, OutcomeKind::Result, &content, Stamp::default())
         })
     }
 
@@ -141,7 +135,6 @@ impl Process {
                 OutcomeKind::Tombstone,
                 &Bytes::new(),
                 Stamp::default(),
-                None,
             )
         })
     }

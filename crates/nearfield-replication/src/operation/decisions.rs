@@ -41,6 +41,11 @@ impl Operation {
             (Some(Decision::Failed(FailureReason::InDoubt)), OperationKind::Job(_)) => {
                 Some(Decision::Unconfirmed)
             }
+            (Some(Decision::Saved(outcome)), OperationKind::Job(_))
+                if outcome.record.lacks_removal_horizon() =>
+            {
+                Some(Decision::Unconfirmed)
+            }
             (decision, _) => decision,
         };
         let decided_ballot = match &decision {

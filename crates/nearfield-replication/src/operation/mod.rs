@@ -203,7 +203,6 @@ impl Operation {
         kind: OutcomeKind,
         content: &Bytes,
         stamp: Stamp,
-        job_generation: Option<Ballot>,
     ) {
         let (Phase::Running, Some(HeldClaim { ballot, attempt })) = (&self.phase, self.held_claim)
         else {
@@ -220,7 +219,6 @@ impl Operation {
             ..stamp
         };
         let mut header = OutcomeHeader::new(ballot, kind, attempt, stamp);
-        header.job_generation = job_generation;
         // Storing the error discards the grants and the tombstone that count the crashed attempts.
         if header.count_remaining_attempts() > 0 {
             header.tombstone_ballot = Some(ballot.get_predecessor());
@@ -256,6 +254,9 @@ impl Operation {
         }
         self.latest_deletion_number = self.latest_deletion_number.max(reply.deletion_number);
         self.may_follow_unknown_attempt |= self.held_claim.is_none() && reply.has_missing_disks;
+        if let (OperationKind::Job(job), Some(horizon)) = (&mut self.kind, reply.horizon) {
+            job.horizon.merge(horizon);
+        }
         match &reply.vote {
             Vote::Refused {
                 promise: ballot, ..
@@ -390,6 +391,7 @@ impl Operation {
                 OperationKind::Job(_) => true,
                 _ => false,
             },
+            is_job: self.get_job_operation().is_some(),
         }
     }
 

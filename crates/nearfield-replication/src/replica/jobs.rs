@@ -1,64 +1,136 @@
-//! Ends the job of an outcome that goes before its executor has done so, as after a crash.
+//! Ends a pending job whose outcome is removed before any node has ended it, as after a crash.
 //!
-//! That needs no quorum. The function has returned for that generation, and an outcome that was not
-//! yet saved would be gone now as well. The end directly follows the pending record's ballot, so a
-//! later submit supersedes it.
+//! A replica that has both a pending job and its outcome retains the outcome's header beside the job.
+//! The removal of an outcome therefore needs no work, and may drop it unread.
+//!
+//! The end needs no quorum. The function has returned, and an outcome that was not yet saved would be
+//! gone now as well. The end directly follows the pending record's ballot, so a later submit supersedes it.
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use nearfield_wire::Key;
 
 use super::{Entry, Replica};
-use crate::database::StorageResult;
-use crate::job::convert_job_key;
-use crate::outcome::{Body, OutcomeRecord};
+use crate::database::{RetainedOutcome, StorageResult};
+use crate::job::{RemovalHorizon, convert_job_key};
+use crate::outcome::{Body, OutcomeRecord, Stamp};
 use crate::rule::Rule;
 use crate::{JobRecord, JobState, OutcomeKind, Storage};
 
 impl<S: Storage> Replica<S> {
-    /// Must precede the removal of `outcome`. The job keeps its error unless that `is_reset`.
-    pub(super) fn end_job(
-        &mut self,
-        key: Key,
-        outcome: &OutcomeRecord,
-        is_reset: bool,
-    ) -> StorageResult {
+    pub(super) fn read_removal_horizon(&self, job_key: Key) -> StorageResult<RemovalHorizon> {
+        let header = (self.database).read_outcome_header(convert_job_key(job_key))?;
+        Ok(RemovalHorizon::new(&self.lifetimes, header))
+    }
+
+    /// Ends the jobs whose outcomes have expired or been deleted, so that the peers copy those ends.
+    pub fn end_finished_jobs(&mut self) -> StorageResult {
+        let job_keys = Vec::from_iter(
+            (self.database.iter_retained_outcomes())
+                .filter(|(_, retained)| self.lifetimes.has_ended(&retained.record))
+                .map(|(job_key, _)| job_key),
+        );
+        (job_keys.into_iter()).try_for_each(|job_key| self.update_entry(job_key, |_, _| ()))
+    }
+
+    /// Must follow the write of an outcome or a tombstone of `key`. It reads nothing unless a job is pending.
+    pub(super) fn update_pending_job(&mut self, key: Key) -> StorageResult {
         let job_key = convert_job_key(key);
-        if outcome.header.job_generation.is_some() && self.database.has_pending_job(job_key)? {
-            self.update_entry(job_key, |entry, _| entry.end_job(outcome, is_reset))?;
+        match self.database.has_pending_job(job_key) {
+            true => self.update_entry(job_key, |_, _| ()),
+            false => Ok(()),
         }
+    }
+
+    /// Ends the job of `entry` if its outcome has been removed. The job keeps an error that has only expired.
+    pub(super) fn apply_outcome_removal(&self, job_key: Key, entry: &mut Entry) -> StorageResult {
+        let Some(record) = (entry.outcome.as_deref()).filter(|record| record.is_pending_job())
+        else {
+            return Ok(());
+        };
+        let generation = record.get_job().map(|job| job.generation);
+        let Some(RetainedOutcome {
+            record: outcome, ..
+        }) = (self.database.find_retained_outcome(job_key))
+            .filter(|retained| Some(retained.generation) == generation)
+        else {
+            return Ok(());
+        };
+        let header = (self.database).read_outcome_header(convert_job_key(job_key))?;
+        let is_reset = header.is_some_and(|header| {
+            (header.kind, header.attempt) == (OutcomeKind::Tombstone, 0)
+                && header.ballot > outcome.header.ballot
+        });
+        let state = match (outcome.header.kind, &outcome.body) {
+            _ if is_reset => JobState::Finished,
+            _ if !self.lifetimes.has_ended(outcome) => return Ok(()),
+            (OutcomeKind::Error, Body::Inline(message)) => {
+                JobState::Failed(String::from_utf8_lossy(message).into_owned())
+            }
+            _ => JobState::Finished,
+        };
+        entry.outcome = Some(create_successor(record, state, outcome.header.stamp));
         Ok(())
     }
 
-    /// Keeps a vote from reporting a job as pending whose outcome has ended, but is still on the disk.
-    pub(super) fn apply_ended_outcome(&self, job_key: Key, entry: &mut Entry) -> StorageResult {
-        if (entry.outcome.as_deref()).is_some_and(OutcomeRecord::is_pending_job)
-            && let Some(outcome) = self.database.read_outcome(convert_job_key(job_key))?
-            && self.lifetimes.has_ended(&outcome)
-        {
-            entry.end_job(&outcome, false);
-        }
-        Ok(())
+    /// Retains this replica's outcome beside `record`, if that is a pending job whose submit precedes
+    /// the outcome's removal.
+    pub(super) fn retain_outcome(&mut self, job_key: Key, record: &OutcomeRecord) -> StorageResult {
+        let Some(body) = record.get_job_body().filter(|body| body.job.is_pending()) else {
+            return Ok(());
+        };
+        let outcome = (self.read_live_outcome(convert_job_key(job_key))?).filter(|outcome| {
+            !outcome.is_tombstone()
+                && (body.horizon)
+                    .is_some_and(|horizon| !horizon.may_cover(outcome, &self.lifetimes))
+                && Rule::RemovedOutcomeEndsJob.is_enforced()
+        });
+        let retained = outcome.map(|mut record| {
+            if record.header.kind == OutcomeKind::Result {
+                record.body = Body::Inline(Bytes::new());
+            }
+            let generation = body.job.generation;
+            RetainedOutcome { generation, record }
+        });
+        self.database.set_retained_outcome(job_key, retained)
     }
 }
 
 impl Entry {
-    fn end_job(&mut self, outcome: &OutcomeRecord, is_reset: bool) {
-        if let Some(record) = &self.outcome
-            && let Some(job) = record.get_job().filter(|job| job.is_pending())
-            && outcome.header.job_generation == Some(job.generation)
-            && Rule::RemovedOutcomeEndsJob.is_enforced()
-        {
-            let state = match (outcome.header.kind, &outcome.body) {
-                (OutcomeKind::Error, Body::Inline(message)) if !is_reset => {
-                    JobState::Failed(String::from_utf8_lossy(message).into_owned())
-                }
-                _ => JobState::Finished,
-            };
-            let (ballot, stamp) = (record.header.ballot.get_successor(), outcome.header.stamp);
-            let job = JobRecord { state, ..*job };
-            let ended = OutcomeRecord::new_ended_job(ballot, stamp, &record.identity, job);
-            self.outcome = Some(Arc::new(ended));
-        }
+    /// Returns the record to store in place of `record`, if that is a pending generation which has ended
+    /// here. A coordinator that read it before that end may store it again under a higher ballot.
+    pub(super) fn supersede_ended_job(&self, record: &OutcomeRecord) -> Option<Arc<OutcomeRecord>> {
+        let (job, stored) = (record.get_job()?, self.outcome.as_deref()?);
+        let ended = stored.get_job().filter(|stored| !stored.is_pending())?;
+        (job.is_pending()
+            && job.generation == ended.generation
+            && Rule::EndOutlastsRewrite.is_enforced())
+        .then(|| create_successor(record, ended.state.clone(), stored.header.stamp))
     }
+
+    /// Returns whether this replica's own end of another generation has the ballot of `record`. The next
+    /// incarnation of the pending record's coordinator can create that ballot too.
+    pub(super) fn has_colliding_job(&self, record: &OutcomeRecord) -> bool {
+        let get_generation = |record: &OutcomeRecord| record.get_job().map(|job| job.generation);
+        self.outcome.as_deref().is_some_and(|stored| {
+            stored.header.ballot == record.header.ballot
+                && get_generation(stored) != get_generation(record)
+        })
+    }
+}
+
+/// Returns the record that ends the job of `pending` with `state`.
+fn create_successor(pending: &OutcomeRecord, state: JobState, stamp: Stamp) -> Arc<OutcomeRecord> {
+    let job = JobRecord {
+        state,
+        ..*pending.get_job().expect("the record is a pending job")
+    };
+    let ballot = pending.header.ballot.get_successor();
+    Arc::new(OutcomeRecord::new_ended_job(
+        ballot,
+        stamp,
+        &pending.identity,
+        job,
+    ))
 }

@@ -51,7 +51,8 @@ impl Entry {
         if Some(get_rank(outcome)) > self.outcome.as_ref().map(get_rank)
             || !Rule::KeepHighestOutcome.is_enforced()
         {
-            let mut outcome = Arc::clone(outcome);
+            let mut outcome =
+                (self.supersede_ended_job(outcome)).unwrap_or_else(|| Arc::clone(outcome));
             let header = outcome.header;
             let ballot = (self.outcome.as_ref())
                 .and_then(|previous| previous.header.get_superseding_ballot(header.kind));
@@ -262,7 +263,7 @@ impl<S: Storage> Replica<S> {
             entry.outcome = self.database.read_outcome(key)?.map(Arc::new);
         }
         let previous = entry.clone();
-        self.apply_ended_outcome(key, &mut entry)?;
+        self.apply_outcome_removal(key, &mut entry)?;
         let expiries = Expiries {
             lifetimes: &self.lifetimes,
             expired_counter: self.expired_counter,
@@ -277,17 +278,17 @@ impl<S: Storage> Replica<S> {
             .as_deref()
             .filter(|outcome| Some(outcome.header) != previous_header)
         {
-            if let Some(replaced) = &previous.outcome
-                && outcome.is_tombstone()
-                && outcome.header.attempt == 0
-            {
-                self.end_job(key, replaced, true)?;
-            }
             if outcome.header.ballot != previous.get_outcome_ballot() {
                 self.index_expiry(key, outcome)?;
             }
             self.database
                 .write_outcome(key, outcome, previous.outcome.as_deref())?;
+            if outcome.header.kind != OutcomeKind::Job {
+                self.update_pending_job(key)?;
+            }
+        }
+        if let Some(record) = &entry.outcome {
+            self.retain_outcome(key, record)?;
         }
         if entry.record != previous.record {
             if entry.record.has_promise() {

@@ -90,7 +90,6 @@ impl<S: Storage> Replica<S> {
         record: &OutcomeRecord,
     ) -> StorageResult<bool> {
         self.sync_age();
-        self.end_job(key, record, false)?;
         self.expired_counter = self.expired_counter.max(record.header.ballot.counter);
         let tombstone = self.create_tombstone(key, record)?.map(Arc::new);
         if let Some(entry) = self.entries.get_mut(&key) {
@@ -107,7 +106,6 @@ impl<S: Storage> Replica<S> {
 
     /// Stores what must remain of another replica's outcome `ended`, whose lifetime has ended.
     pub fn merge_ended_outcome(&mut self, key: Key, ended: &OutcomeRecord) -> StorageResult {
-        self.end_job(key, ended, false)?;
         match self.create_tombstone(key, ended)? {
             Some(tombstone) => self.merge_outcome(key, &Arc::new(tombstone)),
             None => Ok(()),

@@ -40,7 +40,11 @@ impl<S: Storage> Replica<S> {
             .map_or(0, |deletion| deletion.number);
         let has_missing_disks = topology.has_missing_disks(shard);
         let observers_version = topology.observers_version;
+        let horizon = (matches!(request, Request::Prepare { is_job: true, .. }))
+            .then(|| self.read_removal_horizon(key))
+            .transpose()?;
         let create_reply = |voters, vote| Reply {
+            horizon,
             observers_version,
             deletion_number,
             has_missing_disks,
@@ -190,6 +194,7 @@ impl Entry {
             {
                 Vote::DiskFull
             }
+            Request::Store { record, .. } if self.has_colliding_job(record) => refusal,
             Request::Store { record, .. } => {
                 let has_content = record.get_segmented_body().is_none_or(|body| {
                     (self.outcome.as_ref())

@@ -247,6 +247,7 @@ impl<S: Storage> Database<S> {
         let body = JobBody {
             job: create_job(submission.id, JobState::Pending(description)),
             inputs: Body::from_parts(ballot, &parts),
+            horizon: None,
             imported_renewals: Some(submission.renewals),
         };
         let identity = &submission.header.identity;

@@ -172,6 +172,7 @@ impl<S: Storage> Acceptor<S> {
         self.replica.lifetimes.set_map(map);
         self.replica.plan_sweep()?;
         self.replica.store_age()?;
+        self.replica.end_finished_jobs()?;
         self.replica.release_left_grants(map)?;
         self.gap_reports
             .handle_map_change(map, &mut self.replica.database)

@@ -192,7 +192,6 @@ impl Coordinator {
         kind: OutcomeKind,
         content: &Bytes,
         stamp: Stamp,
-        job_generation: Option<Ballot>,
     ) {
         let has_slow_replica = self.bypass_slow_replica(shared, key);
         let Some(entry) = self.operations.get_mut(&key) else {
@@ -208,7 +207,7 @@ impl Coordinator {
             _ => None,
         };
         self.drive_hedged_operation(shared, key, spare, |operation, context| {
-            operation.save_outcome(context, kind, content, stamp, job_generation)
+            operation.save_outcome(context, kind, content, stamp)
         });
     }
 
