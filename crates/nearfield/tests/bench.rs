@@ -149,3 +149,33 @@ fn port_images_run_in_workers_and_every_answer_matches_its_image() -> Result<()>
     assert!(report["first_seen_latency_ms"]["/port/read-image"]["p50"].as_f64() >= Some(20.0));
     Ok(())
 }
+
+#[test]
+fn port_frames_runs_in_batch_workers_and_reports_each_kind_beside_its_floor() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let functions_path = directory.path().join("functions.toml");
+    let binary = json!(env!("CARGO_BIN_EXE_nearfield")).to_string();
+    let function = include_str!("../../../benchmarks/port-images.toml")
+        .replace(r#""nearfield""#, &binary)
+        .replace("concurrency = 8", "concurrency = 1\nmax_batch_size = 32");
+    let second_function = function.replace("read-image", "read-image-2");
+    fs::write(&functions_path, function + &second_function)?;
+    let cluster = start_cluster(&[
+        "--secure",
+        &format!("--functions={}", functions_path.display()),
+    ])?;
+    let report = run_bench(
+        &cluster,
+        "--workload port-frames --functions 2 --rate 100 --devices 20 --duration 2s --seed 1",
+    )?;
+    assert_eq!(report["results"], 200, "{report}");
+    assert!(report["latency_ms"]["/port/read-image-2"]["count"].as_u64() > Some(0));
+    let mut first_seen_count = 0;
+    for images in ["crop", "frame"].map(|kind| &report["images"][kind]) {
+        assert!(images["first_seen_ms"]["p50"].as_f64() >= Some(20.0));
+        assert!(images["floor_ms"]["p50"].as_f64() > Some(20.0), "{images}");
+        first_seen_count += images["first_seen_ms"]["count"].as_u64().unwrap();
+    }
+    assert_eq!(report["executions"], first_seen_count);
+    Ok(())
+}

@@ -8,7 +8,7 @@ use std::time::Duration;
 use nearfield_daemon::config::ClusterArguments;
 use serde::{Deserialize, Serialize};
 
-use crate::bench::images::ImageShape;
+use crate::bench::images::ImageMix;
 use crate::bench::schedule::synthetic::{LONGEST_PLAN, Workload, WorkloadName};
 
 pub const DEFAULT_DEVICE_COUNT: u32 = 500;
@@ -40,13 +40,16 @@ pub struct BenchArguments {
     #[arg(long, value_name = "DURATION", value_parser = parse_plan_runtime)]
     pub longest_plan: Option<Duration>,
     #[command(flatten)]
-    pub image_shape: ImageShape,
+    pub image_mix: ImageMix,
     /// Write every request, execution and process exit as JSON Lines
     #[arg(long, value_name = "FILE")]
     pub history: Option<PathBuf>,
     /// Print the report as one JSON object
     #[arg(long)]
     pub json: bool,
+    /// Also report the images' latency for the periods between these times of the run
+    #[arg(long, value_name = "TIME,...", value_delimiter = ',', value_parser = humantime::parse_duration)]
+    pub split_at: Vec<Duration>,
     /// Number of load processes [default: by device count and rate]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1024))]
     pub processes: Option<u32>,
@@ -57,6 +60,9 @@ pub struct BenchArguments {
     /// Start sending at this Unix time, in seconds
     #[arg(long, value_name = "SECONDS", help_heading = SEVERAL_MACHINES)]
     pub start_at: Option<u32>,
+    /// Sample the floor against `nearfield bench-floor` at these addresses [default: loopback, for a local cluster]
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', help_heading = SEVERAL_MACHINES)]
+    pub floor_servers: Vec<String>,
     /// Send no load; check and report recorded histories, such as those of the parts of one run
     #[arg(long, value_name = "FILE", num_args = 1.., help_heading = SEVERAL_MACHINES)]
     #[arg(conflicts_with_all = ["workload", "trace", "history", "part"])]
@@ -76,7 +82,14 @@ impl BenchArguments {
             seed: self.seed.unwrap_or_else(|| rand::random::<u64>() >> 11),
             rate: self.rate.get(),
             duration: self.duration,
-            image_shape: self.image_shape,
+            image_mix: match self.workload {
+                WorkloadName::PortFrames => self.image_mix,
+                _ => ImageMix {
+                    frame_share: 0.0,
+                    function_count: 1,
+                    ..self.image_mix
+                },
+            },
             longest_plan: self
                 .longest_plan
                 .unwrap_or(self.duration.saturating_mul(3).min(LONGEST_PLAN)),

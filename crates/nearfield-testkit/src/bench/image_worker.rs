@@ -1,7 +1,8 @@
 //! The worker process of the image request. It speaks worker protocol 1, as a port's own code does.
+//! Like a model on a GPU, it takes [`RUNTIME`] for a batch of any size, and little CPU time.
 
 use std::fs::File;
-use std::io::{BufRead, BufReader, Read, Write};
+use std::io::{BufRead, BufReader, Write};
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
@@ -11,28 +12,28 @@ use anyhow::{Context, Result};
 use nearfield_wire::canonical::canonicalize_json;
 use nearfield_wire::compute_sha256;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 use serde_json::value::RawValue;
 
 use crate::bench::clock::get_unix_us;
 use crate::bench::images::compute_checksum;
-use crate::bench::stand_ins::{IMAGE_FUNCTION_NAME, read_container_number};
+use crate::bench::stand_ins::read_container_number;
 
 pub const COMMAND_NAME: &str = "bench-worker";
-const RUNTIME: Duration = Duration::from_millis(20);
+pub const RUNTIME: Duration = Duration::from_millis(20);
 
 #[derive(Deserialize)]
-struct RequestHeader<'a> {
+struct RequestHeader {
     id: u64,
-    #[serde(borrow)]
-    blobs: Vec<BlobHeader<'a>>,
-    params: &'a RawValue,
+    batch_size: Option<usize>,
+    blobs: Vec<BlobHeader>,
+    params: Box<RawValue>,
 }
 
 #[derive(Deserialize)]
-struct BlobHeader<'a> {
-    sha256: &'a str,
+struct BlobHeader {
+    sha256: String,
     length: usize,
 }
 
@@ -42,8 +43,46 @@ struct Params<'a> {
     chunks: Vec<&'a str>,
 }
 
+#[derive(Serialize)]
+struct ImageResult {
+    params_sha256: String,
+    execution_id: String,
+    container_id: String,
+    /// Unix time. It divides a request's time outside the compute node into its two directions.
+    finished_us: u64,
+}
+
+#[derive(Default)]
+struct Batch {
+    headers: Vec<RequestHeader>,
+    /// The blobs of all requests, in order. It never shrinks, so it is zeroed only once.
+    content: Vec<u8>,
+}
+
+impl Batch {
+    /// Replaces the batch with the next one. Returns `false` at the end of the file.
+    fn read_next(&mut self, reader: &mut impl BufRead) -> Result<bool> {
+        self.headers.clear();
+        let (mut line, mut end) = (String::new(), 0);
+        while reader.read_line(&mut line)? > 0 {
+            let header: RequestHeader = serde_json::from_str(&line)?;
+            line.clear();
+            let start = end;
+            end += header.blobs.iter().map(|blob| blob.length).sum::<usize>();
+            self.content.resize(end.max(self.content.len()), 0);
+            reader.read_exact(&mut self.content[start..end])?;
+            let batch_size = header.batch_size.unwrap_or(1);
+            self.headers.push(header);
+            if self.headers.len() >= batch_size {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
 struct ImageWorker {
-    node: String,
+    function: String,
     /// `None` in a cluster without `[stand_ins]`.
     execution_log: Option<File>,
 }
@@ -57,77 +96,96 @@ impl ImageWorker {
             log.with_context(|| format!("cannot open {}", path.display()))
         };
         let directory = std::env::var_os("NEARFIELD_EXECUTIONS_DIRECTORY");
-        let execution_log = directory.map(open_log).transpose()?;
         Ok(Self {
-            node,
-            execution_log,
+            function: std::env::var("NEARFIELD_FUNCTION").unwrap_or_default(),
+            execution_log: directory.map(open_log).transpose()?,
         })
     }
 
-    fn read_image(&mut self, header: &RequestHeader, mut content: &[u8]) -> Result<String> {
-        let params_sha256 = hex::encode(compute_sha256(&canonicalize_json(
-            header.params.get().as_bytes(),
-        )?));
-        let execution_id = format!("{:032x}", rand::random::<u128>());
-        if let Some(log) = &mut self.execution_log {
-            let line = json!({
-                "function": IMAGE_FUNCTION_NAME, "params_sha256": params_sha256, "execution_id": execution_id,
-                "pid": std::process::id(), "unix_us": get_unix_us(),
-            });
-            // One write, so that lines of several workers do not mix. A full disk must not fail the request.
-            let _ = log.write_all(format!("{line}\n").as_bytes());
+    /// Returns the replies to all requests of `batch`, after [`RUNTIME`].
+    fn run_batch(&mut self, batch: &Batch) -> Result<Vec<u8>> {
+        let (start, started_us) = (Instant::now(), get_unix_us());
+        let mut content = &batch.content[..];
+        let results =
+            Vec::from_iter((batch.headers.iter()).map(|header| read_image(header, &mut content)));
+        self.log_executions(results.iter().flatten(), started_us);
+        std::thread::sleep(RUNTIME.saturating_sub(start.elapsed()));
+
+        let (mut replies, finished_us) = (Vec::new(), get_unix_us());
+        for (RequestHeader { id, .. }, result) in batch.headers.iter().zip(results) {
+            match result {
+                Ok(result) => {
+                    let result = serde_json::to_string(&ImageResult {
+                        finished_us,
+                        ..result
+                    })?;
+                    let length = result.len();
+                    writeln!(
+                        replies,
+                        r#"{{"type":"result","id":{id},"length":{length}}}"#
+                    )?;
+                    replies.extend(result.as_bytes());
+                }
+                Err(error) => {
+                    let reply = json!({"type": "error", "id": id, "message": error.to_string()});
+                    writeln!(replies, "{reply}")?;
+                }
+            }
         }
-        let blobs = Vec::from_iter(
-            header
-                .blobs
-                .iter()
-                .map(|blob| (blob.sha256, content.split_off(..blob.length))),
-        );
-        let find_chunk = |digest: &&str| {
-            let blob = blobs.iter().find(|(sha256, _)| sha256 == digest);
-            blob.and_then(|blob| blob.1)
-                .with_context(|| format!("chunk {digest} is not among the blobs"))
-        };
-        let params: Params = serde_json::from_str(header.params.get())?;
-        let chunks = params
-            .chunks
-            .iter()
-            .map(find_chunk)
-            .collect::<Result<Vec<_>>>()?;
-        let container_id = read_container_number(compute_checksum(chunks.into_iter()));
-        let result = json!({
-            "params_sha256": params_sha256, "execution_id": execution_id, "node": self.node, "container_id": container_id,
-        });
-        Ok(result.to_string())
+        Ok(replies)
     }
+
+    fn log_executions<'a>(&mut self, results: impl Iterator<Item = &'a ImageResult>, unix_us: u64) {
+        let Some(log) = &mut self.execution_log else {
+            return;
+        };
+        let pid = std::process::id();
+        let lines = results.map(|result| {
+            let line = json!({
+                "function": self.function, "params_sha256": result.params_sha256,
+                "execution_id": result.execution_id, "pid": pid, "unix_us": unix_us,
+            });
+            format!("{line}\n")
+        });
+        // One write, so that lines of several workers do not mix. A full disk must not fail a request.
+        let _ = log.write_all(String::from_iter(lines).as_bytes());
+    }
+}
+
+/// Consumes the request's blobs from the start of `content`.
+fn read_image(header: &RequestHeader, content: &mut &[u8]) -> Result<ImageResult> {
+    let blobs = Vec::from_iter(
+        (header.blobs.iter()).map(|blob| (&blob.sha256, content.split_off(..blob.length))),
+    );
+    let find_chunk = |digest: &&str| {
+        let blob = blobs.iter().find(|(sha256, _)| sha256 == digest);
+        blob.and_then(|blob| blob.1)
+            .with_context(|| format!("chunk {digest} is not among the blobs"))
+    };
+    let params: Params = serde_json::from_str(header.params.get())?;
+    let chunks = params
+        .chunks
+        .iter()
+        .map(find_chunk)
+        .collect::<Result<Vec<_>>>()?;
+    let canonical_params = canonicalize_json(header.params.get().as_bytes())?;
+    Ok(ImageResult {
+        params_sha256: hex::encode(compute_sha256(&canonical_params)),
+        execution_id: format!("{:032x}", rand::random::<u128>()),
+        container_id: read_container_number(compute_checksum(chunks.into_iter())),
+        finished_us: 0,
+    })
 }
 
 pub fn run_worker() -> Result<()> {
     let mut worker = ImageWorker::from_environment()?;
     let mut socket = &UnixStream::from(std::io::stdin().as_fd().try_clone_to_owned()?);
     socket
-        .write_all(b"{\"type\":\"ready\",\"protocol\":1,\"pipeline\":true}\n")
+        .write_all(b"{\"type\":\"ready\",\"protocol\":1,\"pipeline\":true,\"batch\":true}\n")
         .context("a compute node starts this command, with its socket as stdin")?;
-    let mut reader = BufReader::new(socket);
-    let (mut line, mut content) = (String::new(), Vec::new());
-    while reader.read_line(&mut line)? > 0 {
-        let header: RequestHeader = serde_json::from_str(&line)?;
-        content.resize(header.blobs.iter().map(|blob| blob.length).sum(), 0);
-        reader.read_exact(&mut content)?;
-        let start = Instant::now();
-        let reply = match worker.read_image(&header, &content) {
-            Ok(result) => format!(
-                "{}\n{result}",
-                json!({"type": "result", "id": header.id, "length": result.len()})
-            ),
-            Err(error) => format!(
-                "{}\n",
-                json!({"type": "error", "id": header.id, "message": error.to_string()})
-            ),
-        };
-        std::thread::sleep(RUNTIME.saturating_sub(start.elapsed()));
-        socket.write_all(reply.as_bytes())?;
-        line.clear();
+    let (mut reader, mut batch) = (BufReader::new(socket), Batch::default());
+    while batch.read_next(&mut reader)? {
+        socket.write_all(&worker.run_batch(&batch)?)?;
         // A blocked `read` would also wake when the node reads the reply.
         let mut sources = [PollFd::new(socket.as_fd(), PollFlags::POLLIN)];
         poll(&mut sources, PollTimeout::NONE)?;

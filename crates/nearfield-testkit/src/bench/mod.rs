@@ -10,7 +10,9 @@ mod arguments;
 mod clock;
 mod coordinator;
 mod executions;
+mod floor;
 mod host;
+mod image_record;
 mod image_worker;
 mod images;
 mod load;
@@ -40,9 +42,12 @@ pub enum Command {
     /// One load process of `bench`
     #[command(hide = true, name = load::COMMAND_NAME)]
     BenchLoad,
-    /// The worker that `bench --workload port-images` calls
+    /// The worker that the workloads with images call
     #[command(hide = true, name = image_worker::COMMAND_NAME)]
     BenchWorker,
+    /// The server against which `bench` samples the floor of a remote cluster
+    #[command(hide = true)]
+    BenchFloor(floor::ServerArguments),
 }
 
 impl Command {
@@ -50,6 +55,9 @@ impl Command {
         match self {
             Self::Bench(arguments) => run_bench(&arguments),
             Self::BenchWorker => image_worker::run_worker().map(|()| ExitCode::SUCCESS),
+            Self::BenchFloor(arguments) => {
+                floor::run_server(&arguments).map(|()| ExitCode::SUCCESS)
+            }
             Self::BenchLoad => load::run_load_process().map(|()| ExitCode::SUCCESS),
         }
     }
@@ -67,7 +75,7 @@ fn run_bench(arguments: &BenchArguments) -> Result<ExitCode> {
     } else {
         read_recording(arguments)?
     };
-    let report = Report::build(&mut recording);
+    let report = Report::build(&mut recording, &arguments.split_at);
     let mut stdout = std::io::stdout().lock();
     if arguments.json {
         writeln!(stdout, "{}", serde_json::to_string(&report)?)?;

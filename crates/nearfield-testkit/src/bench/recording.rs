@@ -13,7 +13,9 @@ use serde::{Deserialize, Serialize};
 
 use super::run_conditions::Run;
 use crate::bench::executions::ExecutionLogs;
+use crate::bench::floor::FloorSample;
 use crate::bench::host::HostMonitor;
+use crate::bench::image_record::ImageRecord;
 
 pub const FORMAT_VERSION: u32 = 1;
 /// How many lines are converted in parallel between writes.
@@ -24,6 +26,8 @@ const READ_BLOCK_BYTES: u64 = 16 << 20;
 pub struct Recording {
     pub run: Run,
     pub history: History,
+    pub images: Vec<ImageRecord>,
+    pub floor: Vec<FloorSample>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -33,6 +37,8 @@ enum Line<'a> {
     Request(Cow<'a, RequestRecord>),
     Execution(ExecutionRecord),
     Exit(ProcessExit),
+    Image(Cow<'a, ImageRecord>),
+    Floor(FloorSample),
 }
 
 impl Recording {
@@ -42,7 +48,12 @@ impl Recording {
             executions: run.has_execution_logs.then(Vec::new),
             ..History::default()
         };
-        Self { run, history }
+        Self {
+            run,
+            history,
+            images: Vec::new(),
+            floor: Vec::new(),
+        }
     }
 
     /// Adds the logged executions, and what `monitor` knows about the exits of their processes.
@@ -74,7 +85,11 @@ impl Recording {
             Line::Request(Cow::Borrowed(request))
         })?;
         write_lines(file, executions, |&execution| Line::Execution(execution))?;
-        write_lines(file, &history.exits, |&exit| Line::Exit(exit))
+        write_lines(file, &history.exits, |&exit| Line::Exit(exit))?;
+        write_lines(file, &self.images, |image| {
+            Line::Image(Cow::Borrowed(image))
+        })?;
+        write_lines(file, &self.floor, |&sample| Line::Floor(sample))
     }
 
     /// Reads and joins the history files of the parts of one run.
@@ -174,6 +189,8 @@ fn read_file(path: &Path, target: &mut Option<Recording>) -> Result<()> {
                     history.executions.get_or_insert_default().push(execution);
                 }
                 (Line::Exit(exit), Some(Recording { history, .. })) => history.exits.push(exit),
+                (Line::Image(image), Some(recording)) => recording.images.push(image.into_owned()),
+                (Line::Floor(sample), Some(recording)) => recording.floor.push(sample),
             }
         }
     }

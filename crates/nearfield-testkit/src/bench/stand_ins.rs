@@ -13,6 +13,8 @@ use nearfield_worker::derive_container_number;
 use serde::Deserialize;
 use serde_json::json;
 
+use crate::bench::images::ImageSize;
+
 pub const PLAN_RUNTIME_PER_CONTAINER: Duration = Duration::from_millis(3);
 const CHUNK_COUNT: usize = 4;
 /// The requests for the crops of one photograph differ in one byte, which tests for loose merging.
@@ -37,6 +39,7 @@ pub struct PreparedInput {
     pub request: Request,
     pub identity: IdentityId,
     pub expected: Option<ExpectedAnswer>,
+    pub image_size: Option<ImageSize>,
 }
 
 /// What the check of an answer needs beside the request's identity.
@@ -110,6 +113,7 @@ impl PreparedInput {
             request,
             identity,
             expected,
+            image_size: None,
         }
     }
 }
@@ -250,6 +254,8 @@ mod tests {
     use std::collections::HashSet;
 
     use super::*;
+    use crate::bench::images::ImageGenerator;
+    use crate::bench::images::tests::FRAME_MIX;
 
     fn inspect_content(input: &PreparedInput, mut content: serde_json::Value) -> ResultRecord {
         content["execution_id"] = "e1".into();
@@ -300,11 +306,8 @@ mod tests {
 
     #[test]
     fn detects_the_answer_for_another_image() {
-        let shape = crate::bench::images::ImageShape {
-            chunk_count: 4.try_into().unwrap(),
-            chunk_bytes: 100,
-        };
-        let inputs = [0, 1].map(|image_index| shape.generate_input(7, image_index));
+        let generator = ImageGenerator::new(FRAME_MIX, 7, 2);
+        let inputs = [0, 1].map(|image_index| generator.generate_input(image_index));
         for (index, other) in inputs.iter().enumerate() {
             let Some(ExpectedAnswer::Image(checksum)) = other.expected else {
                 panic!("an image has a checksum")

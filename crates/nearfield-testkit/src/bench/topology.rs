@@ -1,5 +1,6 @@
 //! The parts of a cluster that a run depends on, and where its devices attach.
 
+use std::collections::HashMap;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
@@ -49,6 +50,16 @@ impl Topology {
                 .as_ref()
                 .map(|settings| settings.cpu_share),
         })
+    }
+
+    /// Returns the rank of each edge router's zone, counted from 1 in order of first appearance.
+    pub fn list_zone_ranks(&self) -> Vec<u32> {
+        let mut ranks = HashMap::new();
+        let get_rank = |edge: &Node| {
+            let next_rank = ranks.len() as u32 + 1;
+            *ranks.entry(edge.zone.clone()).or_insert(next_rank)
+        };
+        self.edges.iter().map(get_rank).collect()
     }
 
     pub fn get_attachment(&self, device_count: u32) -> Attachment {

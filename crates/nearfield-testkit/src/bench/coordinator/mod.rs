@@ -16,6 +16,7 @@ use self::processes::LoadProcesses;
 use crate::bench::arguments::BenchArguments;
 use crate::bench::clock::{get_time_until, get_unix_us};
 use crate::bench::executions::ExecutionLogs;
+use crate::bench::floor::FloorSampler;
 use crate::bench::host::HostMonitor;
 use crate::bench::load::protocol::{Counters, LoadMessage, StartTime};
 use crate::bench::recording::Recording;
@@ -55,6 +56,14 @@ pub fn record_run(arguments: &BenchArguments) -> Result<Recording> {
         );
     }
 
+    let floor_sampler = match (plan.assignment.source.get_image_mix(), &data_directory) {
+        (Some(mix), _) if !arguments.floor_servers.is_empty() => {
+            Some(FloorSampler::connect(&arguments.floor_servers, mix)?)
+        }
+        (Some(mix), Some(directory)) => Some(FloorSampler::connect_locally(directory, mix)?),
+        _ => None,
+    };
+
     let start = choose_start_time(arguments.start_at)?;
     let mut recording = Recording::new(plan.describe_run(start.unix_us));
     if let Some(seed) = recording.run.seed {
@@ -64,6 +73,8 @@ pub fn record_run(arguments: &BenchArguments) -> Result<Recording> {
     let injectors = data_directory.as_ref().map_or_else(Vec::new, |directory| {
         spawn_fault_injectors(directory, &plan.summary.faults, start.unix_us)
     });
+    let end_us = start.unix_us + recording.run.duration_us;
+    let floor = floor_sampler.map(|sampler| sampler.spawn(start.unix_us, end_us));
     let mut monitor = HostMonitor::new(data_directory);
     collect_records(
         processes,
@@ -71,6 +82,9 @@ pub fn record_run(arguments: &BenchArguments) -> Result<Recording> {
         &mut monitor,
         &mut recording,
     )?;
+    if let Some(floor) = floor {
+        recording.floor = floor.join().expect("the sampler does not panic");
+    }
     for injector in injectors {
         injector.join().expect("an injector does not panic")?;
     }
@@ -133,7 +147,12 @@ fn collect_records(
     monitor: &mut HostMonitor,
     recording: &mut Recording,
 ) -> Result<()> {
-    let Recording { run, history } = recording;
+    let Recording {
+        run,
+        history,
+        images,
+        ..
+    } = recording;
     history.requests.reserve(request_count as usize);
     let style = ProgressStyle::with_template(
         "{elapsed_precise} {wide_bar} {human_pos}/{human_len} replies{msg}",
@@ -166,6 +185,7 @@ fn collect_records(
                 bar.set_position(sum(|count| count.replied));
             }
             (_, LoadMessage::Records(records)) => history.requests.extend(records),
+            (_, LoadMessage::Images(records)) => images.extend(records),
             (
                 _,
                 LoadMessage::Finished {

@@ -13,7 +13,6 @@ use crate::bench::recording::FORMAT_VERSION;
 use crate::bench::run_conditions::Run;
 use crate::bench::schedule::trace::summarize_trace;
 use crate::bench::schedule::{ScheduleSummary, Source};
-use crate::bench::stand_ins::FUNCTIONS;
 use crate::bench::topology::Topology;
 
 /// On a busy host a process gets a fraction of a core, and one that needs more falls ever further
@@ -25,6 +24,8 @@ const REQUESTS_PER_SECOND_PER_PROCESS: u64 = 10_000;
 const IMAGE_BYTES_PER_SECOND_PER_PROCESS: u64 = 64_000_000;
 /// The peak memory per request, over the load processes and the coordinator.
 const MEMORY_BYTES_PER_REQUEST: u64 = 400;
+/// The same with images, whose requests are built before the run.
+const MEMORY_BYTES_PER_IMAGE_REQUEST: u64 = 1500;
 
 pub struct RunPlan {
     pub assignment: Assignment,
@@ -44,13 +45,13 @@ impl RunPlan {
                     arguments.part.is_none() || arguments.seed.is_some(),
                     "--part needs --seed, so that every part generates the same workload"
                 );
-                arguments.image_shape.validate()?;
+                arguments.image_mix.validate()?;
                 let workload = arguments.build_workload();
                 let summary = ScheduleSummary {
                     request_count: workload.get_request_count(),
                     device_count: arguments.devices.map_or(DEFAULT_DEVICE_COUNT, NonZero::get),
                     duration_us: workload.duration.as_micros() as u64,
-                    functions: FUNCTIONS.to_vec(),
+                    functions: workload.image_mix.list_functions(),
                     faults: Vec::new(),
                 };
                 ensure!(
@@ -102,9 +103,13 @@ impl RunPlan {
                 .with_context(|| format!("the trace has a fault on unknown node {node:?}"))?;
         }
         let request_count = self.estimate_request_count();
+        let record_bytes = match self.assignment.source.get_image_mix() {
+            Some(_) => MEMORY_BYTES_PER_IMAGE_REQUEST,
+            None => MEMORY_BYTES_PER_REQUEST,
+        };
         ensure!(
-            request_count <= nix::sys::sysinfo::sysinfo()?.ram_total() / MEMORY_BYTES_PER_REQUEST,
-            "{request_count} records of {MEMORY_BYTES_PER_REQUEST} bytes exceed this machine's memory; \
+            request_count <= nix::sys::sysinfo::sysinfo()?.ram_total() / record_bytes,
+            "{request_count} records of {record_bytes} bytes exceed this machine's memory; \
              shorten the run or divide it with --part"
         );
         Ok(())
@@ -128,16 +133,16 @@ impl RunPlan {
         // During a failover, a device holds several connections.
         let devices_per_process = (raise_file_limit()? / 3).clamp(1, MAX_DEVICES_PER_PROCESS);
         let rate = self.estimate_request_count() / (self.summary.duration_us / 1_000_000).max(1);
-        // A part has its machine to itself, except for the cores that generate inputs and run TCP.
-        // Beside a cluster, larger batches serve the rate better than over a quarter of the cores.
-        let core_divisor = if self.assignment.share.count > 1 {
+        let image_bytes =
+            (self.assignment.source.get_image_mix()).map_or(0, |mix| mix.get_mean_bytes());
+        // A part has its machine to itself, except for the cores that run TCP, and encrypting images
+        // needs as many. Otherwise larger batches serve the rate better than over a quarter of the cores.
+        let core_divisor = if self.assignment.share.count > 1 || image_bytes > 0 {
             2
         } else {
             4
         };
         let core_share = std::thread::available_parallelism()?.get() as u64 / core_divisor;
-        let image_bytes =
-            (self.assignment.source.get_image_shape()).map_or(0, |shape| shape.get_image_bytes());
         let count_for_rate = rate
             .div_ceil(REQUESTS_PER_SECOND_PER_PROCESS + 1)
             .max((rate * image_bytes).div_ceil(IMAGE_BYTES_PER_SECOND_PER_PROCESS))

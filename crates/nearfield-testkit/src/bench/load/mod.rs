@@ -65,6 +65,9 @@ async fn run_devices(assignment: Assignment) -> Result<()> {
     {
         send_message(&LoadMessage::Records(records.to_vec()))?;
     }
+    send_message(&LoadMessage::Images(
+        reactor.with(|fleet, _, _| fleet.recorder.take_images()),
+    ))?;
     send_message(
         &reactor.inspect(|Fleet { recorder, .. }| LoadMessage::Finished {
             plan_runtimes: recorder.plan_runtimes.clone().into_iter().collect(),

@@ -10,6 +10,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::bench::arguments::Share;
+use crate::bench::image_record::ImageRecord;
 use crate::bench::schedule::Source;
 use crate::bench::topology::Topology;
 
@@ -41,6 +42,7 @@ pub enum LoadMessage {
     },
     Counters(Counters),
     Records(Vec<RequestRecord>),
+    Images(Vec<ImageRecord>),
     Finished {
         plan_runtimes: Vec<(IdentityId, u64)>,
         edge_failover_count: u64,

@@ -9,6 +9,7 @@ use nearfield_client::{CallResult, ErrorCode, Event, Failure, ReplyOrigin};
 use nearfield_wire::Time;
 
 use super::protocol::{Counters, StartTime};
+use crate::bench::image_record::{ExecutionTimes, ImageRecord};
 use crate::bench::schedule::ScheduledRequest;
 use crate::bench::stand_ins::{ExpectedAnswer, PreparedInput, inspect_result};
 
@@ -23,6 +24,8 @@ pub struct Recorder {
     start: Option<StartTime>,
     /// Indexed by call ID.
     records: Vec<RequestRecord>,
+    /// The first-seen image requests, sorted by call ID.
+    images: Vec<(u64, ImageRecord)>,
     has_stand_ins: bool,
     expected_answers: HashMap<u64, ExpectedAnswer, foldhash::fast::RandomState>,
     /// Per resent call, how many more replies its Interests allow.
@@ -69,6 +72,7 @@ impl Recorder {
         Self {
             start: None,
             records,
+            images: Vec::with_capacity(request_count),
             has_stand_ins,
             expected_answers: HashMap::default(),
             allowed_extra_replies: HashMap::new(),
@@ -112,6 +116,18 @@ impl Recorder {
                 input.identity,
                 containers.get_plan_runtime().as_millis() as u64,
             );
+        }
+        if let Some(size) = input.image_size
+            && !scheduled.is_repeat
+        {
+            self.images.push((
+                id,
+                ImageRecord {
+                    identity: input.identity,
+                    size,
+                    execution: None,
+                },
+            ));
         }
         self.expected_answers
             .extend(input.expected.map(|expected| (id, expected)));
@@ -177,6 +193,11 @@ impl Recorder {
             return;
         }
         self.counters.failed += u64::from(reply.is_err());
+        if let Ok(result) = &reply
+            && let Ok(index) = self.images.binary_search_by_key(&id, |(id, _)| *id)
+        {
+            self.images[index].1.execution = ExecutionTimes::from_result(result);
+        }
         match reply {
             Err(failure) => record.record_reply(now_us, Outcome::Failure(failure.code)),
             Ok(result) if result.content.len() <= MAX_INLINE_INSPECTION_BYTES => {
@@ -207,6 +228,10 @@ impl Recorder {
             self.counters.failed += 1;
             record.record_reply(now_us, Outcome::Failure(code));
         }
+    }
+
+    pub fn take_images(&mut self) -> Vec<ImageRecord> {
+        self.images.drain(..).map(|(_, image)| image).collect()
     }
 
     pub fn take_records(&mut self) -> Vec<RequestRecord> {

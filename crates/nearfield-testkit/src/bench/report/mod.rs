@@ -1,11 +1,13 @@
 //! The report of a run, computed from its recording alone.
 
+mod images;
 mod percentiles;
 #[cfg(test)]
 mod tests;
 mod text;
 
 use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
 
 use nearfield_checker::{
     IdentityHistory, RequestRecord, Tolerances, Verdict, ViolationKind, check_history,
@@ -15,9 +17,11 @@ use nearfield_wire::ErrorCode;
 use rayon::prelude::*;
 use serde::Serialize;
 
+use self::images::{ImageReport, summarize_images};
 use self::percentiles::{Latency, Percentiles};
 use super::run_conditions::Run;
 use crate::bench::host::HostUsage;
+use crate::bench::images::ImageKind;
 use crate::bench::recording::Recording;
 
 /// The per-second series counts the first-seen requests that took longer than this.
@@ -40,6 +44,7 @@ pub struct Report {
     violations: BTreeMap<&'static str, u64>,
     latency_ms: BTreeMap<String, Percentiles>,
     first_seen_latency_ms: BTreeMap<String, Percentiles>,
+    images: BTreeMap<ImageKind, ImageReport>,
     /// From the scheduled to the actual send. Every latency includes it.
     send_lag_ms: Percentiles,
     edge_failovers: u64,
@@ -90,8 +95,13 @@ struct IdentitySummary<'a> {
 
 impl Report {
     /// Checks the history and computes the statistics.
-    pub fn build(recording: &mut Recording) -> Self {
-        let Recording { run, history } = recording;
+    pub fn build(recording: &mut Recording, period_starts: &[Duration]) -> Self {
+        let Recording {
+            run,
+            history,
+            images,
+            floor,
+        } = recording;
         let verdict = check_history(history, &Tolerances::default());
 
         let requests: Vec<_> = history.requests.par_iter().collect();
@@ -146,6 +156,7 @@ impl Report {
                 .into(),
             latency_ms,
             first_seen_latency_ms: summarize_by_function(run, &first_seen),
+            images: summarize_images(run, &first_seen, images, floor, period_starts),
             send_lag_ms: Percentiles::from_samples(send_lags),
             edge_failovers: run.edge_failover_count,
             device_timeouts: run.device_timeout_count,

@@ -14,6 +14,10 @@ impl Latency {
         Self(micros.min(u64::from(u32::MAX - 1)) as u32)
     }
 
+    pub fn as_micros(self) -> u64 {
+        self.0.into()
+    }
+
     pub fn as_millis(self) -> Option<f64> {
         (self != Self::INFINITE).then(|| f64::from(self.0) / 1e3)
     }
@@ -43,6 +47,7 @@ impl std::fmt::Display for Latency {
 pub struct Percentiles {
     pub count: usize,
     pub p50: Latency,
+    pub p90: Latency,
     pub p99: Latency,
     pub p999: Latency,
     pub max: Latency,
@@ -60,6 +65,7 @@ impl Percentiles {
         Self {
             count: samples.len(),
             p50: get_percentile(500),
+            p90: get_percentile(900),
             p99: get_percentile(990),
             p999: get_percentile(999),
             max: get_percentile(1000),

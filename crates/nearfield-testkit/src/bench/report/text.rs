@@ -2,12 +2,16 @@
 
 use std::fmt::{Display, Formatter, Result};
 
-use super::{Percentiles, Report};
+use super::images::{Comparison, ImageReport};
+use super::{ImageKind, Percentiles, Report};
 
 impl Display for Report {
     fn fmt(&self, out: &mut Formatter<'_>) -> Result {
         self.write_counts(out)?;
         self.write_latencies(out)?;
+        for (kind, images) in &self.images {
+            write_images(out, *kind, images)?;
+        }
         for host in &self.hosts {
             write!(
                 out,
@@ -100,6 +104,7 @@ impl Report {
                 p99,
                 p999,
                 max,
+                ..
             },
         ) in rows
         {
@@ -130,6 +135,55 @@ impl Report {
             )?;
         }
         Ok(())
+    }
+}
+
+fn write_images(out: &mut Formatter<'_>, kind: ImageKind, images: &ImageReport) -> Result {
+    let label = match kind {
+        ImageKind::Crop => "crops",
+        ImageKind::Frame => "frames",
+    };
+    writeln!(out, "\n{label:12} {}", images.whole_run)?;
+    for period in &images.periods {
+        writeln!(out, "  from {:3} s {}", period.start_s, period.comparison)?;
+    }
+    writeln!(
+        out,
+        "  phase (ms)       p50       p90       p99   slowest 1%: mean  cause"
+    )?;
+    for phase in &images.phases {
+        let Percentiles { p50, p90, p99, .. } = phase.duration_ms;
+        let (name, mean, percent) = (
+            phase.name,
+            phase.slowest_mean_ms,
+            phase.slowest_cause_share * 100.0,
+        );
+        writeln!(
+            out,
+            "  {name:10} {p50:9.2} {p90:9.2} {p99:9.2} {mean:18.2} {percent:5.0}%"
+        )?;
+    }
+    writeln!(out)
+}
+
+impl Display for Comparison {
+    fn fmt(&self, out: &mut Formatter<'_>) -> Result {
+        let Percentiles {
+            count, p50, p99, ..
+        } = self.first_seen_ms;
+        write!(
+            out,
+            "{count} first-seen, {} without a result; p50 {p50:.1} ms, p99 {p99:.1} ms",
+            self.without_result
+        )?;
+        match self.p99_to_floor {
+            Some(ratio) => write!(
+                out,
+                ", {ratio:.2} times the floor of {:.1} ms",
+                self.floor_ms.p99
+            ),
+            None => Ok(()),
+        }
     }
 }
 

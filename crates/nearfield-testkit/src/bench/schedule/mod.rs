@@ -8,7 +8,8 @@ use std::path::PathBuf;
 use nearfield_wire::FunctionName;
 use serde::{Deserialize, Serialize};
 
-use crate::bench::images::ImageShape;
+use self::synthetic::WorkloadName::{PortFrames, PortImages};
+use crate::bench::images::ImageMix;
 use crate::local::FaultAction;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -19,10 +20,10 @@ pub enum Source {
 
 impl Source {
     /// Returns `None` unless the requests carry generated images.
-    pub fn get_image_shape(&self) -> Option<ImageShape> {
+    pub fn get_image_mix(&self) -> Option<ImageMix> {
         match self {
-            Self::Workload(workload) if workload.name == synthetic::WorkloadName::PortImages => {
-                Some(workload.image_shape)
+            Self::Workload(workload) if matches!(workload.name, PortImages | PortFrames) => {
+                Some(workload.image_mix)
             }
             _ => None,
         }

@@ -1,6 +1,7 @@
 //! The built-in workloads. A schedule is a pure function of its parameters, so every load process
 //! and every load machine generates the same one and keeps the requests of its own devices.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand::distr::weighted::WeightedIndex;
@@ -10,20 +11,24 @@ use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
 
 use super::{Input, ScheduledRequest};
-use crate::bench::images::ImageShape;
+use crate::bench::images::ImageMix;
 use crate::bench::stand_ins::PLAN_RUNTIME_PER_CONTAINER;
-use crate::bench::topology::Attachment;
+use crate::bench::topology::Topology;
 
 const OCR_DEADLINE_MS: u32 = 2_000;
 const PLAN_DEADLINE_MS: u32 = 120_000;
 const MAX_BURST_SIZE: u32 = 50;
 /// The requests of a burst arrive within half of an OCR runtime, so they merge while it is pending.
 const BURST_WINDOW_US: f64 = 10_000.0;
-/// Two first-seen requests per Zipf repeat, and one burst copy per two first-seen requests, make
-/// the traffic 50% first-seen, 25% burst copies and 25% repeats.
-const FIRST_SEEN_PROBABILITY: f64 = 2.0 / 3.0;
+/// One burst copy and one Zipf repeat per two first-seen requests make the traffic 50% first-seen,
+/// 25% burst copies and 25% repeats.
+const REPEATS_PER_IMAGE: f64 = 0.5;
 const BURST_PROBABILITY: f64 = 1.0 / MAX_BURST_SIZE as f64;
-const REQUESTS_PER_PORT_ARRIVAL: f64 = 4.0 / 3.0;
+const REQUESTS_PER_IMAGE: f64 = 2.0;
+/// When a truck passes a portal, its cameras send 1 to this many new images within the window.
+const MAX_PORTAL_IMAGE_COUNT: u32 = 39;
+const PORTAL_WINDOW_US: f64 = 50_000.0;
+const CAMERAS_PER_PORTAL: u32 = 8;
 const SHORTEST_PLAN: Duration = Duration::from_millis(100);
 pub const LONGEST_PLAN: Duration = Duration::from_secs(90);
 const GOLDEN_RATIO_CONJUGATE: f64 = 0.618_033_988_749_895;
@@ -34,6 +39,8 @@ pub enum WorkloadName {
     Port,
     /// The same, but each OCR request carries a fresh image and runs in a worker process
     PortImages,
+    /// Crops and camera frames for several functions, in bursts from portals, uneven across zones
+    PortFrames,
     /// First-seen OCR requests only, evenly from all devices
     Distinct,
 }
@@ -47,18 +54,19 @@ pub struct Workload {
     pub duration: Duration,
     /// The runtime of the longest stack plan. Zero omits the plans.
     pub longest_plan: Duration,
-    pub image_shape: ImageShape,
+    pub image_mix: ImageMix,
 }
 
 impl Workload {
     /// Returns the requests of the devices that `is_own_device` accepts, in time order.
     pub fn generate_requests(
         &self,
-        attachment: Attachment,
+        topology: &Topology,
+        device_count: u32,
         is_own_device: impl Fn(u32) -> bool,
     ) -> Vec<ScheduledRequest> {
         let mut random = SmallRng::seed_from_u64(self.seed);
-        let devices = self.build_device_distribution(attachment, &mut random);
+        let devices = self.build_device_distribution(topology, device_count, &mut random);
         let mut requests = Vec::new();
         let mut emit = |request: ScheduledRequest| {
             if is_own_device(request.device) {
@@ -66,7 +74,7 @@ impl Workload {
             }
         };
         self.generate_plans(&devices, &mut random, &mut emit);
-        let end_us = self.generate_ocr(attachment.device_count, &devices, &mut random, &mut emit);
+        let end_us = self.generate_ocr(device_count, &devices, &mut random, &mut emit);
 
         // Poisson arrivals, conditioned on their count: the run has exactly the requested rate.
         let time_scale = self.duration.as_micros() as f64 / end_us;
@@ -99,24 +107,27 @@ impl Workload {
     }
 
     /// In `port`, the edge of rank `r` has weight `1 / sqrt(r)`: the busiest of 400 carries ten
-    /// times the mean load.
+    /// times the mean load. In `port-frames` the zones have these weights, in the cluster file's order.
     fn build_device_distribution(
         &self,
-        attachment: Attachment,
+        topology: &Topology,
+        device_count: u32,
         random: &mut SmallRng,
     ) -> WeightedIndex<f64> {
-        let mut edge_ranks: Vec<u32> = (1..=attachment.edge_count).collect();
+        let mut edge_ranks: Vec<u32> = (1..=topology.edges.len() as u32).collect();
         edge_ranks.shuffle(random);
-        let weights = (0..attachment.device_count).map(|device| match self.name {
-            WorkloadName::Port | WorkloadName::PortImages => {
-                f64::from(edge_ranks[attachment.get_edge(device)]).powf(-0.5)
-            }
-            WorkloadName::Distinct => 1.0,
-        });
+        let ranks = match self.name {
+            WorkloadName::Port | WorkloadName::PortImages => edge_ranks,
+            WorkloadName::PortFrames => topology.list_zone_ranks(),
+            WorkloadName::Distinct => vec![1; topology.edges.len()],
+        };
+        let attachment = topology.get_attachment(device_count);
+        let weights = (0..device_count)
+            .map(|device| f64::from(ranks[attachment.get_edge(device)]).powf(-0.5));
         WeightedIndex::new(weights).expect("there is a device, and every weight is positive")
     }
 
-    /// Emits every OCR request and returns the time at which the next would arrive.
+    /// Emits every OCR request and returns the time at which the next arrival would end.
     fn generate_ocr(
         &self,
         device_count: u32,
@@ -124,19 +135,32 @@ impl Workload {
         random: &mut SmallRng,
         emit: &mut impl FnMut(ScheduledRequest),
     ) -> f64 {
-        let is_port = self.name != WorkloadName::Distinct;
-        let requests_per_arrival = if is_port {
-            REQUESTS_PER_PORT_ARRIVAL
-        } else {
-            1.0
+        let has_repeats = self.name != WorkloadName::Distinct;
+        let (max_group_size, group_window_us, camera_count) = match self.name {
+            WorkloadName::PortFrames => {
+                (MAX_PORTAL_IMAGE_COUNT, PORTAL_WINDOW_US, CAMERAS_PER_PORTAL)
+            }
+            _ => (1, 0.0, 1),
         };
-        let mean_gap_us = 1e6 * requests_per_arrival / f64::from(self.rate);
+        // An arrival is either a group of new images with their burst copies, or one repeat.
+        let mean_group_size = f64::from(1 + max_group_size) / 2.0;
+        let (group_probability, requests_per_group) = if has_repeats {
+            (
+                1.0 / (1.0 + mean_group_size * REPEATS_PER_IMAGE),
+                mean_group_size * REQUESTS_PER_IMAGE,
+            )
+        } else {
+            (1.0, mean_group_size)
+        };
+        let mean_gap_us = 1e6 * group_probability * requests_per_group / f64::from(self.rate);
         let mut remaining_count = self.get_ocr_request_count();
         let (mut now_us, mut image_count) = (0.0, 0);
+        // A repeat must not precede its image, so it waits for the end of that image's window.
+        let (mut window_ends, mut repeatable_count) = (VecDeque::new(), 0);
         loop {
             now_us -= mean_gap_us * (1.0 - random.random::<f64>()).ln();
             if remaining_count == 0 {
-                return now_us;
+                return now_us + group_window_us;
             }
             let mut emit_request = |at_us: f64, device, image, is_repeat| {
                 if remaining_count > 0 {
@@ -151,18 +175,33 @@ impl Workload {
                 }
             };
             let device = random.sample(devices) as u32;
-            if is_port && image_count > 0 && !random.random_bool(FIRST_SEEN_PROBABILITY) {
-                emit_request(now_us, device, sample_zipf_index(image_count, random), true);
+            while let Some((_, count)) = window_ends.pop_front_if(|(end_us, _)| *end_us <= now_us) {
+                repeatable_count = count;
+            }
+            if !random.random_bool(group_probability) {
+                if repeatable_count > 0 {
+                    emit_request(
+                        now_us,
+                        device,
+                        sample_zipf_index(repeatable_count, random),
+                        true,
+                    );
+                }
                 continue;
             }
-            emit_request(now_us, device, image_count, false);
-            if is_port && random.random_bool(BURST_PROBABILITY) {
-                for offset in 1..random.random_range(2..=MAX_BURST_SIZE) {
-                    let at_us = now_us + random.random::<f64>() * BURST_WINDOW_US;
-                    emit_request(at_us, (device + offset) % device_count, image_count, true);
+            for index in 0..random.random_range(1..=max_group_size) {
+                let first_us = now_us + random.random::<f64>() * group_window_us;
+                let camera = (device + index % camera_count) % device_count;
+                emit_request(first_us, camera, image_count, false);
+                if has_repeats && random.random_bool(BURST_PROBABILITY) {
+                    for offset in 1..random.random_range(2..=MAX_BURST_SIZE) {
+                        let at_us = first_us + random.random::<f64>() * BURST_WINDOW_US;
+                        emit_request(at_us, (camera + offset) % device_count, image_count, true);
+                    }
                 }
+                image_count += 1;
             }
-            image_count += 1;
+            window_ends.push_back((now_us + group_window_us, image_count));
         }
     }
 
@@ -206,35 +245,78 @@ mod tests {
     use std::collections::HashMap;
 
     use super::*;
+    use crate::bench::images::tests::FRAME_MIX;
+    use crate::bench::topology::Node;
 
-    const ATTACHMENT: Attachment = Attachment {
-        device_count: 30_000,
-        edge_count: 400,
-    };
+    const DEVICE_COUNT: u32 = 30_000;
     const PORT: Workload = Workload {
         name: WorkloadName::Port,
         seed: 7,
         rate: 5_000,
         duration: Duration::from_secs(60),
         longest_plan: LONGEST_PLAN,
-        image_shape: ImageShape {
-            chunk_count: std::num::NonZeroU32::MIN,
-            chunk_bytes: 16,
-        },
+        image_mix: FRAME_MIX,
     };
+
+    /// 400 edge routers in two zones.
+    fn build_topology() -> Topology {
+        let edges = (0..400).map(|index| Node {
+            zone: format!("zone-{}", index % 2),
+            ..Node::default()
+        });
+        Topology {
+            edges: edges.collect(),
+            ..Topology::default()
+        }
+    }
+
+    #[test]
+    fn port_frames_is_half_first_seen_with_bursts_and_uneven_zones() {
+        let workload = Workload {
+            name: WorkloadName::PortFrames,
+            ..PORT
+        };
+        let requests = workload.generate_requests(&build_topology(), DEVICE_COUNT, |_| true);
+        assert_eq!(requests.len(), 300_000);
+        assert!(requests[299_999].at_us <= 60_010_000);
+
+        let attachment = build_topology().get_attachment(DEVICE_COUNT);
+        let (mut images, mut zone_loads) = (HashMap::new(), [0; 2]);
+        let mut counts_by_interval = [0_u32; 601];
+        for request in &requests {
+            let Input::Ocr(image) = request.input else {
+                panic!("port-frames has no stack plans")
+            };
+            assert_eq!(request.is_repeat, images.insert(image, ()).is_some());
+            zone_loads[attachment.get_edge(request.device) % 2] += 1;
+            counts_by_interval[request.at_us as usize / 100_000] += u32::from(!request.is_repeat);
+        }
+        assert!(
+            (147_000..153_000).contains(&images.len()),
+            "{}",
+            images.len()
+        );
+        assert!(
+            (168_000..183_000).contains(&zone_loads[0]),
+            "{zone_loads:?}"
+        );
+        // Independent arrivals with a mean of 250 would stay below 320.
+        assert!(counts_by_interval.iter().any(|&count| count > 400));
+    }
 
     #[test]
     fn port_has_the_documented_mix() {
-        let requests = PORT.generate_requests(ATTACHMENT, |_| true);
+        let requests = PORT.generate_requests(&build_topology(), DEVICE_COUNT, |_| true);
         assert_eq!(requests.len(), 300_000 + 60);
         assert!(requests.is_sorted_by_key(|request| request.at_us));
 
         let mut images = HashMap::new();
+        let attachment = build_topology().get_attachment(DEVICE_COUNT);
         let mut edge_loads = [0; 400];
         let mut container_counts = Vec::new();
         let mut burst_copy_count = 0;
         for request in &requests {
-            edge_loads[ATTACHMENT.get_edge(request.device)] += 1;
+            edge_loads[attachment.get_edge(request.device)] += 1;
             match request.input {
                 Input::Ocr(image) => {
                     assert_eq!(request.is_repeat, images.contains_key(&image));
@@ -278,7 +360,7 @@ mod tests {
             rate: 100,
             ..PORT
         };
-        let requests = workload.generate_requests(ATTACHMENT, |_| true);
+        let requests = workload.generate_requests(&build_topology(), DEVICE_COUNT, |_| true);
         assert!(
             requests
                 .iter()
@@ -290,10 +372,10 @@ mod tests {
     #[test]
     fn a_share_of_the_devices_gets_its_share_of_the_same_schedule() {
         let workload = Workload { rate: 100, ..PORT };
-        let mut expected = workload.generate_requests(ATTACHMENT, |_| true);
+        let mut expected = workload.generate_requests(&build_topology(), DEVICE_COUNT, |_| true);
         expected.retain(|request| request.device % 3 == 1);
         assert_eq!(
-            workload.generate_requests(ATTACHMENT, |device| device % 3 == 1),
+            workload.generate_requests(&build_topology(), DEVICE_COUNT, |device| device % 3 == 1),
             expected
         );
     }

@@ -1,0 +1,124 @@
+#!/usr/bin/env python3
+"""Runs the frame mix on a new local cluster for each rate, and prints where the time goes.
+
+Unknown options go to `nearfield bench`, such as --frame-share 0 or --frame-bytes 2097152.
+"""
+
+import argparse
+import json
+import os
+import shlex
+import subprocess
+import sys
+from pathlib import Path
+
+from cluster import Cluster, format_function, start_cluster
+from dense_tables import Report, format_summary, format_tables
+from thread_times import ThreadTimes, measure_threads
+
+DEFAULT_BINARY = Path(__file__).resolve().parents[1] / "target/release/nearfield"
+MAX_BATCH_SIZE = 128
+
+
+def add_workload_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--bench-binary", type=Path, default=DEFAULT_BINARY, help="of the generator and workers"
+    )
+    parser.add_argument("--binary", type=Path, help="of the servers [default: --bench-binary]")
+    parser.add_argument("--functions", type=int, default=4, help="1 to 60")
+    parser.add_argument("--workers", type=int, default=8, help="per function and compute node")
+
+
+def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
+    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
+    add_workload_arguments(parser)
+    parser.add_argument(
+        "--node-rates", type=int, nargs="+", default=[3750], help="first-seen requests/s per node"
+    )
+    parser.add_argument("--seconds", type=int, default=10, help="of measured load")
+    parser.add_argument("--warm-up-seconds", type=int, default=2, help="at a quarter of the rate")
+    parser.add_argument("--compute-nodes", type=int, default=3)
+    parser.add_argument("--edge-routers", type=int, default=6)
+    parser.add_argument("--up", default="", help="more options, as in --up='--zones 2'")
+    parser.add_argument("--data-parent", help="on a real disk [default: TMPDIR]")
+    parser.add_argument("--brief", action="store_true", help="print only the summaries")
+    parser.add_argument("--reports", type=Path, help="directory for each rate's JSON report")
+    return parser.parse_known_args()
+
+
+def format_functions(arguments: argparse.Namespace) -> str:
+    """Returns the functions file of `bench --workload port-frames`."""
+    return "".join(
+        format_function(
+            {
+                "name": "/port/read-image" + (f"-{rank}" if rank > 1 else ""),
+                "version": "1",
+                "kind": "worker",
+                "command": [str(arguments.bench_binary.resolve()), "bench-worker"],
+                "concurrency": arguments.workers,
+                "max_batch_size": MAX_BATCH_SIZE,
+                "blobs": ["chunks"],
+            }
+        )
+        for rank in range(1, arguments.functions + 1)
+    )
+
+
+def build_bench_command(arguments: argparse.Namespace, rate: int, seconds: int) -> list[str]:
+    command = [str(arguments.bench_binary), "bench", "--workload=port-frames", "--json"]
+    command += [f"--functions={arguments.functions}", f"--rate={rate}", f"--duration={seconds}s"]
+    return command
+
+
+def run_load(
+    arguments: argparse.Namespace, cluster: Cluster, rate: int, bench_options: list[str]
+) -> tuple[Report, list[ThreadTimes]]:
+    options = [f"--data-dir={cluster.data_directory}", *bench_options]
+    if arguments.warm_up_seconds:
+        command = build_bench_command(arguments, max(rate // 4, 1), arguments.warm_up_seconds)
+        subprocess.run(command + options, capture_output=True, check=False)
+    command = build_bench_command(arguments, rate, arguments.seconds) + options
+    with subprocess.Popen(
+        command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True
+    ) as bench:
+        # `bench` prints the seed when it starts to send.
+        for line in bench.stderr or ():
+            if line.startswith("seed "):
+                break
+            sys.stderr.write(line)
+        else:
+            raise SystemExit(f"`nearfield bench` exited with {bench.wait()}")
+        threads = measure_threads(os.getpid(), arguments.seconds)
+        output, errors = bench.communicate()
+    sys.stderr.write(errors)
+    return json.loads(output), threads
+
+
+def main() -> int:
+    arguments, bench_options = parse_arguments()
+    options = ["--secure", f"--slots={arguments.functions * arguments.workers}"]
+    options += [f"--compute-nodes={arguments.compute_nodes}"]
+    options += [f"--edge-routers={arguments.edge_routers}", *shlex.split(arguments.up)]
+    summaries, violation_count = [], 0
+    for node_rate in arguments.node_rates:
+        with start_cluster(
+            str(arguments.binary or arguments.bench_binary),
+            *options,
+            functions=format_functions(arguments),
+            data_parent=arguments.data_parent,
+        ) as cluster:
+            # Half of the requests are first-seen.
+            rate = 2 * node_rate * arguments.compute_nodes
+            report, threads = run_load(arguments, cluster, rate, bench_options)
+        if arguments.reports:
+            Path(arguments.reports, f"{node_rate}.json").write_text(json.dumps(report))
+        if not arguments.brief:
+            print(f"{node_rate} first-seen/s per node\n\n{format_tables(report, threads)}")
+        summaries.append(f"node_rate={node_rate} {format_summary(report, threads)}")
+        violation_count += sum(report["violations"].values())
+    print("\n".join(summaries))
+    return 1 if violation_count else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
