@@ -1,5 +1,5 @@
-//! What every node process runs on: a one-thread event loop that drives an
-//! [`Endpoint`](nearfield_wire::Endpoint) over TCP or TLS, and an authenticated HTTP server.
+//! What every node process runs on: an event loop that drives an [`Endpoint`](nearfield_wire::Endpoint)
+//! over TCP or TLS, the I/O threads that relieve it, and an authenticated HTTP server.
 //!
 //! This crate knows no protocol state machine. Without the feature `server` it has only what a
 //! device needs.
@@ -19,6 +19,7 @@ mod durable_directory;
 mod handshake;
 #[cfg(feature = "server")]
 pub mod http;
+mod io_threads;
 #[cfg(feature = "server")]
 mod node;
 mod offload;
@@ -46,11 +47,14 @@ pub use handshake::{DeviceCredentials, connect_device, connect_device_http, read
 #[cfg(feature = "server")]
 pub use handshake::{LoopbackListener, LoopbackTls, is_same_token};
 #[cfg(feature = "server")]
+pub use io_threads::IoThreads;
+#[cfg(feature = "server")]
 pub use node::LocalNode;
 pub use offload::{MAX_EVENT_LOOP_BYTES, create_work_spawner, offload_if_large, offload_work};
 pub use reactor::{DeviceReactor, Links};
 #[cfg(feature = "server")]
 pub use reactor::{Dialer, Reactor};
+use runtime::lock_mutex;
 pub use runtime::{
     Runtime, Task, consume_budget, create_runtime, sleep_until, spawn_scoped_task, spawn_task,
 };

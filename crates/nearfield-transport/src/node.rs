@@ -5,12 +5,14 @@ use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::path::Path;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
 use nearfield_wire::Role;
 use nearfield_wire::config::{Listener, NodeConfig, split_address};
 
+use crate::IoThreads;
 use crate::authenticator::Authenticator;
 use crate::refusal::Refusal;
 use crate::revocation_sync::RevocationSync;
@@ -22,6 +24,7 @@ pub struct LocalNode {
     pub(crate) node: NodeConfig,
     pub(crate) cors_origins: Vec<String>,
     pub(crate) authenticator: Option<Rc<Authenticator>>,
+    pub(crate) io_threads: Arc<IoThreads>,
 }
 
 impl LocalNode {
@@ -49,6 +52,7 @@ impl LocalNode {
             node,
             cors_origins,
             authenticator: authenticator.map(Rc::new),
+            io_threads: IoThreads::from_available_cores(),
         }))
     }
 

@@ -34,6 +34,10 @@ impl<S> ReadAhead<S> {
     pub fn get_inner(&self) -> &S {
         &self.stream
     }
+
+    pub fn get_inner_mut(&mut self) -> &mut S {
+        &mut self.stream
+    }
 }
 
 impl<S: AsyncRead + Unpin> AsyncRead for ReadAhead<S> {

@@ -1,6 +1,7 @@
 //! The event loop of a node: a tokio runtime with one thread, whose tasks need not be `Send`.
 
 use std::io;
+use std::sync::{Mutex, MutexGuard};
 
 use nearfield_wire::Time;
 pub use tokio::runtime::LocalRuntime as Runtime;
@@ -30,4 +31,8 @@ pub async fn sleep_until(deadline: Time) {
     if now < deadline {
         tokio::time::sleep(deadline - now).await;
     }
+}
+
+pub(crate) fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder panics")
 }

@@ -20,6 +20,10 @@ impl<S: Stream> Stream for TlsStream<S> {
     fn get_socket(&self) -> Option<&Socket> {
         self.get_ref().0.get_inner().get_socket()
     }
+
+    fn get_socket_mut(&mut self) -> Option<&mut Socket> {
+        self.get_mut().0.get_inner_mut().get_socket_mut()
+    }
 }
 
 /// rustls's default of 64 KiB would send an Interest with its image in two writes.

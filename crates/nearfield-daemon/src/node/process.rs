@@ -114,6 +114,7 @@ pub(crate) async fn run_process(
     termination.await;
     tracing::info!("draining");
     extend_stop_timeout(reactor.inspect(|driver| driver.functions.find_max_runtime()));
+    reactor.stop_io_threads().await;
     reactor.with(|driver, now, links| driver.node.start_drain(now, links));
     std::future::pending().await
 }

@@ -149,6 +149,7 @@ impl Router {
     /// second signal, it fails the rest.
     pub async fn drain(&self) -> std::io::Result<()> {
         tracing::info!("drain started");
+        self.reactor.stop_io_threads().await;
         self.is_draining.set(true);
         self.reactor
             .with(|endpoint, now, links| endpoint.forwarder.start_drain(now, links));

@@ -7,12 +7,12 @@ use std::collections::HashMap;
 use std::future::poll_fn;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use nearfield_wire::{Endpoint, Peer, Role, Time};
+use nearfield_wire::{Endpoint, FaceId, Peer, Role, Time};
 use tokio::runtime::Handle;
 use tokio::task::yield_now;
 
 use super::Links;
-use super::core::{Core, FaceInput};
+use super::core::{Core, FaceOptions};
 use super::redial::RedialBackoff;
 use crate::{DeviceCredentials, Task, connect_device, read_clock};
 
@@ -87,12 +87,12 @@ impl<E: Endpoint + Send + 'static> DeviceReactor<E> {
 
     async fn serve_dialed(self: &Arc<Self>, peer: &Peer, address: &str) -> std::io::Result<()> {
         let stream = Box::pin(connect_device(address, self.credentials.as_ref())).await?;
-        let mut face = FaceGuard(
+        let face = FaceGuard(
             self,
-            self.run_batch(|core| core.open_face(stream, peer, None)),
+            self.run_batch(|core| core.open_face(stream, peer, FaceOptions::default())),
         );
         while poll_fn(|context| {
-            self.run_batch(|core| core.poll_input(context, &mut face.1, |_, _| {}))
+            self.run_batch(|core| core.poll_input(context, face.1, |_, _, _| {}))
         })
         .await
         {
@@ -117,10 +117,10 @@ impl<E> Drop for StopGuard<E> {
 }
 
 /// Dropping it closes the face.
-struct FaceGuard<'a, E: Endpoint + Send + 'static>(&'a Arc<DeviceReactor<E>>, FaceInput);
+struct FaceGuard<'a, E: Endpoint + Send + 'static>(&'a Arc<DeviceReactor<E>>, FaceId);
 
 impl<E: Endpoint + Send + 'static> Drop for FaceGuard<'_, E> {
     fn drop(&mut self) {
-        self.0.run_batch(|core| core.close_face(&self.1));
+        self.0.run_batch(|core| core.close_face(self.1));
     }
 }

@@ -137,8 +137,9 @@ fn check_frame_length(length: usize, max_frame_bytes: usize, free_bytes: usize) 
     }
 }
 
-/// Appends a Nack for the Interest that starts with `head`.
-pub(super) fn encode_refusal(buffer: &mut Vec<u8>, head: &[u8], failure: &Failure) {
+/// Returns a Nack for the Interest that starts with `head`.
+pub(super) fn encode_refusal(head: &[u8], failure: &Failure) -> Vec<u8> {
+    let mut buffer = Vec::new();
     let (token, name) = Packet::recover_token_and_name(head);
     Nack {
         token,
@@ -146,7 +147,8 @@ pub(super) fn encode_refusal(buffer: &mut Vec<u8>, head: &[u8], failure: &Failur
         name,
         body: &failure.to_json(),
     }
-    .encode(buffer, Signature::DigestSha256);
+    .encode(&mut buffer, Signature::DigestSha256);
+    buffer
 }
 
 #[cfg(test)]

@@ -1,56 +1,35 @@
-//! The output queues of a reactor's faces.
+//! A reactor's faces: their output, and the thread that serves each.
 
-use std::cell::RefCell;
-use std::collections::{BTreeSet, VecDeque};
-use std::io;
+use std::collections::BTreeMap;
 use std::pin::Pin;
-use std::task::{Context, Poll, Waker, ready};
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use nearfield_wire::{ChunkedData, FaceId, Outbox, Time};
+use bytes::Bytes;
+use nearfield_wire::{ChunkedData, FaceId, Outbox, Peer, Time};
 use slotmap::SlotMap;
 use tokio::io::AsyncWrite;
 
+use super::frame_reader::InputBatch;
+use super::inbox::Inbox;
+use super::output_queue::OutputQueue;
+use super::remote::{Connection, RemoteConnection, ReturnedConnection};
+use crate::Socket;
+use crate::io_threads::Placement;
 use crate::yielding_stream::BYTES_PER_TURN;
-use crate::{BoxedStream, Socket};
 
 /// A frame from [`Outbox::send_lazy`] waits one to two of these periods for another frame.
 const LAZY_PERIOD: Duration = Duration::from_millis(25);
 /// A face whose peer leaves this much unread is closed. Endpoints apply lower limits first.
 const MAX_QUEUED_BYTES: usize = 256 << 20;
-/// Written buffers up to this capacity are reused.
-const MAX_SPARE_BUFFER_BYTES: usize = 512 << 10;
-const MAX_SPARE_BUFFERS: usize = 64;
-
-thread_local! {
-    /// Shared by a thread's faces, so that an idle face holds no buffer and a busy one gets a cached one.
-    static SPARE_BUFFERS: RefCell<Vec<Vec<u8>>> = const { RefCell::new(Vec::new()) };
-}
-
-fn take_buffer() -> Vec<u8> {
-    let spare_buffer = SPARE_BUFFERS.try_with(|buffers| buffers.borrow_mut().pop());
-    spare_buffer.ok().flatten().unwrap_or_default()
-}
-
-fn recycle_buffer(mut buffer: Vec<u8>) {
-    // A thread that is exiting has no spare buffers.
-    let _ = SPARE_BUFFERS.try_with(|buffers| {
-        let mut buffers = buffers.borrow_mut();
-        if (1..=MAX_SPARE_BUFFER_BYTES).contains(&buffer.capacity())
-            && buffers.len() < MAX_SPARE_BUFFERS
-        {
-            buffer.clear();
-            buffers.push(buffer);
-        }
-    });
-}
 
 /// The [`Outbox`] of a [`Reactor`](super::Reactor).
 #[derive(Default)]
 pub struct Links {
     links: SlotMap<FaceId, Link>,
     /// The faces that lead to other nodes.
-    node_faces: BTreeSet<FaceId>,
+    node_faces: BTreeMap<FaceId, Peer>,
     /// The faces to write at the end of this batch.
     dirty: Vec<FaceId>,
     /// The faces that have only lazy frames, oldest first, with their deadlines once a batch ends.
@@ -69,28 +48,23 @@ enum LinkState {
     Closed,
 }
 
-/// Output of low priority.
-enum Bulk {
-    Frames(Vec<u8>),
-    Chunked(Box<ChunkedData>),
+enum Location {
+    Local(Box<Connection>),
+    Remote(RemoteConnection),
+    /// Only within [`Links::move_to_io_thread`].
+    Moving,
 }
 
 struct Link {
-    stream: BoxedStream,
+    location: Location,
+    /// `None` if the connection stays on the protocol thread.
+    placement: Option<Placement>,
     /// The face's task, which also wakes when a blocked write can continue.
     task: Waker,
-    /// The output of which `written_count` bytes are in the socket.
-    writing: Vec<u8>,
-    written_count: usize,
-    /// Earlier contents of `queued`. A single buffer would copy a whole backlog each time it grew.
-    full_buffers: VecDeque<Vec<u8>>,
-    full_buffer_bytes: usize,
-    queued: Vec<u8>,
-    bulk: VecDeque<Bulk>,
-    /// The first of `bulk` is partly written, so nothing may overtake it.
-    is_inside_frame: bool,
-    bulk_bytes: usize,
+    /// While the connection is remote, this has only the frames since the last flush.
+    output: OutputQueue,
     state: LinkState,
+    is_aborted: bool,
     is_dirty: bool,
     is_blocked: bool,
     /// This end dialed another node.
@@ -99,10 +73,19 @@ struct Link {
     is_idle: bool,
 }
 
+fn measure_turn<R>(placement: &Option<Placement>, turn: impl FnOnce() -> R) -> R {
+    match placement {
+        Some(placement) => placement.measure_turn(turn),
+        None => turn(),
+    }
+}
+
 impl Link {
     fn get_queued_bytes(&self) -> usize {
-        let waiting_bytes = self.full_buffer_bytes + self.queued.len() + self.bulk_bytes;
-        self.writing.len() - self.written_count + waiting_bytes
+        match &self.location {
+            Location::Remote(remote) => self.output.get_byte_count() + remote.get_unwritten_bytes(),
+            _ => self.output.get_byte_count(),
+        }
     }
 
     fn mark_dirty(&mut self, face: FaceId, dirty: &mut Vec<FaceId>) {
@@ -111,64 +94,49 @@ impl Link {
         }
     }
 
-    fn get_queue(&mut self) -> &mut Vec<u8> {
-        if self.queued.len() >= MAX_SPARE_BUFFER_BYTES / 2 {
-            self.full_buffer_bytes += self.queued.len();
-            self.full_buffers
-                .push_back(std::mem::take(&mut self.queued));
-        }
-        if self.queued.capacity() == 0 {
-            self.queued = take_buffer();
-        }
-        &mut self.queued
-    }
-
     fn begin_close(&mut self) {
-        self.state = LinkState::Closing;
-        self.task.wake_by_ref();
+        if self.state == LinkState::Open {
+            self.state = LinkState::Closing;
+            self.task.wake_by_ref();
+        }
     }
 
-    /// Unless the face has closed, this leaves in `bulk` what exceeds one turn's share.
-    fn poll_write(&mut self) -> Poll<io::Result<()>> {
-        let context = &mut Context::from_waker(&self.task);
-        let initial_bulk_bytes = self.bulk_bytes;
-        loop {
-            while self.written_count < self.writing.len() {
-                match ready!(
-                    Pin::new(&mut self.stream)
-                        .poll_write(context, &self.writing[self.written_count..])
-                )? {
-                    0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
-                    count => self.written_count += count,
+    /// Writes the output or hands it to the I/O thread. Returns whether the link has ended.
+    fn flush_output(&mut self) -> bool {
+        (self.is_idle, self.is_dirty, self.is_blocked) = (false, false, false);
+        let is_closed = self.state == LinkState::Closed;
+        match &mut self.location {
+            Location::Local(connection) if is_closed => {
+                let stream = &mut connection.stream;
+                if self.is_aborted {
+                    self.output = OutputQueue::default();
+                    (stream.get_socket()).inspect(|socket| socket.discard_output_on_close());
+                }
+                // TLS sends its close_notify last, if the socket accepts it at once.
+                let context = &mut Context::from_waker(Waker::noop());
+                let _ = self.output.poll_write(context, stream, usize::MAX);
+                let _ = Pin::new(stream).poll_shutdown(context);
+                return true;
+            }
+            _ if self.is_aborted && !is_closed => {}
+            Location::Local(connection) => {
+                let (context, stream) =
+                    (&mut Context::from_waker(&self.task), &mut connection.stream);
+                let write = || self.output.poll_write(context, stream, BYTES_PER_TURN);
+                match measure_turn(&self.placement, write) {
+                    Poll::Ready(Ok(())) => self.is_dirty = self.output.has_bulk(),
+                    Poll::Ready(Err(_)) => self.begin_close(),
+                    Poll::Pending => self.is_blocked = true,
                 }
             }
-            recycle_buffer(std::mem::take(&mut self.writing));
-            self.written_count = 0;
-            if let Some(buffer) = self.full_buffers.pop_front_if(|_| !self.is_inside_frame) {
-                self.full_buffer_bytes -= buffer.len();
-                self.writing = buffer;
-                continue;
-            }
-            if !self.queued.is_empty() && !self.is_inside_frame {
-                self.writing = std::mem::take(&mut self.queued);
-                continue;
-            }
-            let may_continue = initial_bulk_bytes - self.bulk_bytes < BYTES_PER_TURN
-                || self.state == LinkState::Closed;
-            match self.bulk.pop_front_if(|_| may_continue) {
-                Some(Bulk::Frames(frames)) => self.writing = frames,
-                Some(Bulk::Chunked(mut data)) => {
-                    self.writing = take_buffer();
-                    data.write_chunk(&mut self.writing);
-                    self.is_inside_frame = data.get_remaining_bytes() > 0;
-                    if self.is_inside_frame {
-                        self.bulk.push_front(Bulk::Chunked(data));
-                    }
-                }
-                None => return Pin::new(&mut self.stream).poll_flush(context),
-            }
-            self.bulk_bytes -= self.writing.len();
+            Location::Remote(remote) if is_closed => remote.recall(),
+            Location::Remote(remote) => remote.send_output(&mut self.output),
+            Location::Moving => unreachable!("a move does not flush"),
         }
+        if self.get_queued_bytes() > MAX_QUEUED_BYTES {
+            self.begin_close();
+        }
+        false
     }
 }
 
@@ -179,54 +147,110 @@ fn find_open_link(links: &mut SlotMap<FaceId, Link>, face: FaceId) -> Option<&mu
 }
 
 impl Links {
-    /// Returns whether any face is waiting to write the rest of its output.
+    /// Returns whether any face is waiting to write the rest of its output, or is on an I/O thread.
     pub fn has_unwritten_output(&self) -> bool {
         self.links.iter().any(|(face, link)| {
             link.is_blocked
-                || link.bulk_bytes > 0
-                || link.is_dirty && !self.node_faces.contains(&face)
+                || matches!(link.location, Location::Remote(_))
+                || link.output.has_bulk()
+                || link.is_dirty && !self.node_faces.contains_key(&face)
         })
     }
 
-    pub(super) fn insert(&mut self, stream: BoxedStream, is_node: bool) -> FaceId {
+    /// `node` is the peer, on a link between nodes.
+    pub(super) fn insert(
+        &mut self,
+        connection: Connection,
+        placement: Option<Placement>,
+        node: Option<Peer>,
+    ) -> FaceId {
         let face = self.links.insert(Link {
-            stream,
+            location: Location::Local(connection.into()),
+            placement,
             task: Waker::noop().clone(),
-            writing: Vec::new(),
-            written_count: 0,
-            full_buffers: VecDeque::new(),
-            full_buffer_bytes: 0,
-            queued: Vec::new(),
-            bulk: VecDeque::new(),
-            is_inside_frame: false,
-            bulk_bytes: 0,
+            output: OutputQueue::default(),
             state: LinkState::Open,
+            is_aborted: false,
             is_dirty: false,
             is_blocked: false,
             sends_keepalives: false,
             is_idle: false,
         });
-        if is_node {
-            self.node_faces.insert(face);
-        }
+        self.node_faces.extend(node.map(|peer| (face, peer)));
         face
     }
 
-    /// Records the task of `face`, which is running, and retries a blocked write.
-    pub(super) fn register_task(&mut self, face: FaceId, task: &Waker) {
+    pub(super) fn is_open(&self, face: FaceId) -> bool {
+        (self.links.get(face)).is_some_and(|link| link.state == LinkState::Open)
+    }
+
+    /// Reads one turn of `face` into `batch`, in the face's task, and retries a blocked write. Becomes
+    /// ready with `false` when the face has closed, or `true` when it may have more input.
+    pub(super) fn poll_read(
+        &mut self,
+        context: &mut Context<'_>,
+        face: FaceId,
+        batch: &mut InputBatch,
+    ) -> Poll<bool> {
         let link = &mut self.links[face];
-        link.task.clone_from(task);
+        link.task.clone_from(context.waker());
         if link.is_blocked {
             link.mark_dirty(face, &mut self.dirty);
         }
+        match &mut link.location {
+            _ if link.state != LinkState::Open => Poll::Ready(false),
+            Location::Local(connection) => {
+                let Connection { stream, reader } = &mut **connection;
+                measure_turn(&link.placement, || reader.poll_read(context, stream, batch))
+            }
+            _ => Poll::Pending,
+        }
     }
 
-    pub(super) fn get_open_stream(&mut self, face: FaceId) -> Option<&mut BoxedStream> {
-        find_open_link(&mut self.links, face).map(|link| &mut link.stream)
+    /// Moves the connection of `face` if its placement names an I/O thread.
+    pub(super) fn move_to_io_thread(&mut self, face: FaceId, inbox: &Arc<Inbox>) {
+        if let Some(link) = find_open_link(&mut self.links, face)
+            && matches!(link.location, Location::Local(_))
+            && let Some(placement) = &link.placement
+            && let Some(thread) = placement.get_thread()
+            && let Location::Local(connection) =
+                std::mem::replace(&mut link.location, Location::Moving)
+        {
+            let output = std::mem::take(&mut link.output);
+            let remote =
+                RemoteConnection::start(face, connection, output, (placement, thread), inbox);
+            (link.location, link.is_blocked) = (Location::Remote(remote), false);
+        }
+    }
+
+    /// Resumes serving `face` on this thread.
+    pub(super) fn accept_connection(&mut self, face: FaceId, returned: ReturnedConnection) {
+        let link = &mut self.links[face];
+        if !returned.is_open {
+            link.begin_close();
+        }
+        if let Location::Remote(remote) = &link.location {
+            link.location = Location::Local(remote.finish(returned, &mut link.output));
+        }
+        link.mark_dirty(face, &mut self.dirty);
+        link.task.wake_by_ref();
+    }
+
+    /// Asks the I/O threads to return every connection, and returns whether they have any.
+    pub(super) fn recall_connections(&self) -> bool {
+        let remotes = self.links.values().filter_map(|link| match &link.location {
+            Location::Remote(remote) => Some(remote),
+            _ => None,
+        });
+        remotes.inspect(|remote| remote.recall()).count() > 0
+    }
+
+    pub(super) fn get_node_peer(&self, face: FaceId) -> Option<&Peer> {
+        self.node_faces.get(&face)
     }
 
     pub(super) fn list_node_faces(&self) -> Vec<FaceId> {
-        self.node_faces.iter().copied().collect()
+        self.node_faces.keys().copied().collect()
     }
 
     pub(super) fn enable_keepalives(&mut self, face: FaceId) {
@@ -266,67 +290,54 @@ impl Links {
             !link.is_dirty
         });
         self.dirty.retain(|&face| {
-            let Some(link) = self.links.get_mut(face) else {
-                return false;
-            };
-            let outcome = link.poll_write();
-            link.is_idle = false;
-            if link.state == LinkState::Closed {
-                // TLS sends its close_notify here, if the socket accepts it at once.
-                let _ = Pin::new(&mut link.stream)
-                    .poll_shutdown(&mut Context::from_waker(Waker::noop()));
+            if self.links.get_mut(face).is_some_and(Link::flush_output) {
                 self.links.remove(face);
-                return false;
             }
-            link.is_dirty = matches!(outcome, Poll::Ready(Ok(()))) && link.bulk_bytes > 0;
-            link.is_blocked = outcome.is_pending();
-            if matches!(outcome, Poll::Ready(Err(_))) || link.get_queued_bytes() > MAX_QUEUED_BYTES
-            {
-                link.begin_close();
-            }
-            link.is_dirty
+            self.links.get(face).is_some_and(|link| link.is_dirty)
         });
         !self.dirty.is_empty()
+    }
+
+    /// Adds to the output of `face`, which the end of the batch writes.
+    #[inline]
+    fn push_output(&mut self, face: FaceId, push: impl FnOnce(&mut OutputQueue)) {
+        if let Some(link) = find_open_link(&mut self.links, face) {
+            push(&mut link.output);
+            link.mark_dirty(face, &mut self.dirty);
+        }
     }
 }
 
 impl Outbox for Links {
     #[inline]
     fn send(&mut self, face: FaceId, write: impl FnOnce(&mut Vec<u8>)) {
-        let Some(link) = find_open_link(&mut self.links, face) else {
-            return;
-        };
-        write(link.get_queue());
-        link.mark_dirty(face, &mut self.dirty);
+        self.push_output(face, |output| output.push_frames(write));
     }
 
     fn send_lazy(&mut self, face: FaceId, write: impl FnOnce(&mut Vec<u8>)) {
         let Some(link) = find_open_link(&mut self.links, face) else {
             return;
         };
-        if link.queued.is_empty() {
+        if link.output.is_tail_empty() {
             self.lazy.push((face, None));
         }
-        write(link.get_queue());
+        link.output.push_frames(write);
     }
 
     fn send_bulk(&mut self, face: FaceId, write: impl FnOnce(&mut Vec<u8>)) {
-        let Some(link) = find_open_link(&mut self.links, face) else {
-            return;
-        };
-        let mut frames = take_buffer();
-        write(&mut frames);
-        link.bulk_bytes += frames.len();
-        link.bulk.push_back(Bulk::Frames(frames));
-        link.mark_dirty(face, &mut self.dirty);
+        self.push_output(face, |output| output.push_bulk_frames(write));
+    }
+
+    fn send_parts(&mut self, face: FaceId, parts: Vec<Bytes>) {
+        self.push_output(face, |output| output.push_parts(parts));
+    }
+
+    fn send_bulk_parts(&mut self, face: FaceId, parts: Vec<Bytes>) {
+        self.push_output(face, |output| output.push_bulk_parts(parts));
     }
 
     fn send_chunked(&mut self, face: FaceId, data: ChunkedData) {
-        if let Some(link) = find_open_link(&mut self.links, face) {
-            link.bulk_bytes += data.get_remaining_bytes();
-            link.bulk.push_back(Bulk::Chunked(data.into()));
-            link.mark_dirty(face, &mut self.dirty);
-        }
+        self.push_output(face, |output| output.push_chunked(data));
     }
 
     #[inline]
@@ -335,8 +346,14 @@ impl Outbox for Links {
     }
 
     fn get_unacknowledged_bytes(&self, face: FaceId) -> usize {
-        let socket = (self.links.get(face)).and_then(|link| link.stream.get_socket());
-        self.get_queued_bytes(face) + socket.map_or(0, Socket::get_unacknowledged_bytes)
+        let kernel_bytes = match self.links.get(face).map(|link| &link.location) {
+            Some(Location::Local(connection)) => {
+                (connection.stream.get_socket()).map_or(0, Socket::get_unacknowledged_bytes)
+            }
+            Some(Location::Remote(remote)) => remote.get_unacknowledged_bytes(),
+            _ => 0,
+        };
+        self.get_queued_bytes(face) + kernel_bytes
     }
 
     #[inline]
@@ -351,15 +368,16 @@ impl Outbox for Links {
 
     fn abort(&mut self, face: FaceId) {
         if let Some(link) = find_open_link(&mut self.links, face) {
-            (link.stream.get_socket()).inspect(|socket| socket.discard_output_on_close());
-            (link.writing, link.full_buffers, link.queued, link.bulk) = Default::default();
-            (link.written_count, link.full_buffer_bytes, link.bulk_bytes) = (0, 0, 0);
+            if let Location::Local(connection) = &link.location {
+                (connection.stream.get_socket()).inspect(|socket| socket.discard_output_on_close());
+            }
+            (link.output, link.is_aborted) = (OutputQueue::default(), true);
             link.begin_close();
         }
     }
 
     fn close(&mut self, face: FaceId) {
-        if let Some(link) = find_open_link(&mut self.links, face) {
+        if let Some(link) = self.links.get_mut(face) {
             link.begin_close();
         }
     }

@@ -2,12 +2,16 @@
 
 mod core;
 mod device;
+mod frame_reader;
 mod framer;
+mod inbox;
 mod links;
 #[cfg(feature = "server")]
 mod node;
+mod output_queue;
 mod partial_frames;
 mod redial;
+mod remote;
 mod slow_frames;
 mod timer;
 

@@ -23,6 +23,7 @@ use tokio::time::timeout;
 #[cfg(any(feature = "server", test))]
 pub(crate) use self::acceptor::Acceptor;
 pub use self::last_arrival::LastArrival;
+pub(crate) use self::output::get_unacknowledged_bytes;
 pub use self::output::wait_until_output_acknowledged;
 #[cfg(feature = "server")]
 pub(crate) use self::output::{FlushTracker, OutputState, QueuedOutput};
@@ -91,7 +92,7 @@ fn configure_stream(stream: TcpStream, settings: TcpSettings) -> io::Result<Sock
     )?;
     socket.set_tcp_user_timeout(Some(settings.silence_timeout))?;
     setsockopt(&stream, sockopt::ReceiveTimestampns, &true)?;
-    Ok(Socket::new(stream))
+    Socket::new(stream)
 }
 
 fn create_socket(address: SocketAddr, settings: TcpSettings) -> io::Result<TcpSocket> {

@@ -57,7 +57,7 @@ impl Drop for QueuedOutput {
 }
 
 /// Returns the bytes in the kernel that the peer's TCP has not acknowledged.
-pub(super) fn get_unacknowledged_bytes(descriptor: RawFd) -> usize {
+pub(crate) fn get_unacknowledged_bytes(descriptor: RawFd) -> usize {
     let mut byte_count: c_int = 0;
     // SAFETY: `TIOCOUTQ` writes one `c_int`. On an error it leaves the zero.
     unsafe { libc::ioctl(descriptor, libc::TIOCOUTQ, &raw mut byte_count) };

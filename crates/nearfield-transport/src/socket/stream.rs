@@ -2,7 +2,8 @@
 
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::net::{Shutdown, TcpStream};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -11,8 +12,9 @@ use std::time::{Duration, SystemTime};
 use nix::libc;
 use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg};
 use socket2::SockRef;
-use tokio::io::{AsyncRead, AsyncWrite, DuplexStream, Interest, ReadBuf};
-use tokio::net::{TcpStream, UnixStream};
+use tokio::io::unix::AsyncFd;
+use tokio::io::{AsyncRead, AsyncWrite, DuplexStream, ReadBuf};
+use tokio::net::UnixStream;
 
 use super::connection_table::Entry;
 use super::last_arrival::LastArrival;
@@ -28,6 +30,10 @@ pub trait Stream: AsyncRead + AsyncWrite + Unpin {
     fn get_socket(&self) -> Option<&Socket> {
         None
     }
+
+    fn get_socket_mut(&mut self) -> Option<&mut Socket> {
+        None
+    }
 }
 
 pub type BoxedStream = Box<dyn Stream + Send>;
@@ -40,27 +46,46 @@ impl<S: Stream + ?Sized> Stream for Box<S> {
     fn get_socket(&self) -> Option<&Socket> {
         (**self).get_socket()
     }
+
+    fn get_socket_mut(&mut self) -> Option<&mut Socket> {
+        (**self).get_socket_mut()
+    }
 }
 
 pub struct Socket {
     /// It precedes `stream`, so that the descriptor leaves the table before it is closed.
     pub(crate) table_entry: Option<Entry>,
+    /// The registration of `stream` with a runtime, which it precedes for the same reason.
+    readiness: AsyncFd<RawFd>,
     pub(crate) stream: TcpStream,
     pub(crate) last_arrival: LastArrival,
     pub(crate) output: Arc<OutputState>,
     pub(super) timestamps: TimestampConverter,
+    is_write_blocked: bool,
 }
 
 impl Socket {
     /// `stream` must have `SO_TIMESTAMPNS`.
-    pub(super) fn new(stream: TcpStream) -> Self {
-        let now = ClockSample::read_clocks();
-        Self {
+    pub(super) fn new(stream: tokio::net::TcpStream) -> io::Result<Self> {
+        let (stream, now) = (stream.into_std()?, ClockSample::read_clocks());
+        Ok(Self {
             table_entry: None,
+            // SAFETY: a socket never replaces `stream`, and drops `readiness` first.
+            readiness: unsafe { AsyncFd::register(stream.as_raw_fd()) }?,
             stream,
             last_arrival: LastArrival::new(now.time),
             output: Arc::default(),
             timestamps: TimestampConverter::new(now),
+            is_write_blocked: false,
+        })
+    }
+
+    /// Lets the calling thread's runtime wait for the socket. After a failure the previous runtime
+    /// still does, at the cost of a second wake-up.
+    pub(crate) fn move_to_current_runtime(&mut self) {
+        // SAFETY: as in `new`.
+        if let Ok(readiness) = unsafe { AsyncFd::register(self.stream.as_raw_fd()) } {
+            (self.readiness, self.is_write_blocked) = (readiness, false);
         }
     }
 
@@ -122,6 +147,10 @@ impl Stream for Socket {
     fn get_socket(&self) -> Option<&Socket> {
         Some(self)
     }
+
+    fn get_socket_mut(&mut self) -> Option<&mut Socket> {
+        Some(self)
+    }
 }
 
 impl AsyncRead for Socket {
@@ -132,26 +161,14 @@ impl AsyncRead for Socket {
     ) -> Poll<io::Result<()>> {
         let capacity = output.remaining();
         loop {
-            ready!(self.stream.poll_read_ready(context))?;
-            let mut timestamp = None;
-            let outcome = self.stream.try_io(Interest::READABLE, || {
-                timestamp = receive_bytes(&self.stream, output)?;
+            let mut readiness = ready!(self.readiness.poll_read_ready(context))?;
+            if let Ok(timestamp) = readiness.try_io(|_| receive_bytes(&self.stream, output)) {
                 // A short read has emptied the socket. Clearing its readiness saves a system call.
-                match (1..capacity).contains(&output.remaining()) {
-                    true => Err(io::ErrorKind::WouldBlock.into()),
-                    false => Ok(()),
+                if (1..capacity).contains(&output.remaining()) {
+                    readiness.clear_ready();
                 }
-            });
-            match outcome {
-                Err(error) if output.remaining() == capacity => {
-                    if error.kind() != io::ErrorKind::WouldBlock {
-                        return Poll::Ready(Err(error));
-                    }
-                }
-                _ => {
-                    self.record_arrival(timestamp, output.remaining() > 0);
-                    return Poll::Ready(Ok(()));
-                }
+                self.record_arrival(timestamp?, output.remaining() > 0);
+                return Poll::Ready(Ok(()));
             }
         }
     }
@@ -159,34 +176,36 @@ impl AsyncRead for Socket {
 
 impl AsyncWrite for Socket {
     fn poll_write(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream)
-            .poll_write(context, bytes)
-            .map_ok(|byte_count| self.output.record_write(byte_count))
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
     }
 
-    /// tokio's `writev` would raise SIGPIPE, which by default ends a C program that uses the client.
+    /// `writev` would raise SIGPIPE, which by default ends a C program that uses the client.
     fn poll_write_vectored(
-        self: Pin<&mut Self>,
+        mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         let slices = &slices[..slices.len().min(libc::UIO_MAXIOV as usize)];
-        loop {
-            ready!(self.stream.poll_write_ready(context))?;
-            let outcome = self.stream.try_io(Interest::WRITABLE, || {
-                SockRef::from(&self.stream).send_vectored_with_flags(slices, libc::MSG_NOSIGNAL)
-            });
-            match outcome {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                outcome => {
-                    return Poll::Ready(outcome.map(|count| self.output.record_write(count)));
-                }
-            }
+        let socket = SockRef::from(&self.stream);
+        let send = || socket.send_vectored_with_flags(slices, libc::MSG_NOSIGNAL);
+        // A runtime learns that a new registration is writable only at its next poll.
+        let mut outcome = match self.is_write_blocked {
+            true => Err(io::ErrorKind::WouldBlock.into()),
+            false => send(),
+        };
+        while (outcome.as_ref()).is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock) {
+            let Poll::Ready(mut readiness) = self.readiness.poll_write_ready(context)? else {
+                self.is_write_blocked = true;
+                return Poll::Pending;
+            };
+            outcome = readiness.try_io(|_| send()).unwrap_or(outcome);
         }
+        self.is_write_blocked = false;
+        Poll::Ready(outcome.map(|count| self.output.record_write(count)))
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -197,8 +216,11 @@ impl AsyncWrite for Socket {
         Poll::Ready(Ok(()))
     }
 
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_shutdown(context)
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(match self.stream.shutdown(Shutdown::Write) {
+            Err(error) if error.kind() == io::ErrorKind::NotConnected => Ok(()),
+            outcome => outcome,
+        })
     }
 }
 
@@ -218,7 +240,8 @@ mod tests {
         signals.thread_block()?;
         let pending_signals = SignalFd::with_flags(&signals, SfdFlags::SFD_NONBLOCK)?;
         let listener = TcpListener::bind("127.0.0.1:0").await?;
-        let mut socket = Socket::new(TcpStream::connect(listener.local_addr()?).await?);
+        let mut socket =
+            Socket::new(tokio::net::TcpStream::connect(listener.local_addr()?).await?)?;
         socket.shutdown().await?;
         let slices = [IoSlice::new(b"head"), IoSlice::new(b"body")];
         let errors = [

@@ -96,6 +96,7 @@ fn read_idle_time(socket: BorrowedFd) -> Option<Duration> {
 
 #[cfg(test)]
 mod tests {
+    use std::io::Read;
     use std::ops::Range;
 
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -138,11 +139,11 @@ mod tests {
         let mut writer = TcpStream::connect(listener.local_addr().unwrap())
             .await
             .unwrap();
-        let mut reader = Socket::new(listener.accept().await.unwrap().0);
+        let mut reader = Socket::new(listener.accept().await.unwrap().0).unwrap();
         let start = ClockSample::read_clocks();
         reader.timestamps.last_timestamp = start.wall_time - Duration::from_hours(1);
         writer.write_u8(7).await.unwrap();
-        reader.stream.read_u8().await.unwrap();
+        while reader.stream.read(&mut [0]).is_err() {}
         let end = read_clock();
         tokio::time::sleep(PAUSE).await;
         reader.record_arrival(Some(start.wall_time - step), is_drained);
@@ -183,7 +184,7 @@ mod tests {
             let sent_at = read_clock();
             tokio::time::sleep(PAUSE).await;
             writer.write_u8(2).await.unwrap();
-            while reader.stream.peek(&mut [0; 2]).await.unwrap() < 2 {}
+            while reader.stream.peek(&mut [0; 2]).unwrap() < 2 {}
             reader.read_u16().await.unwrap();
             let arrival = reader.last_arrival.get_time();
             assert!(

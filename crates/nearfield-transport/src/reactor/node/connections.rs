@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{Links, Reactor};
 use crate::authenticator::Authenticator;
 use crate::handshake::{self, HANDSHAKE_TIMEOUT, Hello, NodeConnection};
+use crate::reactor::core::FaceOptions;
 use crate::reactor::redial::RedialBackoff;
 use crate::{
     BoxedStream, DeviceCredentials, LocalNode, connect_device, spawn_scoped_task, spawn_task,
@@ -75,7 +76,7 @@ impl<E: Endpoint + 'static> Reactor<E> {
             tokio::select! {
                 biased;
                 () = caller.wait_until_revoked() => {}
-                () = self.open_face(stream, &caller.peer, None).read_until_closed() => {}
+                () = self.open_face(stream, &caller.peer, FaceOptions::default()).read_until_closed() => {}
             }
         } else {
             let handshake = handshake::accept_node(context, stream);
@@ -106,9 +107,13 @@ impl<E: Endpoint + 'static> Reactor<E> {
             Dialer::Device(get_credentials) => {
                 let stream =
                     Box::pin(connect_device(address, get_credentials(name).as_ref())).await?;
-                self.open_face(stream, &Peer::new_node(name, Role::Edge, ""), None)
-                    .read_until_closed()
-                    .await;
+                self.open_face(
+                    stream,
+                    &Peer::new_node(name, Role::Edge, ""),
+                    FaceOptions::default(),
+                )
+                .read_until_closed()
+                .await;
             }
         }
         Ok(())
@@ -133,17 +138,21 @@ impl<E: Endpoint + 'static> Reactor<E> {
                 None => std::future::pending().await,
             }
         };
-        let face = self.open_face(connection.stream, &connection.peer, Some(preamble));
+        let options = FaceOptions {
+            node_preamble: Some(preamble),
+            ..FaceOptions::default()
+        };
+        let reader = self.open_face(connection.stream, &connection.peer, options);
         if is_dialer {
-            self.with(|_, _, links| links.enable_keepalives(face.input.face));
+            self.with(|_, _, links| links.enable_keepalives(reader.face));
         }
         let _sync_task = (self.0.authenticator.clone()).map(|authenticator| {
-            spawn_scoped_task(self.clone().announce_sync(authenticator, face.input.face))
+            spawn_scoped_task(self.clone().announce_sync(authenticator, reader.face))
         });
         tokio::select! {
             biased;
             error = revocation => tracing::warn!(%error, "closed a link"),
-            () = face.read_until_closed() => {}
+            () = reader.read_until_closed() => {}
         }
     }
 

@@ -1,7 +1,8 @@
 //! Drives one [`Endpoint`] over byte streams.
 //!
 //! Each face has a task that reads it. One driver task runs after the readers that were ready
-//! together, ends the batch and writes each face once, so load turns into larger writes.
+//! together, ends the batch and writes each face once, so load turns into larger writes. While a
+//! face's connection is on an I/O thread, its input arrives through the inbox instead.
 
 mod connections;
 
@@ -9,17 +10,29 @@ use std::cell::{Cell, RefCell, RefMut};
 use std::collections::HashMap;
 use std::future::poll_fn;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
-use nearfield_wire::{Endpoint, Peer, Time};
+use nearfield_wire::{Endpoint, FaceId, Peer, Role, Time};
 use tokio::task::coop::unconstrained;
 use tokio::task::yield_now;
 
 pub use self::connections::Dialer;
 use super::Links;
-use super::core::{Core, FaceInput};
+use super::core::{Core, FaceOptions};
+use super::inbox::{Inbox, InboxEvent};
 use crate::authenticator::Authenticator;
-use crate::{BoxedStream, LastArrival, Stream, Task, read_clock, spawn_scoped_task, spawn_task};
+use crate::{
+    BoxedStream, IoThreads, LastArrival, Stream, Task, read_clock, spawn_scoped_task, spawn_task,
+};
+
+/// The inbox's events are handled for this long before the batch ends and the local faces are read.
+const INBOX_TURN: Duration = Duration::from_micros(250);
+/// Input that has waited for an I/O thread for this long precedes a timeout. Asking those threads
+/// before every timeout would wake them up to once a millisecond.
+const MAX_UNREAD_INPUT_AGE: Duration = Duration::from_millis(10);
+const RECALL_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// A handle to an endpoint and its connections. It needs [`create_runtime`](crate::create_runtime).
 pub struct Reactor<E>(Rc<Shared<E>>);
@@ -32,6 +45,8 @@ struct Shared<E> {
     /// The address and task of each connection that the endpoint keeps open.
     dials: RefCell<HashMap<String, (String, Task<()>)>>,
     authenticator: Option<Rc<Authenticator>>,
+    io_threads: Arc<IoThreads>,
+    inbox: Arc<Inbox>,
 }
 
 impl<E> Clone for Reactor<E> {
@@ -43,6 +58,15 @@ impl<E> Clone for Reactor<E> {
 impl<E: Endpoint + 'static> Reactor<E> {
     /// Starts driving `endpoint`, whose [`Outbox::connect`](nearfield_wire::Outbox::connect) calls go through `dialer`.
     pub fn new(endpoint: E, dialer: Dialer) -> Self {
+        let io_threads = match &dialer {
+            Dialer::Node(context) => context.io_threads.clone(),
+            Dialer::Device(_) => IoThreads::new(0, false),
+        };
+        Self::with_io_threads(endpoint, dialer, io_threads)
+    }
+
+    /// Like [`new`](Self::new), with `io_threads` instead of the node's. A device has none otherwise.
+    pub fn with_io_threads(endpoint: E, dialer: Dialer, io_threads: Arc<IoThreads>) -> Self {
         let authenticator = match &dialer {
             Dialer::Node(context) => context.authenticator.clone(),
             Dialer::Device(_) => None,
@@ -53,6 +77,8 @@ impl<E: Endpoint + 'static> Reactor<E> {
             dialer,
             dials: RefCell::default(),
             authenticator,
+            io_threads,
+            inbox: Arc::default(),
         }));
         let driver = reactor.clone();
         // tokio's budget would end a batch after 128 writes, and `Links` bounds the bytes instead.
@@ -60,6 +86,7 @@ impl<E: Endpoint + 'static> Reactor<E> {
             driver.end_batch(context);
             Poll::<()>::Pending
         })));
+        spawn_task(reactor.clone().read_inbox());
         spawn_task(reactor.clone().deliver_timeouts());
         spawn_task(reactor.clone().announce_revocations());
         spawn_task(reactor.clone().send_keepalives());
@@ -97,36 +124,99 @@ impl<E: Endpoint + 'static> Reactor<E> {
         peer: &Peer,
         last_arrival: Option<LastArrival>,
     ) {
-        let mut reader = self.open_face(Box::new(stream), peer, None);
-        reader.input.last_arrival = last_arrival.or(reader.input.last_arrival.take());
-        reader.read_until_closed().await;
+        let options = FaceOptions {
+            last_arrival,
+            ..FaceOptions::default()
+        };
+        (self
+            .open_face(Box::new(stream), peer, options)
+            .read_until_closed())
+        .await;
     }
 
-    fn open_face(
-        &self,
-        stream: BoxedStream,
-        peer: &Peer,
-        node_preamble: Option<Vec<u8>>,
-    ) -> FaceReader<E> {
+    /// Returns once every connection is on this thread, where it then stays. Output that a batch has
+    /// written is from then on in its socket, as a process that is about to exit needs.
+    pub async fn stop_io_threads(&self) {
+        self.0.io_threads.stop_balancing();
+        while self.0.core.borrow().links.recall_connections() {
+            tokio::time::sleep(RECALL_POLL_INTERVAL).await;
+        }
+    }
+
+    fn open_face(&self, stream: BoxedStream, peer: &Peer, options: FaceOptions) -> FaceReader<E> {
+        let is_router = |role| matches!(role, Role::Edge | Role::ZoneRouter);
+        // Replica and controller messages are small, and on this thread never wait behind content.
+        let carries_requests = match &self.0.dialer {
+            Dialer::Node(context) => is_router(context.node.role) || is_router(peer.role),
+            Dialer::Device(_) => true,
+        };
+        let is_movable = carries_requests && stream.get_socket().is_some();
+        let options = FaceOptions {
+            placement: (self.0.io_threads.create_placement()).filter(|_| is_movable),
+            ..options
+        };
         FaceReader {
-            node: node_preamble.is_some().then(|| peer.clone().into()),
-            input: self.begin_event().open_face(stream, peer, node_preamble),
+            face: self.begin_event().open_face(stream, peer, options),
             reactor: self.clone(),
         }
     }
 
+    fn handle_hello(&self, peer: &Peer, frame: &[u8], links: &mut Links) {
+        if let Some(authenticator) = &self.0.authenticator {
+            connections::handle_hello(authenticator, peer, frame, links);
+        }
+    }
+
+    async fn read_inbox(self) {
+        let mut events = Vec::new();
+        loop {
+            poll_fn(|context| self.0.inbox.poll_events(context, &mut events)).await;
+            let mut turn_end = read_clock() + INBOX_TURN;
+            for event in events.drain(..) {
+                if read_clock() >= turn_end {
+                    yield_now().await;
+                    turn_end = read_clock() + INBOX_TURN;
+                }
+                self.handle_inbox_event(event);
+            }
+            // Events that have arrived meanwhile must not postpone the end of the batch.
+            yield_now().await;
+        }
+    }
+
+    fn handle_inbox_event(&self, event: InboxEvent) {
+        let mut core = self.begin_event();
+        match event {
+            InboxEvent::Input(face, mut batch) => {
+                core.handle_input(face, &mut batch, |peer, frame, links| {
+                    self.handle_hello(peer, frame, links)
+                })
+            }
+            InboxEvent::Return(face, returned) => core.links.accept_connection(face, *returned),
+            InboxEvent::Marker(_) => {}
+        }
+    }
+
     async fn deliver_timeouts(self) {
+        let mut last_poll_time = Time::ZERO;
         loop {
             poll_fn(|context| self.0.core.borrow_mut().timer.poll_expiry(context)).await;
             // The runtime polls the sockets before it resumes this task. So after a pause of the
             // process, which ends a wait with no events, queued input precedes the timeout.
             yield_now().await;
+            let now = read_clock();
+            if now - last_poll_time >= MAX_UNREAD_INPUT_AGE {
+                last_poll_time = now;
+                self.0.io_threads.poll_sockets().await;
+                self.0.inbox.wait_until_handled().await;
+            }
             self.begin_event().deliver_timeout();
         }
     }
 
     fn end_batch(&self, context: &mut Context<'_>) {
         let dial_requests = self.0.core.borrow_mut().end_batch();
+        self.0.io_threads.balance_load(read_clock());
         self.0.driver.set(Some(context.waker().clone()));
         for (name, address) in dial_requests {
             self.update_dial(name, address);
@@ -137,14 +227,12 @@ impl<E: Endpoint + 'static> Reactor<E> {
 /// Dropping it closes the face.
 struct FaceReader<E: Endpoint + 'static> {
     reactor: Reactor<E>,
-    input: FaceInput,
-    /// The peer, on a link between nodes.
-    node: Option<Box<Peer>>,
+    face: FaceId,
 }
 
 impl<E: Endpoint + 'static> FaceReader<E> {
     /// Reads in a task of its own, so that a frame does not poll whatever else the caller awaits.
-    async fn read_until_closed(mut self) {
+    async fn read_until_closed(self) {
         let _ = spawn_scoped_task(async move {
             while poll_fn(|context| self.poll_input(context)).await {
                 yield_now().await;
@@ -153,19 +241,20 @@ impl<E: Endpoint + 'static> FaceReader<E> {
         .await;
     }
 
-    fn poll_input(&mut self, context: &mut Context<'_>) -> Poll<bool> {
-        let node_link = (self.reactor.0.authenticator.as_deref()).zip(self.node.as_deref());
-        let handle_hello = |frame: &[u8], links: &mut Links| {
-            if let Some((authenticator, peer)) = node_link {
-                connections::handle_hello(authenticator, peer, frame, links);
-            }
-        };
-        (self.reactor.begin_event()).poll_input(context, &mut self.input, handle_hello)
+    fn poll_input(&self, context: &mut Context<'_>) -> Poll<bool> {
+        let mut core = self.reactor.begin_event();
+        let outcome = core.poll_input(context, self.face, |peer, frame, links| {
+            self.reactor.handle_hello(peer, frame, links)
+        });
+        if outcome != Poll::Ready(false) {
+            (core.links).move_to_io_thread(self.face, &self.reactor.0.inbox);
+        }
+        outcome
     }
 }
 
 impl<E: Endpoint + 'static> Drop for FaceReader<E> {
     fn drop(&mut self) {
-        self.reactor.begin_event().close_face(&self.input);
+        self.reactor.begin_event().close_face(self.face);
     }
 }

@@ -1,0 +1,145 @@
+//! Decides which thread serves each connection. Every load is a fraction of one core.
+
+use std::time::Duration;
+
+use nearfield_wire::Time;
+
+/// Below this load a message rarely waits for the protocol thread, and a second thread would only
+/// add its wake-ups.
+const START_LOAD: f32 = 0.5;
+/// The connections return once the load of all threads together has been below this for `STOP_DELAY`.
+const STOP_LOAD: f32 = 0.4;
+const STOP_DELAY: Duration = Duration::from_secs(1);
+/// An I/O thread is filled to this load before the next is used, since a busy thread needs fewer wake-ups.
+const TARGET_LOAD: f32 = 0.5;
+/// An I/O thread above this load gives connections away.
+const MAX_LOAD: f32 = 0.7;
+/// A move between I/O threads must lower the higher load of the two by this much.
+const MIN_GAIN: f32 = 0.1;
+
+/// A connection that was active in the last interval.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct ConnectionLoad {
+    /// `None` stands for the protocol thread.
+    pub thread_index: Option<usize>,
+    pub load: f32,
+}
+
+#[derive(Default)]
+pub(super) struct Balancer {
+    /// The I/O threads are in use until then.
+    stop_time: Time,
+}
+
+impl Balancer {
+    /// Returns whether to use the I/O threads, and if so assigns one of them to all `connections`.
+    pub fn assign_threads(
+        &mut self,
+        now: Time,
+        protocol_load: f32,
+        thread_count: usize,
+        connections: &mut [ConnectionLoad],
+    ) -> bool {
+        let mut thread_loads = vec![0.0; thread_count];
+        for connection in &*connections {
+            if let Some(index) = connection.thread_index {
+                thread_loads[index] += connection.load;
+            }
+        }
+        let total_load = protocol_load + thread_loads.iter().sum::<f32>();
+        if protocol_load >= START_LOAD || now < self.stop_time && total_load >= STOP_LOAD {
+            self.stop_time = now + STOP_DELAY;
+        }
+        if now >= self.stop_time {
+            return false;
+        }
+        for ConnectionLoad { thread_index, load } in connections {
+            if thread_index.is_some_and(|index| thread_loads[index] <= MAX_LOAD) {
+                continue;
+            }
+            let target = select_thread(&thread_loads, *load);
+            if let Some(source) = *thread_index {
+                if thread_loads[target] + *load + MIN_GAIN > thread_loads[source] {
+                    continue;
+                }
+                thread_loads[source] -= *load;
+            }
+            thread_loads[target] += *load;
+            *thread_index = Some(target);
+        }
+        true
+    }
+}
+
+/// Returns the first thread that has room for `added_load`, or else the least loaded one.
+fn select_thread(thread_loads: &[f32], added_load: f32) -> usize {
+    let mut indexes = 0..thread_loads.len();
+    let compare_loads = |a: &usize, b: &usize| thread_loads[*a].total_cmp(&thread_loads[*b]);
+    (indexes.clone())
+        .find(|&index| thread_loads[index] + added_load <= TARGET_LOAD)
+        .or_else(|| indexes.by_ref().min_by(compare_loads))
+        .expect("there is an I/O thread")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Runs one interval with three I/O threads, and returns the connections' threads if those are in use.
+    fn assign_threads(
+        balancer: &mut Balancer,
+        now_ms: u64,
+        protocol_load: f32,
+        connections: &[(Option<usize>, f32)],
+    ) -> Option<Vec<usize>> {
+        let convert = |&(thread_index, load)| ConnectionLoad { thread_index, load };
+        let mut connections = Vec::from_iter(connections.iter().map(convert));
+        let now = Time::from_millis(now_ms);
+        (balancer.assign_threads(now, protocol_load, 3, &mut connections)).then(|| {
+            Vec::from_iter((connections.iter()).map(|connection| connection.thread_index.unwrap()))
+        })
+    }
+
+    #[test]
+    fn threads_are_used_from_a_busy_interval_until_the_total_load_has_stayed_low() {
+        let balancer = &mut Balancer::default();
+        for (now_ms, protocol_load, connection, is_used) in [
+            (100, 0.45, (None, 0.3), false),
+            (200, 0.55, (None, 0.3), true),
+            (1100, 0.2, (Some(0), 0.3), true),
+            (2000, 0.1, (Some(0), 0.1), true),
+            (2200, 0.1, (Some(0), 0.1), false),
+            (2300, 0.45, (Some(0), 0.3), false),
+        ] {
+            let threads = assign_threads(balancer, now_ms, protocol_load, &[connection]);
+            assert_eq!(threads.is_some(), is_used, "at {now_ms} ms");
+        }
+    }
+
+    #[test]
+    fn connections_fill_as_few_threads_as_their_load_needs() {
+        let threads = assign_threads(&mut Balancer::default(), 0, 1.0, &[(None, 0.2); 4]);
+        assert_eq!(threads.unwrap(), [0, 0, 1, 1]);
+    }
+
+    #[test]
+    fn overloaded_thread_gives_connections_away_only_if_that_helps() {
+        for (connections, expected) in [
+            (&[(Some(0), 0.33); 3][..], &[1, 0, 0][..]),
+            (&[(Some(0), 1.0)], &[0]),
+            (&[(Some(0), 0.9), (Some(0), 0.05)], &[0, 1]),
+            (
+                &[
+                    (Some(0), 0.4),
+                    (Some(0), 0.4),
+                    (Some(1), 0.6),
+                    (Some(2), 0.6),
+                ],
+                &[0, 0, 1, 2],
+            ),
+        ] {
+            let threads = assign_threads(&mut Balancer::default(), 0, 1.0, connections);
+            assert_eq!(threads.unwrap(), expected);
+        }
+    }
+}

@@ -1,0 +1,192 @@
+//! The threads that take over a node's connections while its protocol thread is busy.
+//!
+//! A connection starts on the protocol thread, where it costs no wake-up. Its owner reports the time
+//! of each turn, and moves it to the thread that its [`Placement`] names. See `journal/io-threads.md`.
+
+mod balancer;
+mod thread;
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use nearfield_wire::Time;
+use rustix::time::{ClockId, clock_gettime};
+
+use self::balancer::{Balancer, ConnectionLoad};
+pub(crate) use self::thread::IoThread;
+use crate::{lock_mutex, read_clock};
+
+/// The protocol thread and the functions need a core each, so a node with two has no I/O thread.
+const RESERVED_CORE_COUNT: usize = 2;
+/// The protocol thread saturates before this many do.
+const MAX_THREAD_COUNT: usize = 16;
+/// Loads are averages over this interval.
+const BALANCE_INTERVAL: Duration = Duration::from_millis(25);
+/// Fault tests set it to `random`, because their load would move no connection.
+const PLACEMENT_VARIABLE: &str = "NEARFIELD_IO_PLACEMENT";
+const RANDOM_THREAD_COUNT: usize = 2;
+/// The thread index of the protocol thread.
+const NO_THREAD: usize = usize::MAX;
+
+/// A thread starts when it gets its first connection.
+pub struct IoThreads {
+    /// `None` is a thread that has failed to start.
+    threads: Box<[OnceLock<Option<Arc<IoThread>>>]>,
+    is_random: bool,
+    is_in_use: AtomicBool,
+    /// The connections that have had a turn in this interval.
+    active_placements: Mutex<Vec<Arc<PlacementState>>>,
+    interval: Mutex<Interval>,
+}
+
+struct Interval {
+    /// [`Time::MAX`] after a stop.
+    start: Time,
+    /// The protocol thread's CPU time at `start`.
+    start_cpu_time: Duration,
+    balancer: Balancer,
+}
+
+impl IoThreads {
+    /// Sizes the pool by the cores that this process may use. The caller is the protocol thread.
+    pub fn from_available_cores() -> Arc<Self> {
+        if std::env::var_os(PLACEMENT_VARIABLE).is_some_and(|value| value == "random") {
+            return Self::with_random_placement();
+        }
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let thread_count = core_count.saturating_sub(RESERVED_CORE_COUNT);
+        Self::new(thread_count.min(MAX_THREAD_COUNT), false)
+    }
+
+    /// Creates a pool that moves each active connection to a random thread in every interval.
+    pub fn with_random_placement() -> Arc<Self> {
+        Self::new(RANDOM_THREAD_COUNT, true)
+    }
+
+    pub(crate) fn new(thread_count: usize, is_random: bool) -> Arc<Self> {
+        Arc::new(Self {
+            threads: (0..thread_count).map(|_| OnceLock::new()).collect(),
+            is_random,
+            is_in_use: AtomicBool::new(false),
+            active_placements: Mutex::default(),
+            interval: Mutex::new(Interval {
+                start: read_clock(),
+                start_cpu_time: read_thread_cpu_time(),
+                balancer: Balancer::default(),
+            }),
+        })
+    }
+
+    /// Returns `None` if there is no thread to move to.
+    pub(crate) fn create_placement(self: &Arc<Self>) -> Option<Placement> {
+        (!self.threads.is_empty()).then(|| Placement {
+            pool: self.clone(),
+            state: Arc::new(PlacementState {
+                busy_nanos: AtomicU64::new(0),
+                thread_index: AtomicUsize::new(NO_THREAD),
+            }),
+        })
+    }
+
+    /// Updates the placements once in each interval. The protocol thread calls it after every batch.
+    pub(crate) fn balance_load(&self, now: Time) {
+        let mut interval = lock_mutex(&self.interval);
+        let elapsed = now - interval.start;
+        if elapsed < BALANCE_INTERVAL || self.threads.is_empty() {
+            return;
+        }
+        let cpu_time = read_thread_cpu_time();
+        let protocol_load = (cpu_time - interval.start_cpu_time).div_duration_f32(elapsed);
+        (interval.start, interval.start_cpu_time) = (now, cpu_time);
+        let placements = std::mem::take(&mut *lock_mutex(&self.active_placements));
+        let mut connections = Vec::from_iter(placements.iter().map(|state| ConnectionLoad {
+            thread_index: state.get_thread_index(),
+            load: Duration::from_nanos(state.busy_nanos.swap(0, Relaxed)).div_duration_f32(elapsed),
+        }));
+        let thread_count = self.threads.len();
+        let is_in_use = if self.is_random {
+            for connection in &mut connections {
+                connection.thread_index = rand::random_range(0..=thread_count).checked_sub(1);
+            }
+            true
+        } else {
+            (interval.balancer).assign_threads(now, protocol_load, thread_count, &mut connections)
+        };
+        for (state, connection) in placements.iter().zip(connections) {
+            (state.thread_index).store(connection.thread_index.unwrap_or(NO_THREAD), Relaxed);
+        }
+        self.is_in_use.store(is_in_use, Relaxed);
+    }
+
+    /// Assigns every connection to the protocol thread, permanently.
+    pub(crate) fn stop_balancing(&self) {
+        lock_mutex(&self.interval).start = Time::MAX;
+        self.is_in_use.store(false, Relaxed);
+    }
+
+    fn list_busy_threads(&self) -> impl Iterator<Item = &Arc<IoThread>> {
+        let threads = (self.threads.iter()).filter_map(|thread| thread.get()?.as_ref());
+        threads.filter(|thread| thread.has_connections())
+    }
+
+    /// Returns once each connection on an I/O thread that has input now has had a turn.
+    pub(crate) async fn poll_sockets(&self) {
+        join_all(self.list_busy_threads().map(|thread| thread.poll_sockets())).await;
+    }
+}
+
+fn read_thread_cpu_time() -> Duration {
+    let time = clock_gettime(ClockId::ThreadCPUTime);
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
+/// One connection's load, and the thread that should serve it.
+#[derive(Clone)]
+pub(crate) struct Placement {
+    pool: Arc<IoThreads>,
+    state: Arc<PlacementState>,
+}
+
+struct PlacementState {
+    /// The time of the turns in this interval. It is positive while the pool lists the connection.
+    busy_nanos: AtomicU64,
+    thread_index: AtomicUsize,
+}
+
+impl PlacementState {
+    fn get_thread_index(&self) -> Option<usize> {
+        Some(self.thread_index.load(Relaxed)).filter(|&index| index != NO_THREAD)
+    }
+}
+
+impl Placement {
+    /// Runs one turn of the connection's I/O, on any thread, and counts its time.
+    pub fn measure_turn<R>(&self, turn: impl FnOnce() -> R) -> R {
+        let start = read_clock();
+        let result = turn();
+        let nanos = (read_clock() - start).as_nanos() as u64;
+        if self.state.busy_nanos.fetch_add(nanos.max(1), Relaxed) == 0 {
+            lock_mutex(&self.pool.active_placements).push(self.state.clone());
+        }
+        result
+    }
+
+    /// Returns the I/O thread that should serve the connection, or `None` for the protocol thread.
+    pub fn get_thread(&self) -> Option<&Arc<IoThread>> {
+        let index =
+            (self.state.get_thread_index()).filter(|_| self.pool.is_in_use.load(Relaxed))?;
+        let start_thread = || {
+            IoThread::start(index)
+                .inspect_err(|error| tracing::warn!(index, %error, "cannot start an I/O thread"))
+                .ok()
+        };
+        self.pool.threads[index].get_or_init(start_thread).as_ref()
+    }
+
+    pub fn is_assigned_to(&self, thread: &Arc<IoThread>) -> bool {
+        (self.get_thread()).is_some_and(|assigned| Arc::ptr_eq(assigned, thread))
+    }
+}

@@ -1,0 +1,151 @@
+//! Turns one face's bytes into the input of its endpoint, on whichever thread serves the face.
+
+use std::cell::RefCell;
+use std::pin::Pin;
+use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll};
+
+use bytes::Bytes;
+use nearfield_wire::{Channel, Frame, InputHasher, Peer, Role, Time, compute_caller_id};
+use tokio::io::{AsyncRead, ReadBuf};
+
+use super::framer::{self, Framer, FramerEvent};
+use super::partial_frames::PartialFrameUsage;
+use super::slow_frames::SlowFrameDetector;
+use crate::yielding_stream::BYTES_PER_TURN;
+use crate::{BoxedStream, LastArrival, lock_mutex, read_clock};
+
+thread_local! {
+    /// Shared by a thread's faces, so that it stays in the CPU's cache.
+    static READ_BUFFER: RefCell<Box<[u8]>> = RefCell::new(vec![0; BYTES_PER_TURN].into());
+}
+
+pub(super) enum Input {
+    /// With the arrival of its first bytes.
+    Frame(Frame, Time),
+    /// A frame was discarded. A device gets this Nack for it.
+    Refusal(Vec<u8>),
+    SlowFrame,
+}
+
+/// The result of one turn.
+#[derive(Default)]
+pub(super) struct InputBatch {
+    pub inputs: Vec<Input>,
+    /// When the last of its bytes arrived.
+    pub arrival: Time,
+}
+
+pub(super) struct FrameReader {
+    /// Set if the peer is a device.
+    caller: Option<u64>,
+    framer: Framer,
+    slow_frames: SlowFrameDetector,
+    last_arrival: Option<LastArrival>,
+    partial_frames: Arc<Mutex<PartialFrameUsage>>,
+    /// Set if the endpoint verifies inputs.
+    hasher: Option<InputHasher>,
+    /// The protocol thread leaves attachments to the endpoint, which needs none of a duplicate.
+    pub hashes_attachments: bool,
+}
+
+impl FrameReader {
+    pub fn new(
+        peer: &Peer,
+        is_node: bool,
+        last_arrival: Option<LastArrival>,
+        partial_frames: Arc<Mutex<PartialFrameUsage>>,
+        hasher: Option<InputHasher>,
+    ) -> Self {
+        Self {
+            caller: matches!(peer.role, Role::Device | Role::Admin)
+                .then(|| compute_caller_id(&peer.name)),
+            framer: Framer::new(is_node),
+            slow_frames: SlowFrameDetector::default(),
+            last_arrival,
+            partial_frames,
+            hasher,
+            hashes_attachments: false,
+        }
+    }
+
+    /// Reads one turn's bytes into `batch`. Becomes ready with `false` when `stream` has ended, or
+    /// `true` when it may have more.
+    pub fn poll_read(
+        &mut self,
+        context: &mut Context<'_>,
+        stream: &mut BoxedStream,
+        batch: &mut InputBatch,
+    ) -> Poll<bool> {
+        let previous_arrival = self.last_arrival.as_ref().map(LastArrival::get_time);
+        let (outcome, has_bytes) = READ_BUFFER.with_borrow_mut(|buffer| {
+            // TLS returns one record per read. Collecting them first lets the framer borrow whole frames.
+            let mut input = ReadBuf::new(buffer);
+            let outcome = loop {
+                let byte_count = input.filled().len();
+                match Pin::new(&mut *stream).poll_read(context, &mut input) {
+                    Poll::Pending => break Poll::Pending,
+                    Poll::Ready(Ok(())) if input.remaining() == 0 => break Poll::Ready(true),
+                    Poll::Ready(Ok(())) if input.filled().len() > byte_count => {}
+                    Poll::Ready(_) => break Poll::Ready(false),
+                }
+            };
+            batch.arrival =
+                (self.last_arrival.as_ref()).map_or_else(read_clock, LastArrival::get_time);
+            self.split_frames(input.filled(), batch);
+            (outcome, !input.filled().is_empty())
+        });
+        // TLS returns nothing of an incomplete record.
+        let is_inside_record =
+            !has_bytes && previous_arrival.is_some_and(|time| time != batch.arrival);
+        let is_inside_frame = is_inside_record || self.framer.get_partial_bytes() > 0;
+        if (is_inside_record || has_bytes)
+            && (self.slow_frames).record_input(
+                batch.arrival,
+                !batch.inputs.is_empty(),
+                is_inside_frame,
+            )
+            && outcome != Poll::Ready(false)
+        {
+            batch.inputs.push(Input::SlowFrame);
+        }
+        outcome
+    }
+
+    fn split_frames(&mut self, bytes: &[u8], batch: &mut InputBatch) {
+        if bytes.is_empty() {
+            return;
+        }
+        let handle_event = |event: FramerEvent<'_>, start: Time| {
+            batch.inputs.push(match event {
+                FramerEvent::Frame(frame) => {
+                    let bytes = Bytes::from(Box::<[u8]>::from(frame));
+                    let needs_hash = self.hashes_attachments || bytes[0] == Channel::Link as u8;
+                    match self.hasher.as_mut().filter(|_| needs_hash) {
+                        Some(hasher) => Input::Frame(hasher.hash_frame(bytes), start),
+                        None => Input::Frame(Frame::new(bytes), start),
+                    }
+                }
+                FramerEvent::Refused { head, failure } => {
+                    Input::Refusal(framer::encode_refusal(head, &failure))
+                }
+            })
+        };
+        let old_bytes = self.framer.get_partial_bytes();
+        let mut used_bytes = lock_mutex(&self.partial_frames).get_used_bytes(self.caller);
+        (self.framer).split_frames(bytes, batch.arrival, &mut used_bytes, handle_event);
+        self.record_partial_bytes(old_bytes, self.framer.get_partial_bytes());
+    }
+
+    fn record_partial_bytes(&self, old_bytes: usize, new_bytes: usize) {
+        if old_bytes != new_bytes {
+            lock_mutex(&self.partial_frames).record_change(self.caller, old_bytes, new_bytes);
+        }
+    }
+}
+
+impl Drop for FrameReader {
+    fn drop(&mut self) {
+        self.record_partial_bytes(self.framer.get_partial_bytes(), 0);
+    }
+}
