@@ -26,6 +26,7 @@ import json
 import mmap
 import os
 import re
+import resource
 import select
 import socket
 import stat
@@ -33,13 +34,15 @@ import sys
 import threading
 import time
 import traceback
-from collections import Counter, OrderedDict
+import weakref
+from collections import Counter, OrderedDict, deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from decimal import Decimal
 from functools import cache, partial
 from itertools import islice
+from pickle import PickleBuffer
 from typing import Any, Generic, TypeVar
 
 __all__ = ["BatchFunction", "Function", "Request", "TransientError", "batch_function", "function"]
@@ -114,6 +117,13 @@ class Request:
     on_progress: Callable[[float | None], None] | None = field(default=None, repr=False)
     heartbeat_timeout: float = field(default=0.0, init=False, repr=False)
     traceparent: str | None = None
+
+    def get_blob_view(self, digest: str) -> memoryview:
+        """Returns a read-only view of ``blobs[digest]``, without the copy that ``blobs`` needs.
+
+        The view, and whatever is built on it, such as ``numpy.frombuffer(view)``, may be kept.
+        """
+        return memoryview(self.blobs[digest]).toreadonly()
 
     def report_progress(self, fraction: float | None = None) -> None:
         """Reports that the execution advances. Callers see ``fraction``, from 0 to 1."""
@@ -220,7 +230,9 @@ def _run_alone(
         outcome = handler(connection.create_request(message))
     except Exception as error:
         outcome = error
-    connection.send_replies({message.request_id: _encode_outcome(outcome)})
+    # The result may be a view of a blob, which must be gone by the time of the reply.
+    outcome = _encode_outcome(outcome)
+    connection.send_replies({message.request_id: outcome})
 
 
 def _run_batch(
@@ -562,6 +574,117 @@ class _Blobs(dict[str, bytes]):
     get = Mapping.get  # type: ignore[assignment]
 
 
+class _SharedBlobs:
+    """One request's blobs in the node's shared memory, or else the copies that have been made."""
+
+    __slots__ = ("__weakref__", "contents")
+
+    def __init__(self, views: dict[str, memoryview]) -> None:
+        self.contents: Mapping[str, bytes | memoryview] = views
+
+    def copy_contents(self) -> dict[str, bytes]:
+        try:
+            self.contents = copies = {key: bytes(value) for key, value in self.contents.items()}
+        except ValueError:
+            # Another thread has made the copies and released the views.
+            return {key: bytes(value) for key, value in self.contents.items()}
+        return copies
+
+    def get_view(self, digest: str) -> memoryview:
+        key = digest.lower() if isinstance(digest, str) else digest
+        try:
+            # Unlike a slice, this counts as an export of the view, so `release` then fails.
+            return memoryview(PickleBuffer(self.contents[key]))
+        except ValueError:
+            return memoryview(self.contents[key])
+
+
+class _SharedRequest(Request):
+    """A request that copies its blobs out of shared memory only if the handler reads `blobs`."""
+
+    _shared_blobs: _SharedBlobs
+
+    def __getattr__(self, name: str) -> Any:
+        if name != "blobs":
+            raise AttributeError(f"'Request' object has no attribute {name!r}")
+        self.blobs = _Blobs(self._shared_blobs.copy_contents())
+        return self.blobs
+
+    def __getstate__(self) -> dict[str, Any]:
+        return {**vars(self), "blobs": self.blobs, "_shared_blobs": None}
+
+    def get_blob_view(self, digest: str) -> memoryview:
+        if "blobs" in vars(self):
+            return super().get_blob_view(digest)
+        return self._shared_blobs.get_view(digest)
+
+
+class _Extent:
+    """The part of the shared memory that the node keeps unchanged for one request."""
+
+    __slots__ = ("_blobs", "_views", "is_inherited")
+
+    def __init__(self, blobs: _SharedBlobs, views: Iterable[memoryview]) -> None:
+        self._blobs = weakref.ref(blobs)
+        self._views = list(views)
+        # A forked child has a view, and nothing tells this process when the child drops it.
+        self.is_inherited = False
+
+    def release(self) -> bool:
+        """Gives a request that is still in use copies. Returns whether no view is left."""
+        if blobs := self._blobs():
+            blobs.copy_contents()
+        try:
+            for view in self._views:
+                view.release()
+        except BufferError:
+            return False
+        return not self.is_inherited
+
+
+class _SharedMemory:
+    """The node's read-only arena, and the extents of it that this process may still read."""
+
+    def __init__(self) -> None:
+        self._arena = memoryview(b"")
+        self._extents: dict[int, _Extent] = {}
+        self._retained_ids: deque[int] = deque()
+        os.register_at_fork(before=self._prepare_fork)
+
+    def map_arena(self, descriptor: int) -> None:
+        self._arena = memoryview(mmap.mmap(descriptor, 0, access=mmap.ACCESS_READ))
+
+    def open_blobs(self, request_id: int, headers: list[dict[str, Any]]) -> _SharedBlobs:
+        arena = self._arena
+        views = {blob["sha256"]: arena[blob["offset"] :][: blob["length"]] for blob in headers}
+        blobs = _SharedBlobs(views)
+        self._extents[request_id] = _Extent(blobs, views.values())
+        return blobs
+
+    def release_extent(self, request_id: int) -> bool:
+        """Returns whether the node may reuse the request's extent."""
+        extent = self._extents.get(request_id)
+        if extent is None or extent.release():
+            self._extents.pop(request_id, None)
+            return True
+        if not extent.is_inherited:
+            self._retained_ids.append(request_id)
+        return False
+
+    def release_retained_extents(self, max_count: int) -> list[int]:
+        """Checks up to `max_count` extents in turn. Returns the IDs of those that it releases."""
+        count = min(max_count, len(self._retained_ids))
+        request_ids = [self._retained_ids.popleft() for _ in range(count)]
+        return list(filter(self.release_extent, request_ids))
+
+    def has_retained_extents(self) -> bool:
+        return bool(self._retained_ids)
+
+    def _prepare_fork(self) -> None:
+        for extent in list(self._extents.values()):
+            extent.is_inherited = not extent.release()
+
+
 def _is_stdin_a_socket() -> bool:
     try:
         return stat.S_ISSOCK(os.fstat(_SOCKET_DESCRIPTOR).st_mode)
@@ -597,7 +720,7 @@ class _RequestMessage:
 
     request_id: int
     line: str
-    blobs: dict[str, bytes]
+    blobs: dict[str, bytes] | _SharedBlobs
     unused_params: dict[str, Any] | None
     traceparent: str | None
 
@@ -649,7 +772,9 @@ class _Connection:
         # Any thread or forked child may report progress, even after the handler has returned.
         self._send_lock = _SendLock(self._socket)
         self._pid = os.getpid()
+        self._messages: dict[int, _RequestMessage] = {}
         self._requests: dict[int, Request] = {}
+        self._shared_memory = _SharedMemory()
         # A child's copy of `_requests` is current while its count equals the shared one.
         self._reply_count = 0
         self._shared_reply_count = memoryview(mmap.mmap(-1, 8)).cast("Q")
@@ -659,15 +784,18 @@ class _Connection:
             reconfigure(line_buffering=True)
         sys.stdout.flush()
         ready = {"type": "ready", "protocol": _PROTOCOL_VERSION, "pipeline": True}
-        self._socket.sendall(_encode_line(ready | {"batch": True} if accepts_batches else ready))
+        if accepts_batches:
+            ready["batch"] = True
+        # The arena's address space would count towards a limit.
+        if resource.getrlimit(resource.RLIMIT_AS)[0] == resource.RLIM_INFINITY:
+            ready["shared_memory"] = True
+        self._socket.sendall(_encode_line(ready))
 
     def receive_batch(self) -> list[_RequestMessage]:
         """Returns no request at end of file."""
         batch: list[_RequestMessage] = []
         batch_size = 1
-        # A blocked `read` would also wake when the node reads the last reply. The reader's buffer
-        # is empty here, because the node sends nothing while a request is being read.
-        self._poller.poll()
+        self._wait_for_request()
         while len(batch) < batch_size:
             line = self._reader.readline()
             if not line.endswith(b"\n"):
@@ -675,19 +803,42 @@ class _Connection:
             text = line.decode()
             header = _decode_header(text)
             batch_size = header.get("batch_size", 1)
-            blobs = {}
-            for blob in header["blobs"]:
-                content = blobs[blob["sha256"]] = self._reader.read(blob["length"])
-                if len(content) < blob["length"]:
-                    return []
+            if (blobs := self._receive_blobs(header["id"], header["blobs"])) is None:
+                return []
             params, traceparent = header.get("params"), header.get("traceparent")
             batch.append(_RequestMessage(header["id"], text, blobs, params, traceparent))
         # The node reads no report until it has written the whole batch.
         for message in batch:
+            self._messages[message.request_id] = message
             if message.unused_params is None:
                 message.unused_params = self._decode_params(message)
         self._next_step_report_time = time.monotonic() + _STEP_REPORT_INTERVAL
         return batch
+
+    def _wait_for_request(self) -> None:
+        """Maps each arena that the node sends meanwhile."""
+        while True:
+            # A blocked `read` would also wake when the node reads the last reply. The reader's
+            # buffer is empty here, because the node sends nothing while a request is being read.
+            self._poller.poll()
+            if self._socket.recv(1, socket.MSG_PEEK) != b"\n":
+                return
+            _, (descriptor,), _, _ = socket.recv_fds(self._socket, 1, 1)
+            self._shared_memory.map_arena(descriptor)
+            os.close(descriptor)
+
+    def _receive_blobs(
+        self, request_id: int, headers: list[dict[str, Any]]
+    ) -> dict[str, bytes] | _SharedBlobs | None:
+        """Returns `None` at end of file."""
+        if headers and "offset" in headers[0]:
+            return self._shared_memory.open_blobs(request_id, headers)
+        blobs = {}
+        for blob in headers:
+            content = blobs[blob["sha256"]] = self._reader.read(blob["length"])
+            if len(content) < blob["length"]:
+                return None
+        return blobs
 
     def create_request(self, message: _RequestMessage) -> Request:
         """Returns a request that shares no mutable object with an earlier one for `message`."""
@@ -695,7 +846,13 @@ class _Connection:
         if params is None:
             params = self._decode_params(message)
         on_progress = partial(self.send_progress, message.request_id)
-        request = Request(params, _Blobs(message.blobs), on_progress, message.traceparent)
+        request: Request
+        if isinstance(message.blobs, _SharedBlobs):
+            request = _SharedRequest(params, {}, on_progress, message.traceparent)
+            del request.blobs
+            request._shared_blobs = message.blobs
+        else:
+            request = Request(params, _Blobs(message.blobs), on_progress, message.traceparent)
         self._requests[message.request_id] = request
         return request
 
@@ -723,19 +880,25 @@ class _Connection:
         if os.getpid() != self._pid:
             print("ending a forked child that has left the handler", file=sys.stderr, flush=True)
             os._exit(1)
+        # A request that nothing else refers to then needs no copy of its blobs.
+        for request_id in outcomes:
+            del self._requests[request_id]
+            self._messages.pop(request_id).blobs = {}
         parts: list[bytes] = []
+        if self._shared_memory.has_retained_extents():
+            for request_id in self._shared_memory.release_retained_extents(2 * len(outcomes)):
+                parts.append(b'{"type":"release","id":%d}\n' % request_id)
         for request_id, outcome in outcomes.items():
+            is_retained = not self._shared_memory.release_extent(request_id)
             if isinstance(outcome, bytes):
-                line = b'{"type":"result","id":%d,"length":%d}\n' % (request_id, len(outcome))
-                parts += (line, outcome)
+                fields = (request_id, len(outcome), b',"retained":true' if is_retained else b"")
+                parts += (b'{"type":"result","id":%d,"length":%d%b}\n' % fields, outcome)
             else:
-                parts.append(_encode_error(request_id, outcome))
+                parts.append(_encode_error(request_id, outcome, is_retained))
         sys.stdout.flush()
         with self._send_lock.acquire():
             self._reply_count += 1
             self._shared_reply_count[0] = self._reply_count
-            for request_id in outcomes:
-                del self._requests[request_id]
             self._socket.sendall(b"".join(parts))
 
     def report_batch_step(self) -> None:
@@ -755,12 +918,14 @@ class _Connection:
                 self._socket.sendall(_encode_line(message))
 
 
-def _encode_error(request_id: int, error: Exception) -> bytes:
+def _encode_error(request_id: int, error: Exception, is_retained: bool) -> bytes:
     # A message may quote a file name with lone surrogates, which the node's parser refuses.
     text = f"{type(error).__name__}: {error}"[:_MAX_MESSAGE_LENGTH]
     message = {"type": "error", "id": request_id, "message": text.encode(errors="replace").decode()}
     if any(_is_local_fault(cause) or _is_process_corrupt(cause) for cause in _list_causes(error)):
         message["local_fault"] = True
+    if is_retained:
+        message["retained"] = True
     return _encode_line(message | {"transient": True} if _is_transient(error) else message)
 
 

@@ -1,6 +1,7 @@
 """Drives a Python worker over its socket, as a compute node does."""
 
 import json
+import os
 import socket
 import subprocess
 import sys
@@ -13,14 +14,16 @@ import pytest
 
 from nearfield import worker
 
-_READY_MESSAGE = {"type": "ready", "protocol": 1, "pipeline": True}
+_READY_MESSAGE = {"type": "ready", "protocol": 1, "pipeline": True, "shared_memory": True}
 _SCRIPT = """
 import asyncio, errno, socket, subprocess, urllib.error
+from dataclasses import replace
+from pickle import dumps, loads
 import numpy
 from nearfield import BusyError, CallError, worker
 
 print("output during import is harmless")
-requests = []
+requests, arrays = [], []
 
 def chain(error, **attributes):
     for name, value in attributes.items():
@@ -90,6 +93,24 @@ class Node:
             self._send_request({}, params={"value": value}, batch_size=len(values))
         return [self._read_reply(first_id + index) for index in range(len(values))]
 
+    def send_arena(self, content: bytes) -> None:
+        descriptor = os.memfd_create("arena")
+        os.write(descriptor, content)
+        socket.send_fds(self._connection, [b"\n"], [descriptor])
+        os.close(descriptor)
+
+    def run_with_shared_blob(self, code: str, offset: int, length: int) -> list[Any]:
+        """Returns the messages up to the reply, without lengths, and the decoded result."""
+        self._request_id += 1
+        blobs = [{"sha256": "aa", "offset": offset, "length": length}]
+        params = {"action": "evaluate", "code": code}
+        line = json.dumps({"id": self._request_id, "blobs": blobs, "params": params})
+        self._connection.sendall(line.encode() + b"\n")
+        messages = [self._read_message()]
+        while messages[-1]["type"] == "release":
+            messages.append(self._read_message())
+        return [*messages, self._reader.read(messages[-1].pop("length", 0))]
+
     def _send_request(self, blobs: dict[str, bytes], **fields: object) -> None:
         self._request_id += 1
         blob_list = [{"sha256": key, "length": len(content)} for key, content in blobs.items()]
@@ -144,6 +165,42 @@ def test_results_are_bytes_text_or_json(node: Node) -> None:
     assert node.run_request(action="echo", value={"a": [1, None]}) == b'{"a":[1,null]}'
     blobs = {"aa": b"\n" * 10**6, "bb": b"\xff"}
     assert node.run_request(blobs, action="join_blobs") == blobs["bb"] + blobs["aa"]
+
+
+def test_shared_blobs_are_a_dict_of_bytes_that_can_be_pickled(node: Node) -> None:
+    node.send_arena(b"0123456789")
+    for code in (
+        "request.get_blob_view('AA')",
+        "isinstance(request.blobs, dict) and bytes.lower(request.blobs['AA'])",
+        "setattr(request, 'on_progress', None) or loads(dumps(request)).get_blob_view('aa')",
+        "replace(request, params={}).get_blob_view('aa')",
+    ):
+        reply, result = node.run_with_shared_blob(code, 2, 3)
+        assert (result, "retained" in reply) == (b"234", False), code
+
+
+def test_an_array_retains_its_blob_until_it_is_dropped_even_in_a_replaced_arena(node: Node) -> None:
+    node.send_arena(b"first")
+    code = "arrays.append(numpy.frombuffer(request.get_blob_view('aa'), 'u1')[1:])"
+    reply, _ = node.run_with_shared_blob(code, 0, 5)
+    assert reply == {"type": "result", "id": 1, "retained": True}
+    node.send_arena(b"second")
+    code = "arrays.pop().tobytes() + request.blobs['aa']"
+    release, reply, result = node.run_with_shared_blob(code, 0, 6)
+    assert (release, reply) == ({"type": "release", "id": 1}, {"type": "result", "id": 2})
+    assert result == b"irstsecond"
+
+
+def test_an_error_retains_a_view_in_a_cycle_and_the_worker_exits_cleanly(node: Node) -> None:
+    node.send_arena(b"content")
+    code = "arrays.extend([arrays, request.get_blob_view('aa')]) or ValueError()"
+    reply, _ = node.run_with_shared_blob(code, 0, 7)
+    assert (reply["type"], reply["retained"]) == ("error", True)
+
+
+def test_a_request_that_a_unit_test_constructs_has_read_only_views() -> None:
+    view = worker.Request({}, {"aa": b"content"}).get_blob_view("aa")
+    assert (bytes(view), view.readonly) == (b"content", True)
 
 
 def test_a_decimal_that_no_float_reproduces_keeps_its_digits(node: Node) -> None:

@@ -89,7 +89,8 @@ async fn measure_overhead(kind: FunctionKind, command: &[&str], blob_bytes: usiz
     let params = Bytes::from(nearfield_wire::canonical::canonicalize_json(
         params.to_string().as_bytes(),
     )?);
-    let blobs = Vec::from_iter((blob_bytes > 0).then(|| ([0; 32], vec![1; blob_bytes].into())));
+    let content = Bytes::from(vec![1; blob_bytes]);
+    let blobs = Vec::from_iter((blob_bytes > 0).then(|| ([0; 32], content.into())));
 
     let mut overheads = Vec::new();
     let case_start = Instant::now();

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use nearfield_wire::Traceparent;
+use nearfield_wire::{SegmentedBytes, Traceparent};
 
 use crate::context::RunnerContext;
 use crate::{Event, ExecutionResult};
@@ -16,7 +16,7 @@ pub struct Execution {
     /// The complete canonical parameters.
     pub params: Bytes,
     /// The SHA-256 digest and verified content of each blob that the parameters name.
-    pub blobs: Vec<([u8; 32], Bytes)>,
+    pub blobs: Vec<([u8; 32], SegmentedBytes)>,
     pub traceparent: Option<Traceparent>,
 }
 
@@ -29,7 +29,7 @@ const _: () =
 pub(crate) struct Run {
     pub id: u64,
     pub params: Bytes,
-    pub blobs: Vec<([u8; 32], Bytes)>,
+    pub blobs: Vec<([u8; 32], SegmentedBytes)>,
     pub traceparent: Option<Traceparent>,
     /// The worker has reported that its own state may have caused the run's transient error.
     pub has_local_fault: bool,

@@ -105,7 +105,9 @@ fn record_start(
     Execution {
         id: execution.id,
         params: execution.params,
-        blobs: execution.blobs,
+        blobs: (execution.blobs.into_iter())
+            .map(|(digest, content)| (digest, content.into()))
+            .collect(),
         traceparent: execution.lineage.traceparent,
     }
 }

@@ -1,16 +1,16 @@
 //! Matches a worker's messages with the requests that it is running.
 
 use std::cell::{Cell, RefCell};
-use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use nearfield_membership::function::ProgressMode;
 use nearfield_wire::limits::MAX_BLOB_BYTES;
 
 use super::diagnostics::MAX_MESSAGE_BYTES;
-use super::protocol::{
-    MessageReader, ProtocolError, RequestWriter, WorkerMessage, describe_oversized_result,
-};
+use super::protocol::{MessageReader, ProtocolError, WorkerMessage, describe_oversized_result};
+use super::request_writer::RequestWriter;
+use super::shared_memory::LentExtents;
 use super::watchdog::Assignment;
 use crate::ExecutionResult;
 use crate::run::Run;
@@ -18,7 +18,7 @@ use crate::run::Run;
 /// The unanswered requests of a batch, with their ids in the protocol.
 pub(super) struct PendingBatch {
     pub runs: RefCell<Vec<(u64, Run)>>,
-    pub writer: Rc<RequestWriter>,
+    pub writer: Arc<RequestWriter>,
     pub progress_mode: ProgressMode,
     pub has_batch_mates: bool,
     /// The time for which the worker has run since it got the batch or last replied.
@@ -67,10 +67,11 @@ impl PendingBatch {
     pub async fn read_replies(
         &self,
         reader: &mut MessageReader,
+        extents: &mut LentExtents,
         on_reply: impl Fn(Run, ExecutionResult),
     ) -> Result<(Run, ExecutionResult), ProtocolError> {
         loop {
-            let (run, execution_result) = self.read_reply(reader).await?;
+            let (run, execution_result) = self.read_reply(reader, extents).await?;
             if self.runs.borrow().is_empty() {
                 return Ok((run, execution_result));
             }
@@ -86,6 +87,7 @@ impl PendingBatch {
     async fn read_reply(
         &self,
         reader: &mut MessageReader,
+        extents: &mut LentExtents,
     ) -> Result<(Run, ExecutionResult), ProtocolError> {
         loop {
             match reader.read_message().await? {
@@ -97,15 +99,21 @@ impl PendingBatch {
                     let heartbeat = Duration::from_millis(heartbeat_ms.unwrap_or(0));
                     self.handle_progress(id, fraction, heartbeat);
                 }
-                WorkerMessage::Result { id, length } => {
+                WorkerMessage::Result {
+                    id,
+                    length,
+                    retained,
+                } => {
                     self.find_run(id)?;
                     if length > MAX_BLOB_BYTES && self.has_batch_mates {
                         reader.skip_result(length).await?;
+                        extents.handle_reply(id, retained);
                         let execution_result =
                             ExecutionResult::Error(describe_oversized_result(length));
                         return Ok((self.take_run(id)?, execution_result));
                     }
                     let result = reader.read_result(length).await?;
+                    extents.handle_reply(id, retained);
                     return Ok((self.take_run(id)?, ExecutionResult::Result(result)));
                 }
                 WorkerMessage::Error {
@@ -113,6 +121,7 @@ impl PendingBatch {
                     mut message,
                     transient,
                     local_fault,
+                    retained,
                 } => {
                     message.truncate(message.floor_char_boundary(MAX_MESSAGE_BYTES));
                     let execution_result = match transient {
@@ -120,9 +129,11 @@ impl PendingBatch {
                         false => ExecutionResult::Error(message),
                     };
                     let mut run = self.take_run(id)?;
+                    extents.handle_reply(id, retained);
                     run.has_local_fault = local_fault;
                     return Ok((run, execution_result));
                 }
+                WorkerMessage::Release { id } => extents.release_extent(id),
                 WorkerMessage::Ready { .. } => {
                     return Err(ProtocolError::Violation(
                         "it sent a second ready message".into(),

@@ -1,5 +1,6 @@
 //! Functions that run in child processes.
 
+mod arena;
 mod batch;
 mod calls;
 mod child;
@@ -17,8 +18,10 @@ mod program;
 mod protocol;
 pub(crate) mod reaper;
 mod request;
+mod request_writer;
 mod seccomp;
 mod sentinel;
+mod shared_memory;
 mod successor;
 mod watchdog;
 mod worker;

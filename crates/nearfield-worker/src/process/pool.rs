@@ -14,6 +14,7 @@ use tokio::time::{sleep, timeout};
 use super::gpus::GpuAssignment;
 use super::health::PoolHealth;
 use super::launch::build_command;
+use super::shared_memory::SharedMemory;
 use super::successor::{Successor, SuccessorSlot};
 use super::worker::{BatchEnd, Worker, describe_execution_result};
 use super::worker_state::{WorkerState, summarize_states};
@@ -37,6 +38,7 @@ pub(crate) struct WorkerPool {
     successor_slots: Vec<SuccessorSlot>,
     health: RefCell<PoolHealth>,
     accepts_batches: Cell<bool>,
+    shared_memory: SharedMemory,
     /// The batches that no worker has taken, and how long each has waited.
     queue: RefCell<VecDeque<(Vec<Run>, Duration)>>,
     /// Wakes the worker that has been idle longest, so that their error rates are comparable.
@@ -57,6 +59,7 @@ impl WorkerPool {
             successor_slots: (0..worker_count).map(|_| Default::default()).collect(),
             health: RefCell::new(PoolHealth::new(worker_count)),
             accepts_batches: Cell::new(false),
+            shared_memory: SharedMemory::default(),
             queue: RefCell::default(),
             batch_added: Notify::new(),
             batch_delayed: Notify::new(),
@@ -65,6 +68,10 @@ impl WorkerPool {
         let tasks = (0..worker_count)
             .map(|index| spawn_scoped_task(pool.clone().maintain_worker(index)))
             .chain([spawn_scoped_task(pool.clone().watch_queue())])
+            .chain([spawn_scoped_task({
+                let pool = pool.clone();
+                async move { pool.shared_memory.discard_oversized_arenas().await }
+            })])
             .collect();
         (pool, tasks)
     }
@@ -166,6 +173,7 @@ impl WorkerPool {
             let batch = if let Some(successor) = self.take_successor(slot) {
                 worker.encode_successor(successor).await
             } else {
+                worker.update_arena(&self.shared_memory);
                 let accepts_batches = worker.accepts_batches;
                 let runs = tokio::select! {
                     biased;
@@ -173,6 +181,7 @@ impl WorkerPool {
                         leave_service();
                         break worker.stop_after_error(error).await;
                     }
+                    () = self.shared_memory.arena_discarded.notified() => continue,
                     runs = self.take_batch(accepts_batches) => runs,
                 };
                 self.states.borrow_mut()[index] = WorkerState::Busy;

@@ -11,6 +11,7 @@ use std::{env, fs, io};
 use bytes::{Buf, Bytes};
 use nearfield_membership::function::{FunctionConfig, ProgressMode};
 use nearfield_transport::{YieldingStream, grow_buffer, offload_if_large};
+use nearfield_wire::SegmentedBytes;
 use nearfield_wire::limits::{MAX_BLOB_BYTES, PROGRESS_TIMEOUT};
 use nix::sys::signal::Signal;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -293,10 +294,13 @@ async fn read_result(stdout: ChildStdout) -> Result<Bytes, ExecutionResult> {
 }
 
 /// Returns the absolute path of `directory`, since the program has another working directory.
-fn write_blobs(directory: &Path, blobs: &[([u8; 32], Bytes)]) -> io::Result<PathBuf> {
+fn write_blobs(directory: &Path, blobs: &[([u8; 32], SegmentedBytes)]) -> io::Result<PathBuf> {
     fs::create_dir_all(directory)?;
     for (digest, content) in blobs {
-        fs::write(directory.join(hex::encode(digest)), content)?;
+        let mut file = fs::File::create(directory.join(hex::encode(digest)))?;
+        for segment in content.get_segments() {
+            io::Write::write_all(&mut file, segment)?;
+        }
     }
     std::path::absolute(directory)
 }

@@ -1,10 +1,7 @@
 //! The worker protocol: lines of JSON, some followed by raw bytes.
 //! `docs/internals/worker-protocol.md` specifies it.
 
-use std::cell::Cell;
-use std::io::{self, IoSlice, IoSliceMut, Write};
-use std::mem::MaybeUninit;
-use std::net::Shutdown;
+use std::io;
 use std::os::unix::net::UnixStream;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
@@ -12,17 +9,14 @@ use std::task::{Context, Poll, ready};
 use bytes::Bytes;
 use nearfield_transport::YieldingStream;
 use nearfield_wire::limits::MAX_BLOB_BYTES;
-use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recv, recvmsg};
 use serde::Deserialize;
-use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, BufReader, Interest, ReadBuf};
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, BufReader, ReadBuf};
 use tokio::net::unix::pipe;
 
-use super::request::EncodedRequest;
+use super::request_writer::RequestWriter;
 
 pub(super) const PROTOCOL_VERSION: u32 = 1;
 const MAX_LINE_BYTES: u64 = 1 << 20;
-/// The kernel doubles this. It bounds the time for which one write occupies the event loop.
-const SEND_BUFFER_BYTES: usize = 256 << 10;
 
 #[derive(Debug, Deserialize)]
 #[serde(tag = "type", rename_all = "lowercase")]
@@ -33,6 +27,8 @@ pub(super) enum WorkerMessage {
         batch: bool,
         #[serde(default)]
         pipeline: bool,
+        #[serde(default)]
+        shared_memory: bool,
     },
     /// Without `id`, it applies to every unanswered request.
     Progress {
@@ -41,7 +37,12 @@ pub(super) enum WorkerMessage {
         heartbeat_ms: Option<u64>,
     },
     /// `length` bytes follow the line.
-    Result { id: u64, length: usize },
+    Result {
+        id: u64,
+        length: usize,
+        #[serde(default)]
+        retained: bool,
+    },
     Error {
         id: u64,
         message: String,
@@ -49,7 +50,11 @@ pub(super) enum WorkerMessage {
         transient: bool,
         #[serde(default)]
         local_fault: bool,
+        #[serde(default)]
+        retained: bool,
     },
+    /// The worker no longer reads the shared memory of a request whose reply had `retained`.
+    Release { id: u64 },
 }
 
 pub(super) enum ProtocolError {
@@ -75,122 +80,13 @@ pub(super) fn create_connection(
     socket: UnixStream,
     worker_socket: UnixStream,
 ) -> io::Result<(RequestWriter, MessageReader)> {
-    socket.set_nonblocking(true)?;
-    rustix::net::sockopt::set_socket_send_buffer_size(&socket, SEND_BUFFER_BYTES)?;
     // A `UnixStream` would also wait to be writable, and wake the node whenever the worker reads.
     let receiver = pipe::Receiver::from_owned_fd_unchecked(socket.try_clone()?.into())?;
     let reader = MessageReader {
         reader: BufReader::new(YieldingStream::new(SocketReceiver(receiver))),
         line: Vec::new(),
     };
-    let writer = RequestWriter {
-        socket,
-        worker_socket,
-        written_bytes: Cell::new(Some(0)),
-    };
-    Ok((writer, reader))
-}
-
-pub(super) struct RequestWriter {
-    socket: UnixStream,
-    /// A duplicate of the worker's end. It keeps what the worker has not read, even after its death.
-    worker_socket: UnixStream,
-    /// How much of the current batch has been written, or `None` if it is known to have been read.
-    written_bytes: Cell<Option<usize>>,
-}
-
-impl RequestWriter {
-    /// Writes the batch from `offset` on, with one system call if it fits in the socket's buffer.
-    pub async fn write_batch(
-        &self,
-        requests: &[EncodedRequest],
-        mut offset: usize,
-    ) -> io::Result<()> {
-        let mut slices = Vec::from_iter(requests.iter().flat_map(EncodedRequest::list_slices));
-        let mut slices = &mut slices[..];
-        IoSlice::advance_slices(&mut slices, offset);
-        self.written_bytes.set(Some(offset));
-        while !slices.is_empty() {
-            match (&self.socket).write_vectored(slices) {
-                Ok(byte_count) => {
-                    offset += byte_count;
-                    self.written_bytes.set(Some(offset));
-                    IoSlice::advance_slices(&mut slices, byte_count);
-                }
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                Err(error) => return Err(error),
-            }
-            if !slices.is_empty() {
-                let socket = self.socket.try_clone()?.into();
-                pipe::Sender::from_owned_fd_unchecked(socket)?
-                    .writable()
-                    .await?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Returns whether the worker has read everything, in calls that have returned. `FIONREAD`
-    /// would not wait for a call that has emptied the socket and is about to look for more.
-    pub fn is_drained(&self) -> bool {
-        let flags = RecvFlags::PEEK | RecvFlags::DONTWAIT;
-        recv(&self.worker_socket, &mut [0], flags).err() == Some(rustix::io::Errno::AGAIN)
-    }
-
-    /// Writes as much of `request` as the drained socket takes, and returns that byte count.
-    pub fn write_early(&self, request: &EncodedRequest) -> usize {
-        self.written_bytes.set(None);
-        let slices = Vec::from_iter(request.list_slices());
-        (&self.socket).write_vectored(&slices).unwrap_or(0)
-    }
-
-    /// Empties the socket, which holds at most `max_bytes`, and returns how many bytes it held. The
-    /// kernel runs this read wholly before or after each of the worker's.
-    pub fn take_back(&self, max_bytes: usize) -> usize {
-        let mut buffer = vec![0; max_bytes];
-        recv(&self.worker_socket, &mut buffer[..], RecvFlags::DONTWAIT)
-            .map_or(0, |(count, _)| count)
-    }
-
-    /// Waits for the worker's first byte. Returns a new connection if both ends of one come with it.
-    pub async fn receive_replacement(&self) -> io::Result<Option<(RequestWriter, MessageReader)>> {
-        let socket = tokio::net::UnixStream::from_std(self.socket.try_clone()?)?;
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
-        let mut control = RecvAncillaryBuffer::new(&mut space);
-        let flags = RecvFlags::PEEK | RecvFlags::CMSG_CLOEXEC;
-        let peek = || {
-            Ok(recvmsg(
-                &socket,
-                &mut [IoSliceMut::new(&mut [0])],
-                &mut control,
-                flags,
-            )?)
-        };
-        socket.async_io(Interest::READABLE, peek).await?;
-        let Some(RecvAncillaryMessage::ScmRights(mut ends)) = control.drain().next() else {
-            return Ok(None);
-        };
-        // With the byte unread, closing the socket would give its readers an error, not end of file.
-        socket.try_read(&mut [0])?;
-        (ends.next().zip(ends.next()))
-            .map(|(node_end, worker_end)| create_connection(node_end.into(), worker_end.into()))
-            .transpose()
-    }
-
-    /// Returns whether the worker has read no byte of the current batch.
-    pub fn is_unread(&self) -> bool {
-        self.written_bytes.get().is_some_and(|written_bytes| {
-            rustix::io::ioctl_fionread(&self.worker_socket)
-                .is_ok_and(|unread_bytes| unread_bytes >= written_bytes as u64)
-        })
-    }
-
-    /// Ends reads and writes as the worker's exit would, if the node had no duplicate of its end.
-    pub fn disconnect_worker(&self) {
-        let _ = self.worker_socket.shutdown(Shutdown::Both);
-        // A write that waits for space wakes only when its own end is shut down.
-        let _ = self.socket.shutdown(Shutdown::Write);
-    }
+    Ok((RequestWriter::new(socket, worker_socket)?, reader))
 }
 
 /// Treats a short read as having emptied the socket, which saves a failing read after each reply.

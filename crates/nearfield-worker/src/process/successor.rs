@@ -6,14 +6,17 @@
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
 use std::future::pending;
+use std::sync::Arc;
 use std::time::Duration;
 
 use nearfield_transport::MAX_EVENT_LOOP_BYTES;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use super::protocol::RequestWriter;
-use super::request::EncodedRequest;
+use super::arena::Arena;
+use super::request::{EncodedRequest, MAX_EVENT_LOOP_COPY_BYTES, RequestContent};
+use super::request_writer::RequestWriter;
 use crate::ExecutionResult;
 use crate::run::Run;
 
@@ -64,6 +67,7 @@ impl SuccessorSlot {
         &self,
         writer: &RequestWriter,
         request_id: Option<u64>,
+        arena: Option<&Arc<Arena>>,
     ) -> Infallible {
         loop {
             let get_expiry = |successor: &Successor| successor.expires_at;
@@ -72,14 +76,8 @@ impl SuccessorSlot {
                 continue;
             };
             if let Some(request_id) = request_id {
-                // A buffered reader would otherwise take both requests at once.
-                while Instant::now() < expires_at {
-                    if writer.is_drained() {
-                        self.send_successor(writer, request_id);
-                        break;
-                    }
-                    sleep(READ_CHECK_INTERVAL).await;
-                }
+                let _ =
+                    timeout_at(expires_at, self.send_successor(writer, request_id, arena)).await;
             }
             sleep_until(expires_at).await;
             if !self.withdraw_successor(writer) {
@@ -90,15 +88,37 @@ impl SuccessorSlot {
     }
 
     /// A request that this leaves unsent, in whole or in part, is written when its turn comes.
-    fn send_successor(&self, writer: &RequestWriter, request_id: u64) {
-        if let Some(Successor { run, sent, .. }) = &mut *self.successor.borrow_mut()
-            && run.params.len() <= MAX_EVENT_LOOP_BYTES
-            && let Ok(params_json) = nearfield_wire::canonical::to_json(&run.params)
-        {
-            let request = EncodedRequest::new(request_id, 1, params_json, run);
-            let byte_count = writer.write_early(&request);
-            *sent = Some((request, byte_count));
+    async fn send_successor(
+        &self,
+        writer: &RequestWriter,
+        request_id: u64,
+        arena: Option<&Arc<Arena>>,
+    ) -> Option<()> {
+        let content = {
+            let successor = self.successor.borrow();
+            let run = &successor.as_ref()?.run;
+            let params = Some(&run.params).filter(|params| params.len() <= MAX_EVENT_LOOP_BYTES)?;
+            RequestContent::new(run, nearfield_wire::canonical::to_json(params).ok()?)
+        };
+        let mut request = EncodedRequest::new(request_id, 1, content, arena).await;
+        let is_small = request.count_unshared_bytes() <= MAX_EVENT_LOOP_COPY_BYTES;
+        let fill_extent = move || {
+            request.fill_extent();
+            request
+        };
+        let request = match is_small {
+            true => fill_extent(),
+            false => spawn_blocking(fill_extent).await.ok()?,
+        };
+        // A buffered reader would otherwise take both requests at once.
+        while !writer.is_drained() {
+            sleep(READ_CHECK_INTERVAL).await;
         }
+        let mut successor = self.successor.borrow_mut();
+        let sent = &mut successor.as_mut()?.sent;
+        let byte_count = writer.write_early(&request);
+        *sent = Some((request, byte_count));
+        Some(())
     }
 
     /// Ends the successor as not started, unless the worker has read any of it. Returns whether the

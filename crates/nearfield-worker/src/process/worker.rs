@@ -5,6 +5,7 @@ use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use nearfield_transport::{Task, spawn_scoped_task};
@@ -13,15 +14,18 @@ use tokio::process::Command;
 use tokio::sync::SemaphorePermit;
 use tokio::time::timeout;
 
+use super::arena::Arena;
 use super::batch::PendingBatch;
 use super::calls::open_endpoint;
 use super::diagnostics::Diagnostics;
 use super::launch::{ProcessTree, describe_spawn_error};
 use super::protocol::{
-    MessageReader, PROTOCOL_VERSION, ProtocolError, RequestWriter, WorkerMessage,
-    create_connection, describe_oversized_result,
+    MessageReader, PROTOCOL_VERSION, ProtocolError, WorkerMessage, create_connection,
+    describe_oversized_result,
 };
-use super::request::EncodedRequest;
+use super::request::{EncodedRequest, RequestContent};
+use super::request_writer::RequestWriter;
+use super::shared_memory::{LentExtents, SharedMemory};
 use super::successor::{Successor, SuccessorSlot};
 use super::watchdog::watch_process;
 use crate::ExecutionResult;
@@ -38,7 +42,7 @@ pub(super) struct Worker {
     process: ProcessTree,
     endpoint: Option<Endpoint>,
     /// Shared with `output_task`. It is replaced at most once, before the worker is ready.
-    writer: Rc<RefCell<Rc<RequestWriter>>>,
+    writer: Rc<RefCell<Arc<RequestWriter>>>,
     reader: MessageReader,
     diagnostics: Rc<Diagnostics>,
     output_task: Option<Task<()>>,
@@ -50,6 +54,10 @@ pub(super) struct Worker {
     pub accepts_batches: bool,
     /// It reads nothing between a request and its reply, so the next can wait in its socket.
     accepts_early_requests: bool,
+    accepts_shared_memory: bool,
+    /// The arena whose descriptor it was last sent.
+    arena: Option<Arc<Arena>>,
+    extents: LentExtents,
 }
 
 /// Requests that are ready for one worker, of which `sent_bytes` have been written.
@@ -85,8 +93,10 @@ impl Worker {
                 protocol: PROTOCOL_VERSION,
                 batch,
                 pipeline,
+                shared_memory,
             })) => {
                 worker.accepts_batches = batch;
+                worker.accepts_shared_memory = shared_memory;
                 // The gateway would take the calls of an early request for its predecessor's.
                 worker.accepts_early_requests = pipeline && function.config.calls.is_empty();
                 return Ok(worker);
@@ -104,7 +114,7 @@ impl Worker {
     async fn spawn(function: &Rc<FunctionContext>, mut command: Command) -> Result<Self, String> {
         let (writer, reader, output) = redirect_streams(&mut command)
             .map_err(|error| describe_spawn_error(&function.config, error))?;
-        let writer = Rc::new(RefCell::new(Rc::new(writer)));
+        let writer = Rc::new(RefCell::new(Arc::new(writer)));
         let diagnostics = Rc::<Diagnostics>::default();
         Ok(Self {
             function: function.clone(),
@@ -125,20 +135,35 @@ impl Worker {
             request_limit: u64::MAX,
             accepts_batches: false,
             accepts_early_requests: false,
+            accepts_shared_memory: false,
+            arena: None,
+            extents: LentExtents::default(),
         })
     }
 
     async fn read_first_message(&mut self) -> Result<WorkerMessage, ProtocolError> {
         let first_writer = self.writer.borrow().clone();
-        if let Some((writer, reader)) = first_writer.receive_replacement().await? {
+        if let Some((socket, worker_socket)) = first_writer.receive_replacement().await? {
+            let (writer, reader) = create_connection(socket, worker_socket)?;
             first_writer.disconnect_worker();
             if self.output_task.as_ref().is_some_and(Task::is_finished) {
                 return Err(ProtocolError::Disconnected);
             }
-            self.writer.replace(Rc::new(writer));
+            self.writer.replace(Arc::new(writer));
             self.reader = reader;
         }
         self.reader.read_message().await
+    }
+
+    /// Gives an idle worker its function's current arena, if it wants one and has another.
+    pub fn update_arena(&mut self, shared_memory: &SharedMemory) {
+        if self.accepts_shared_memory
+            && let Some(arena) = shared_memory.get_arena()
+            && !(self.arena.as_ref()).is_some_and(|own_arena| Arc::ptr_eq(own_arena, &arena))
+            && (self.writer.borrow().send_descriptor(arena.get_descriptor())).is_ok()
+        {
+            self.arena = Some(arena);
+        }
     }
 
     /// Ends the runs whose parameters are invalid, and returns `None` if that leaves none.
@@ -150,20 +175,24 @@ impl Worker {
             }
         })
         .await;
-        let mut members = Vec::with_capacity(candidates.len());
+        let (mut runs, mut contents) = (Vec::new(), Vec::new());
         for (run, conversion) in candidates.into_iter().zip(conversions) {
             match conversion {
-                Ok(params_json) => members.push((run, params_json)),
+                Ok(params_json) => {
+                    contents.push(RequestContent::new(&run, params_json));
+                    runs.push(run);
+                }
                 Err(message) => run.end(ExecutionResult::NotStarted(message.into())),
             }
         }
-        let batch_size = members.len();
-        let encode_request = |(id, (run, params_json)): (u64, (Run, String))| {
-            let request = EncodedRequest::new(id, batch_size, params_json, &run);
-            (run, request)
-        };
-        let ids = self.request_count + 1..;
-        let (runs, requests) = ids.zip(members).map(encode_request).unzip();
+        let (batch_size, arena) = (runs.len(), self.arena.as_ref());
+        let mut requests = Vec::with_capacity(batch_size);
+        Run::report_all_during(&runs, async {
+            for (id, content) in (self.request_count + 1..).zip(contents) {
+                requests.push(EncodedRequest::new(id, batch_size, content, arena).await);
+            }
+        })
+        .await;
         (batch_size > 0).then_some(EncodedBatch {
             runs,
             requests,
@@ -202,7 +231,12 @@ impl Worker {
         if let Some((endpoint, run)) = self.endpoint.as_ref().zip(runs.first()) {
             endpoint.set_execution(run.id);
         }
-        let config = &self.function.config;
+        for (id, request) in (first_id..).zip(&requests) {
+            if let Some(extent) = request.get_extent() {
+                self.extents.add_request(id, extent);
+            }
+        }
+        let (config, arena) = (&self.function.config, self.arena.as_ref());
         let batch = PendingBatch {
             runs: RefCell::new((first_id..).zip(runs).collect()),
             writer: self.writer.borrow().clone(),
@@ -217,14 +251,13 @@ impl Worker {
         let exchange = async {
             tokio::select! {
                 biased;
-                outcome = batch.writer.write_batch(&requests, sent_bytes) => outcome?,
-                never = slot.serve_successors(&batch.writer, None) => match never {},
+                outcome = batch.writer.write_batch(requests, sent_bytes) => outcome?,
+                never = slot.serve_successors(&batch.writer, None, arena) => match never {},
             }
-            drop(requests);
             tokio::select! {
                 biased;
-                outcome = batch.read_replies(&mut self.reader, on_reply) => outcome,
-                never = slot.serve_successors(&batch.writer, early_request_id) => match never {},
+                outcome = batch.read_replies(&mut self.reader, &mut self.extents, on_reply) => outcome,
+                never = slot.serve_successors(&batch.writer, early_request_id, arena) => match never {},
             }
         };
         let outcome = tokio::select! {

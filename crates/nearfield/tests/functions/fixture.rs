@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use nearfield_membership::function::{FunctionConfig, FunctionKind};
 use nearfield_transport::Runtime;
+use nearfield_wire::SegmentedBytes;
 use nearfield_worker::{
     Event, Execution, ExecutionResult, Runner, RunnerOptions, Sandbox, WorkerStatus,
 };
@@ -160,7 +161,7 @@ impl TestRunner {
             traceparent: None,
             id: self.execution_count,
             params: params.into(),
-            blobs,
+            blobs: blobs.into_iter().map(split_blob).collect(),
         }
     }
 
@@ -213,6 +214,15 @@ impl TestRunner {
             }
         }
     }
+}
+
+/// Splits a blob into segments, as an upload does.
+fn split_blob((digest, content): ([u8; 32], Bytes)) -> ([u8; 32], SegmentedBytes) {
+    let segments = content.chunks(50_000);
+    (
+        digest,
+        segments.map(|segment| content.slice_ref(segment)).collect(),
+    )
 }
 
 fn format_execution_result(execution_result: ExecutionResult) -> Result<String, String> {

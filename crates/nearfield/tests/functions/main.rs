@@ -9,5 +9,6 @@ mod recovery;
 mod retention;
 mod sandbox;
 mod scheduling;
+mod shared_memory;
 mod successors;
 mod workers;
