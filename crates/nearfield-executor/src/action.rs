@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use nearfield_replication::{ResetResult, StorageError};
-use nearfield_wire::{Failure, Identity, Key, Lineage, Sha256Digest, Time};
+use nearfield_wire::{Failure, Identity, Key, Lineage, SegmentedBytes, Sha256Digest, Time};
 
 use crate::Task;
 
@@ -42,7 +42,7 @@ pub struct Execution {
     /// The whole canonical parameters, even if the identity holds only a reference to them.
     pub params: Bytes,
     /// The verified blobs that the parameters name.
-    pub blobs: Vec<(Sha256Digest, Bytes)>,
+    pub blobs: Vec<(Sha256Digest, SegmentedBytes)>,
     /// 1, or 2 after a crash.
     pub attempt: u8,
     /// The execution whose worker runs this one next, and for how long this one may wait for it.

@@ -132,8 +132,8 @@ pub(crate) enum UploadStep {
     },
     FetchingParams,
     /// A task lists the blobs that the parameters name.
-    Parsing(Inputs),
-    FetchingBlobs(BlobFetch),
+    Parsing(Box<Inputs>),
+    FetchingBlobs(Box<BlobFetch>),
 }
 
 impl UploadStep {

@@ -305,7 +305,7 @@ impl<S: Storage> Endpoint for ComputeNode<S> {
         let Some(role) = self.peers.get_role(face).filter(|_| !self.has_exited) else {
             return;
         };
-        let Ok(mut packet) = Packet::parse(frame) else {
+        let Ok(mut packet) = Packet::parse_frame(frame) else {
             return out.close(face);
         };
         if let Packet::Interest(interest) = &mut packet {
@@ -313,7 +313,7 @@ impl<S: Storage> Endpoint for ComputeNode<S> {
         }
         match (role, packet, &mut self.executor) {
             (Role::Edge | Role::ZoneRouter, _, Some(executor)) => {
-                executor.handle_router_packet(now, face, &packet, out)
+                executor.handle_router_packet(now, face, frame, &packet, out)
             }
             (Role::Compute, Packet::Message(Channel::Replica, payload), Some(executor)) => {
                 executor.engine.handle_message(now, face, payload);
@@ -326,7 +326,7 @@ impl<S: Storage> Endpoint for ComputeNode<S> {
                 }
             }
             (Role::Compute, _, Some(executor)) => {
-                executor.handle_peer_packet(now, face, &packet, out);
+                executor.handle_peer_packet(now, face, frame, &packet, out);
             }
             _ => {}
         }

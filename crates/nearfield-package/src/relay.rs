@@ -170,6 +170,7 @@ impl Relay {
     ) -> Option<RelayEvent> {
         while let Some(event) = self.fetcher.poll_event() {
             if let FetchEvent::Finished { digest, result, .. } = event {
+                let result = result.map(|content| content.to_contiguous());
                 if let Ok(content) = &result {
                     self.handle_chunk_read(now, digest, Some(content.clone()), send);
                 }

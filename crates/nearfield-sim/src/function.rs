@@ -271,7 +271,7 @@ impl RunningFunction {
             .as_array()
             .expect("the field is an array");
         let digests = execution.blobs.iter().map(|(_, content)| {
-            Blob::new(content.clone())
+            Blob::new(content.to_contiguous())
                 .ok()
                 .map(|blob| blob.to_hex_digest())
         });

@@ -1,11 +1,11 @@
 //! A simulated machine, and the process that runs on it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use nearfield_client::Device;
 use nearfield_forwarder::Forwarder;
 use nearfield_membership::HostLockId;
-use nearfield_wire::{Peer, Role, Time};
+use nearfield_wire::{FaceId, InputHasher, Peer, Role, Time};
 
 use crate::clock::Clock;
 use crate::compute::ComputeProcess;
@@ -44,6 +44,8 @@ pub struct Host {
     pub host_locks: Vec<HostLockId>,
     /// Frames sent plus frames received.
     pub frame_count: u64,
+    /// One for each face of a compute node that hashes its inputs on arrival.
+    pub hashers: BTreeMap<FaceId, InputHasher>,
 }
 
 impl Host {
@@ -62,6 +64,7 @@ impl Host {
             disk: Disk::default(),
             host_locks: Vec::new(),
             frame_count: 0,
+            hashers: BTreeMap::new(),
         };
         if role != Role::Device {
             host.reboot(timeline);

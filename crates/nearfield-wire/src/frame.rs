@@ -45,6 +45,10 @@ impl Frame {
         }
     }
 
+    pub(crate) fn get_bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
     /// Returns whether attachment `index` matches its digest, or `None` if it has not been hashed.
     pub fn is_attachment_valid(&self, index: usize) -> Option<bool> {
         match self.hashes {
@@ -119,7 +123,7 @@ impl InputHasher {
             Some((offset, hasher)) if offset == segment.offset => hasher,
             _ => return InputHashes::Unknown,
         };
-        hasher.update(segment.bytes);
+        hasher.update(&*segment.bytes);
         let end = segment.offset + segment.bytes.len() as u64;
         if end < segment.total_length {
             if self.transfers.len() == MAX_HASHED_TRANSFERS {

@@ -6,6 +6,7 @@
 #![deny(clippy::disallowed_methods)]
 
 pub mod binding;
+mod blob_cache;
 pub mod canonical;
 pub mod config;
 mod endpoint;
@@ -21,6 +22,7 @@ mod memory_outbox;
 mod name;
 mod packet;
 mod packet_error;
+mod payload;
 mod reference;
 mod retry_budget;
 mod segmented_bytes;
@@ -31,6 +33,7 @@ pub mod tlv;
 mod traceparent;
 pub mod transfer;
 
+pub use blob_cache::{BlobCache, BlobKey};
 pub use endpoint::{Endpoint, FaceId, Outbox, Peer, Role};
 pub use failure::{ErrorCode, Failure, NO_ROUTE_REASON};
 pub use frame::{Frame, InputHasher, MIN_SHARED_BYTES};
@@ -42,14 +45,16 @@ pub use lineage::Lineage;
 pub use memory_outbox::MemoryOutbox;
 pub use name::{FunctionName, NameError, format_name};
 pub use packet::{
-    Attachments, Channel, ChunkedData, Content, Data, Envelope, Interest, InterestFlags,
-    InterestOptions, Method, Nack, OutgoingInterest, Packet, Priority, Signature, Source, Stage,
-    StageTimes, Trace, compute_caller_id, decode_message, encode_message, encode_name,
+    Attachment, Attachments, Channel, ChunkedData, Content, Data, Envelope, Interest,
+    InterestFlags, InterestOptions, Method, Nack, OutgoingInterest, Packet, Priority,
+    RetainedAttachments, Signature, Source, Stage, StageTimes, Trace, compute_caller_id,
+    decode_message, encode_message, encode_name,
 };
 pub use packet_error::PacketError;
+pub use payload::Payload;
 pub use reference::Reference;
 pub use retry_budget::RetryBudget;
-pub use segmented_bytes::SegmentedBytes;
+pub use segmented_bytes::{SegmentedBytes, SegmentedBytesBuilder};
 pub use selector::{OutcomeClass, Selector};
 pub use silence::{SilenceDetector, SilenceEvent};
 pub use time::Time;

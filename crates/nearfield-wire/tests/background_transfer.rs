@@ -86,7 +86,9 @@ impl Fixture {
     fn finish_fetch(&mut self) -> Result<Bytes, FetchError> {
         loop {
             match self.fetcher.poll_event() {
-                Some(FetchEvent::Finished { result, .. }) => return result,
+                Some(FetchEvent::Finished { result, .. }) => {
+                    return result.map(|content| content.to_contiguous());
+                }
                 Some(FetchEvent::Advanced { .. }) => {}
                 None => self.run_step(),
             }

@@ -38,7 +38,7 @@ fn hash_segment(
         transfer,
         offset,
         total_length: 6,
-        bytes,
+        bytes: bytes.into(),
     };
     let mut frame = Vec::new();
     LinkMessage::Transfer(TransferMessage::Segment(segment)).encode(&mut frame);

@@ -21,7 +21,7 @@ fn send_frames(queue: &mut VecDeque<Vec<u8>>) -> impl FnMut((), TransferMessage<
 
 fn take_result(fetcher: &mut Fetcher<(), ()>) -> Option<Result<Bytes, FetchError>> {
     std::iter::from_fn(|| fetcher.poll_event()).find_map(|event| match event {
-        FetchEvent::Finished { result, .. } => Some(result),
+        FetchEvent::Finished { result, .. } => Some(result.map(|content| content.to_contiguous())),
         FetchEvent::Advanced { .. } => None,
     })
 }

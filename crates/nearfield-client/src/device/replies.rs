@@ -385,7 +385,7 @@ impl Device {
                     };
                     match (call.download.take(), result) {
                         (Some(download), Ok(content)) => {
-                            self.deliver_result(id, download.result, content, out)
+                            self.deliver_result(id, download.result, content.to_contiguous(), out)
                         }
                         // The offer has expired while the device was paused. One that answers a
                         // younger Interest cannot have, which limits the rate of repetitions.

@@ -32,7 +32,9 @@ fn serves_large_parameters_and_blobs_only_for_their_own_call() {
         };
         harness.send_message(face, LinkMessage::Transfer(TransferMessage::Request(range)));
         match parse_transfer(&harness.out.take_frames(face)[0]) {
-            TransferMessage::Segment(segment) if token == 1 => assert_eq!(segment.bytes, content),
+            TransferMessage::Segment(segment) if token == 1 => {
+                assert_eq!(&segment.bytes[..], content)
+            }
             other => assert_eq!(
                 (token, other),
                 (2, TransferMessage::Missing { transfer: 9 })

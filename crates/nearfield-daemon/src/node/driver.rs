@@ -105,9 +105,7 @@ fn record_start(
     Execution {
         id: execution.id,
         params: execution.params,
-        blobs: (execution.blobs.into_iter())
-            .map(|(digest, content)| (digest, content.into()))
-            .collect(),
+        blobs: execution.blobs,
         traceparent: execution.lineage.traceparent,
     }
 }

@@ -155,24 +155,28 @@ impl<S: Storage> Executor<S> {
             None => job.waiters.find_references().is_none(),
         };
         let blob_fields = &self.catalog.get_installed(index).blobs;
+        let is_private = job.waiters.has_had_private_inputs();
+        let owner = (!attachments.is_empty() && !is_private)
+            .then(|| find_sole_caller(&job.waiters))
+            .flatten();
+        let mut attached = attachments.retain_inputs();
+        // Later requests bring only small inputs along again.
+        if let Some(owner) = owner.filter(|_| attachments.count_bytes() > MAX_REATTACHED_BYTES) {
+            self.inputs.cache_valid_blobs(owner, &mut attached);
+        }
         let inputs = are_references_valid
             .then(|| {
                 (self.inputs).assemble_inputs(
                     identity,
                     &job.waiters,
                     blob_fields,
-                    attachments,
+                    &mut attached,
                     referenced,
                 )
             })
             .flatten();
-        let is_private = job.waiters.has_had_private_inputs();
-        // Later requests bring only small inputs along again.
-        if !is_private
-            && (inputs.is_none() || attachments.count_bytes() > MAX_REATTACHED_BYTES)
-            && let Some(owner) = find_sole_caller(&job.waiters)
-        {
-            self.inputs.cache_valid_blobs(owner, attachments.iter());
+        if let Some(owner) = owner.filter(|_| inputs.is_none()) {
+            self.inputs.cache_valid_blobs(owner, &mut attached);
         }
         let mut inputs = inputs?;
         inputs.is_private |= is_private;

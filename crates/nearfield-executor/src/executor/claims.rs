@@ -174,13 +174,7 @@ impl<S: Storage> Executor<S> {
         let mut work = self.take_work(now, key, out);
         let class = self.catalog.get_installed(work.function_index).class;
         if !work.inputs.verify_attached_blobs() {
-            if let Some(owner) = work.inputs.owner.filter(|_| !work.inputs.is_private) {
-                let blobs = work.inputs.blobs.iter();
-                (self.inputs).cache_valid_blobs(
-                    owner,
-                    blobs.map(|(digest, content)| (digest, &content[..])),
-                );
-            }
+            self.inputs.cache_attached_blobs(&mut work.inputs);
             self.engine.cancel_operation(now, key);
             self.start_upload(now, key, work.function_index);
         } else if attempt == MAX_ATTEMPTS

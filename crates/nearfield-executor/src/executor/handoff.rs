@@ -10,10 +10,11 @@ use nearfield_replication::Storage;
 use nearfield_wire::link::{
     InterestUpdate, LinkMessage, RangeRequest, TransferMessage, decode_token,
 };
-use nearfield_wire::transfer::{send_to, serve_range};
+use nearfield_wire::transfer::{send_to, serve_shared_range};
 use nearfield_wire::{
-    Attachments, Channel, Content, Data, ErrorCode, FaceId, InterestFlags, InterestOptions, Key,
-    Nack, Outbox, OutgoingInterest, Packet, Stage, Time, compute_parameters_digest, decode_message,
+    Attachments, Channel, Content, Data, ErrorCode, FaceId, Frame, InterestFlags, InterestOptions,
+    Key, Nack, Outbox, OutgoingInterest, Packet, SegmentedBytes, Stage, Time,
+    compute_parameters_digest, decode_message,
 };
 
 use super::Executor;
@@ -30,6 +31,7 @@ impl<S: Storage> Executor<S> {
         &mut self,
         now: Time,
         face: FaceId,
+        frame: &Frame,
         packet: &Packet<'_>,
         out: &mut impl Outbox,
     ) {
@@ -48,38 +50,46 @@ impl<S: Storage> Executor<S> {
                     self.handle_peer_message(now, face, message, out);
                 }
             }
-            Packet::Message(Channel::Link, payload) => match LinkMessage::decode(payload) {
-                Ok(LinkMessage::Progress(reports)) => {
-                    for report in reports {
-                        if let Some(key) = self.find_handoff(face, Some(report.token)) {
-                            let age = Duration::from_millis(report.age_ms.into());
-                            (self.jobs.get_job_mut(key)).record_advance(now - age, report.fraction);
+            Packet::Message(Channel::Link, payload) => {
+                match LinkMessage::decode_in_frame(frame, payload) {
+                    Ok(LinkMessage::Progress(reports)) => {
+                        for report in reports {
+                            if let Some(key) = self.find_handoff(face, Some(report.token)) {
+                                let age = Duration::from_millis(report.age_ms.into());
+                                (self.jobs.get_job_mut(key))
+                                    .record_advance(now - age, report.fraction);
+                            }
                         }
                     }
-                }
-                // A job that is blocked has ended its hand-off.
-                Ok(LinkMessage::CheckWaiter(token))
-                    if self.find_handoff(face, Some(token)).is_some() =>
-                {
-                    LinkMessage::ConfirmWaiter(token).send(face, out)
-                }
-                Ok(LinkMessage::ConfirmWaiter(token)) => {
-                    self.handle_confirmation(now, face, token, out)
-                }
-                Ok(LinkMessage::Update(update)) => {
-                    if let Some(key) = self.jobs.apply_update(now, face, &update) {
-                        self.handle_options_change(now, key, out);
+                    // A job that is blocked has ended its hand-off.
+                    Ok(LinkMessage::CheckWaiter(token))
+                        if self.find_handoff(face, Some(token)).is_some() =>
+                    {
+                        LinkMessage::ConfirmWaiter(token).send(face, out)
                     }
+                    Ok(LinkMessage::ConfirmWaiter(token)) => {
+                        self.handle_confirmation(now, face, token, out)
+                    }
+                    Ok(LinkMessage::Update(update)) => {
+                        if let Some(key) = self.jobs.apply_update(now, face, &update) {
+                            self.handle_options_change(now, key, out);
+                        }
+                    }
+                    Ok(LinkMessage::Transfer(TransferMessage::Request(request))) => {
+                        let content = self.find_handoff_input(face, &request);
+                        serve_shared_range(face, &request, content.as_ref(), &mut send_to(out));
+                    }
+                    Ok(LinkMessage::Transfer(message)) => {
+                        (self.inputs.fetcher).handle_message(
+                            now,
+                            face,
+                            &message,
+                            &mut send_to(out),
+                        );
+                    }
+                    _ => {}
                 }
-                Ok(LinkMessage::Transfer(TransferMessage::Request(request))) => {
-                    let content = self.find_handoff_input(face, &request);
-                    serve_range(face, &request, content, &mut send_to(out));
-                }
-                Ok(LinkMessage::Transfer(message)) => {
-                    (self.inputs.fetcher).handle_message(now, face, &message, &mut send_to(out));
-                }
-                _ => {}
-            },
+            }
             _ => {}
         }
     }
@@ -195,11 +205,7 @@ impl<S: Storage> Executor<S> {
         // The move is no advance: the job may duplicate a stalled execution.
         let job = self.jobs.get_job(key);
         let (identity, options) = (job.identity.as_ref(), job.waiters.compute_options());
-        let mut inputs = work.inputs.list_contents(identity);
-        if self.inputs.are_shared(&work.inputs) {
-            let params = identity.get_params_reference();
-            inputs.retain(|(digest, _)| params.is_some_and(|params| params.sha256 == *digest));
-        }
+        let inputs = self.inputs.list_attachments(&work.inputs, identity);
         let mut flags = InterestFlags::NATIVE | InterestFlags::PROGRESS | InterestFlags::MAY_QUEUE;
         flags |= compute_scheduling_flags(now, &job.waiters);
         let lineage = job
@@ -221,7 +227,7 @@ impl<S: Storage> Executor<S> {
             digest: &compute_parameters_digest(identity.params),
             lifetime_ms: Some((options.deadline - now).as_millis() as u64),
         };
-        out.send(face, |buffer| interest.encode(buffer));
+        interest.send(face, out);
         self.replier.counters.handoffs += 1;
         self.set_phase(key, Phase::HandedOff { work, face, token });
     }
@@ -258,17 +264,17 @@ impl<S: Storage> Executor<S> {
             .then_some(key)
     }
 
-    fn find_handoff_input(&self, face: FaceId, request: &RangeRequest) -> Option<&[u8]> {
+    fn find_handoff_input(&self, face: FaceId, request: &RangeRequest) -> Option<SegmentedBytes> {
         let job = self
             .jobs
             .get_job(self.find_handoff(face, Some(request.token))?);
         let inputs = &job.phase.get_work()?.inputs;
         let reference = job.identity.as_ref().get_params_reference();
         if reference.is_some_and(|reference| reference.sha256 == request.digest) {
-            return Some(&inputs.params);
+            return Some(inputs.params.clone().into());
         }
         let (_, content) = (inputs.blobs.iter()).find(|(digest, _)| *digest == request.digest)?;
-        Some(content)
+        Some(content.clone())
     }
 
     fn handle_handoff_result(

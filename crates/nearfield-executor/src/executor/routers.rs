@@ -6,7 +6,7 @@ use nearfield_membership::{ClusterMap, Incarnation};
 use nearfield_replication::Storage;
 use nearfield_wire::link::{FunctionRoute, LinkMessage, TransferMessage};
 use nearfield_wire::transfer::send_to;
-use nearfield_wire::{Channel, FaceId, FunctionName, Outbox, Packet, Peer, Role, Time};
+use nearfield_wire::{Channel, FaceId, Frame, FunctionName, Outbox, Packet, Peer, Role, Time};
 
 use super::Executor;
 use crate::job::Phase;
@@ -133,40 +133,43 @@ impl<S: Storage> Executor<S> {
         &mut self,
         now: Time,
         face: FaceId,
+        frame: &Frame,
         packet: &Packet<'_>,
         out: &mut impl Outbox,
     ) {
         match packet {
             Packet::Interest(interest) => self.handle_interest(now, face, interest, false, out),
-            Packet::Message(Channel::Link, payload) => match LinkMessage::decode(payload) {
-                Ok(LinkMessage::Probe(value)) => LinkMessage::ProbeReply(value).send(face, out),
-                Ok(LinkMessage::Transfer(TransferMessage::Request(request))) => {
-                    self.replier
-                        .offers
-                        .handle_request(now, face, &request, &mut send_to(out));
-                }
-                Ok(LinkMessage::Transfer(message)) => {
-                    self.inputs
-                        .fetcher
-                        .handle_message(now, face, &message, &mut send_to(out));
-                }
-                Ok(LinkMessage::Update(update)) => {
-                    if let Some(key) = self.jobs.apply_update(now, face, &update) {
-                        self.inputs.fetcher.renew_source(&key, (face, update.token));
-                        self.handle_options_change(now, key, out);
-                        self.check_callers(now, key, out);
-                        self.review_orphan(now, key, out);
+            Packet::Message(Channel::Link, payload) => {
+                match LinkMessage::decode_in_frame(frame, payload) {
+                    Ok(LinkMessage::Probe(value)) => LinkMessage::ProbeReply(value).send(face, out),
+                    Ok(LinkMessage::Transfer(TransferMessage::Request(request))) => {
+                        self.replier
+                            .offers
+                            .handle_request(now, face, &request, &mut send_to(out));
                     }
+                    Ok(LinkMessage::Transfer(message)) => {
+                        self.inputs
+                            .fetcher
+                            .handle_message(now, face, &message, &mut send_to(out));
+                    }
+                    Ok(LinkMessage::Update(update)) => {
+                        if let Some(key) = self.jobs.apply_update(now, face, &update) {
+                            self.inputs.fetcher.renew_source(&key, (face, update.token));
+                            self.handle_options_change(now, key, out);
+                            self.check_callers(now, key, out);
+                            self.review_orphan(now, key, out);
+                        }
+                    }
+                    Ok(LinkMessage::ConfirmWaiter(token)) => {
+                        self.handle_confirmation(now, face, token, out)
+                    }
+                    Ok(LinkMessage::ConfirmCall(token, call)) => {
+                        self.handle_call_confirmation(now, face, token, &call, out)
+                    }
+                    // A newer router may send messages that this release does not know.
+                    _ => {}
                 }
-                Ok(LinkMessage::ConfirmWaiter(token)) => {
-                    self.handle_confirmation(now, face, token, out)
-                }
-                Ok(LinkMessage::ConfirmCall(token, call)) => {
-                    self.handle_call_confirmation(now, face, token, &call, out)
-                }
-                // A newer router may send messages that this release does not know.
-                _ => {}
-            },
+            }
             _ => {}
         }
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use nearfield_replication::{Storage, UploadEvent};
 use nearfield_wire::transfer::{FetchEvent, send_to};
-use nearfield_wire::{ErrorCode, FaceId, Key, Outbox, Sha256Digest, Time};
+use nearfield_wire::{ErrorCode, FaceId, Key, Outbox, SegmentedBytes, Sha256Digest, Time};
 
 use super::Executor;
 use super::admission::Preparation;
@@ -55,7 +55,7 @@ impl<S: Storage> Executor<S> {
         let result = digests.map_err(Reply::Failure).map(|digests| {
             if let UploadStep::Parsing(inputs) = std::mem::replace(step, UploadStep::FetchingParams)
             {
-                *step = UploadStep::FetchingBlobs(BlobFetch::new(inputs, digests));
+                *step = UploadStep::FetchingBlobs(BlobFetch::new(*inputs, digests).into());
             }
         });
         let result = result.and_then(|()| self.request_blobs(now, key, out));
@@ -196,12 +196,12 @@ impl<S: Storage> Executor<S> {
         now: Time,
         key: Key,
         digest: Sha256Digest,
-        content: Bytes,
+        content: SegmentedBytes,
         out: &mut impl Outbox,
     ) -> Result<(), Reply> {
         self.record_fetch_advance(now, key);
         let Some(UploadStep::FetchingBlobs(fetch)) = self.jobs.find_upload_step(key) else {
-            return self.accept_params(now, key, content, out);
+            return self.accept_params(now, key, content.to_contiguous(), out);
         };
         fetch.accept_blob(digest, content);
         self.request_blobs(now, key, out)
@@ -225,7 +225,7 @@ impl<S: Storage> Executor<S> {
         else {
             unreachable!("fetches end with the upload");
         };
-        *step = UploadStep::Parsing(self.inputs.create_inputs(content.clone())?);
+        *step = UploadStep::Parsing(self.inputs.create_inputs(content.clone())?.into());
         let blob_fields = self.catalog.get_installed(*function_index).blobs.clone();
         let kind = TaskKind::ParseParams { blob_fields };
         self.start_task(now, Task { key, content, kind }, out);
@@ -270,7 +270,7 @@ impl<S: Storage> Executor<S> {
             Phase::Uploading {
                 step: UploadStep::FetchingBlobs(fetch),
                 ..
-            } if other_key != key && get_caller(job) == caller => Some(fetch),
+            } if other_key != key && get_caller(job) == caller => Some(&**fetch),
             _ => None,
         });
         Ok(self.inputs.check_device_share(uploads)?)

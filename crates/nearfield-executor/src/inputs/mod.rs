@@ -1,5 +1,6 @@
 //! A job's parameters and blobs: from its Interest, from the cache, or pulled from its waiters.
 
+mod attached;
 mod digests;
 mod memory;
 mod references;
@@ -9,16 +10,18 @@ use std::sync::Arc;
 use bytes::Bytes;
 use nearfield_replication::JobInputs;
 use nearfield_wire::limits::{
-    MAX_BLOB_BYTES, MAX_INLINE_PARAMS_BYTES, MAX_PARAMS_BYTES, MAX_REATTACHED_BYTES,
+    MAX_ATTACHED_BYTES, MAX_BLOB_BYTES, MAX_INLINE_PARAMS_BYTES, MAX_PARAMS_BYTES,
+    MAX_REATTACHED_BYTES,
 };
 use nearfield_wire::transfer::{FetchError, Fetcher, WorkSpawner, send_to};
 use nearfield_wire::{
-    Attachments, BlobReference, ErrorCode, FaceId, Failure, IdentityRef, Key, Outbox, Reference,
-    Sha256Digest, Time, compute_sha256,
+    BlobCache, BlobReference, ErrorCode, FaceId, Failure, IdentityRef, Key, Outbox, Reference,
+    RetainedAttachments, SegmentedBytes, Sha256Digest, Time,
 };
 
+use self::attached::{cache_attachments, verify_attachment};
 pub(crate) use self::digests::list_blob_digests;
-use self::memory::{BlobCache, MemoryBudget, Reservation, create_blob_cache};
+use self::memory::{MemoryBudget, Reservation};
 pub(crate) use self::references::{ReferencedResults, SharedReads};
 use crate::ComputeSettings;
 use crate::reply::{Refusal, Reply};
@@ -26,6 +29,9 @@ use crate::waiters::Waiters;
 
 /// The blobs of one job that are fetched at once. Each has a window in the routers' queues.
 const MAX_PARALLEL_FETCHES: usize = 8;
+
+/// The share of the blob cache for blobs that were used again.
+const REUSED_CACHE_SHARE: f64 = 0.97;
 
 /// Transfers of inputs have at least this identifier, and those of packages a lower one. Both use
 /// the links between compute nodes, and every message names its transfer.
@@ -36,25 +42,23 @@ pub const FIRST_INPUT_TRANSFER_ID: u64 = 1 << 48;
 pub(crate) struct Inputs {
     /// The whole canonical parameters, even if the identity holds only a reference to them.
     pub params: Bytes,
-    pub blobs: Vec<(Sha256Digest, Bytes)>,
+    pub blobs: Vec<(Sha256Digest, SegmentedBytes)>,
     /// A blob may be a referenced result. Whatever passes the inputs on sets
     /// [`InterestFlags::PRIVATE_INPUTS`](nearfield_wire::InterestFlags::PRIVATE_INPUTS).
     pub is_private: bool,
     /// The caller that has supplied every blob, if that is certain.
     pub owner: Option<u64>,
-    /// The number of trailing `blobs` that came with an Interest and have not been hashed.
-    unverified_count: usize,
+    /// Those of `blobs` that came with an Interest.
+    attached: RetainedAttachments,
     blob_bytes: usize,
     memory: Reservation,
 }
 
 impl Inputs {
-    /// Hashes the blobs that came with the Interest, and returns whether all match their digests.
-    /// Only a job that has won its claim pays for this.
+    /// Returns whether the blobs that came with the Interest match their digests. Unless the driver has
+    /// hashed them, only a job that has won its claim pays for this.
     pub fn verify_attached_blobs(&mut self) -> bool {
-        let is_valid = self.has_valid_blobs();
-        self.unverified_count = 0;
-        is_valid
+        self.attached.inputs.iter_mut().all(verify_attachment)
     }
 
     /// Returns whether no node may cache the blobs for the caller to which the job of `waiters` is
@@ -68,20 +72,22 @@ impl Inputs {
         self.owner = supplier.filter(|_| self.blobs.is_empty() || self.owner == supplier);
     }
 
+    /// Like [`Self::verify_attached_blobs`], without recording the result.
     pub fn has_valid_blobs(&self) -> bool {
-        let start = self.blobs.len() - self.unverified_count;
-        let mut attached = self.blobs[start..].iter();
-        attached.all(|(digest, content)| compute_sha256(content) == *digest)
+        (self.attached.inputs.iter().cloned()).all(|mut input| verify_attachment(&mut input))
     }
 
     /// Lists the blobs, and then the parameters if `identity` has only a reference to them.
     pub fn list_contents(&self, identity: IdentityRef<'_>) -> Vec<(Sha256Digest, Bytes)> {
-        let reference = identity.get_params_reference();
-        let params = reference.map(|reference| (reference.sha256, self.params.clone()));
-        self.blobs.iter().cloned().chain(params).collect()
+        let blobs = (self.blobs.iter()).map(|(digest, content)| (*digest, content.to_contiguous()));
+        blobs.chain(self.find_referenced_params(identity)).collect()
     }
 
-    fn add_blob(&mut self, digest: Sha256Digest, content: Bytes) -> Result<(), Reply> {
+    fn find_referenced_params(&self, identity: IdentityRef<'_>) -> Option<(Sha256Digest, Bytes)> {
+        Some((identity.get_params_reference()?.sha256, self.params.clone()))
+    }
+
+    fn add_blob(&mut self, digest: Sha256Digest, content: SegmentedBytes) -> Result<(), Reply> {
         self.memory.add_bytes(content.len())?;
         self.push_blob(digest, content)
     }
@@ -96,10 +102,11 @@ impl Inputs {
             return Ok(false);
         };
         self.is_private = true;
-        self.push_blob(digest, content.clone()).map(|()| true)
+        self.push_blob(digest, content.clone().into())
+            .map(|()| true)
     }
 
-    fn push_blob(&mut self, digest: Sha256Digest, content: Bytes) -> Result<(), Reply> {
+    fn push_blob(&mut self, digest: Sha256Digest, content: SegmentedBytes) -> Result<(), Reply> {
         self.blob_bytes += content.len();
         if self.blob_bytes > MAX_BLOB_BYTES {
             let message = format!("the request's blobs exceed {MAX_BLOB_BYTES} bytes in total");
@@ -127,7 +134,7 @@ pub(crate) struct BlobFetch {
     pending_digests: Vec<Sha256Digest>,
     active_count: usize,
     /// It joins `inputs` in [`InputStore::request_blobs`], which knows its supplier.
-    received_blob: Option<(Sha256Digest, Bytes)>,
+    received_blob: Option<(Sha256Digest, SegmentedBytes)>,
 }
 
 impl BlobFetch {
@@ -141,7 +148,7 @@ impl BlobFetch {
     }
 
     /// Takes a blob whose SHA-256 the fetcher has verified. Call [`InputStore::request_blobs`] next.
-    pub fn accept_blob(&mut self, digest: Sha256Digest, content: Bytes) {
+    pub fn accept_blob(&mut self, digest: Sha256Digest, content: SegmentedBytes) {
         self.active_count -= 1;
         self.received_blob = Some((digest, content));
     }
@@ -163,17 +170,32 @@ impl InputStore {
             fetcher: Fetcher::new(settings.input_memory_bytes, spawner)
                 .with_first_transfer_id(FIRST_INPUT_TRANSFER_ID)
                 .with_source_sampling(),
-            cache: create_blob_cache(settings.blob_cache_bytes),
+            cache: BlobCache::new(settings.blob_cache_bytes, REUSED_CACHE_SHARE, 0),
             budget: MemoryBudget::new(settings.input_memory_bytes),
         }
     }
 
+    /// Lists the `inputs` that travel with a hand-off. The other node pulls the rest.
+    pub fn list_attachments(
+        &self,
+        inputs: &Inputs,
+        identity: IdentityRef<'_>,
+    ) -> Vec<(Sha256Digest, Bytes)> {
+        if self.are_shared(inputs) {
+            Vec::from_iter(inputs.find_referenced_params(identity))
+        } else if inputs.blob_bytes > MAX_ATTACHED_BYTES {
+            Vec::new()
+        } else {
+            inputs.list_contents(identity)
+        }
+    }
+
     /// Returns whether `inputs` are large and come from the cache, so that another node may have them too.
-    pub fn are_shared(&self, inputs: &Inputs) -> bool {
+    fn are_shared(&self, inputs: &Inputs) -> bool {
         inputs.blob_bytes > MAX_REATTACHED_BYTES
-            && inputs.unverified_count == 0
+            && inputs.attached.inputs.is_empty()
             && inputs.owner.is_some_and(|owner| {
-                (inputs.blobs.iter()).all(|(digest, _)| self.cache.contains_key(&(owner, *digest)))
+                (inputs.blobs.iter()).all(|(digest, _)| self.cache.contains_blob(&(owner, *digest)))
             })
     }
 
@@ -197,37 +219,35 @@ impl InputStore {
     }
 
     /// Keeps the usable part of a job's attachments, so that no upload pulls it again.
-    pub fn cache_valid_blobs<'a>(
-        &mut self,
-        owner: u64,
-        blobs: impl Iterator<Item = (&'a Sha256Digest, &'a [u8])>,
-    ) {
-        for (digest, content) in blobs {
-            if !self.cache.contains_key(&(owner, *digest)) && compute_sha256(content) == *digest {
-                self.cache
-                    .insert((owner, *digest), Bytes::copy_from_slice(content));
-            }
+    pub fn cache_valid_blobs(&mut self, owner: u64, attached: &mut RetainedAttachments) {
+        cache_attachments(&mut self.cache, owner, attached);
+    }
+
+    /// Like [`Self::cache_valid_blobs`], for the attachments in `inputs`, unless they are private.
+    pub fn cache_attached_blobs(&mut self, inputs: &mut Inputs) {
+        if let Some(owner) = inputs.owner.filter(|_| !inputs.is_private) {
+            cache_attachments(&mut self.cache, owner, &mut inputs.attached);
         }
     }
 
-    /// Returns the inputs of `identity` if `attachments` and the cache have them all. Otherwise, or
+    /// Returns the inputs of `identity` if `attached` and the cache have them all. Otherwise, or
     /// after any error, the job takes the path of an upload, which reports the error.
     pub fn assemble_inputs(
         &self,
         identity: IdentityRef<'_>,
         waiters: &Waiters,
         blob_fields: &[String],
-        attachments: Attachments<'_>,
+        attached: &mut RetainedAttachments,
         referenced: Option<&ReferencedResults>,
     ) -> Option<Inputs> {
-        let find_attachment = |digest| attachments.iter().find(|entry| *entry.0 == digest);
         let reference = identity.get_params_reference();
         let params = match reference {
             None => identity.params,
             Some(reference) => {
-                let (_, content) = find_attachment(reference.sha256)?;
-                check_params_reference(reference, content.len()).ok()?;
-                (compute_sha256(content) == reference.sha256).then_some(content)?
+                let mut inputs = attached.inputs.iter_mut();
+                let input = inputs.find(|input| input.digest == reference.sha256)?;
+                check_params_reference(reference, input.content.len()).ok()?;
+                verify_attachment(input).then_some(&input.content)?
             }
         };
         let mut inputs = self.create_inputs(Bytes::copy_from_slice(params)).ok()?;
@@ -235,22 +255,29 @@ impl InputStore {
         if blob_fields.is_empty() && reference.is_none() {
             return Some(inputs);
         }
-        let (caller, mut attached) = (get_caller(waiters), Vec::new());
+        let caller = get_caller(waiters);
         inputs.record_supplier(Some(caller));
         for digest in list_blob_digests(params, blob_fields).ok()? {
             if inputs.add_referenced_blob(digest, referenced).ok()? {
                 continue;
             }
-            match self.cache.get(&(caller, digest)) {
-                Some(content) => inputs.add_blob(digest, content.clone()).ok()?,
-                None => attached.push(find_attachment(digest)?),
+            let input = (attached.inputs.iter()).find(|input| input.digest == digest);
+            if input.is_none_or(|input| input.is_valid != Some(true))
+                && let Some(content) = self.cache.extract_blob(&(caller, digest))
+            {
+                inputs.add_blob(digest, content).ok()?;
+            } else {
+                let input = input.filter(|input| input.is_valid != Some(false))?;
+                inputs.attached.inputs.push(input.clone());
             }
         }
-        inputs.unverified_count = attached.len();
-        for (digest, content) in attached {
+        for index in 0..inputs.attached.inputs.len() {
+            let input = inputs.attached.inputs[index].clone();
             inputs.record_supplier(find_sole_caller(waiters));
-            (inputs.add_blob(*digest, Bytes::copy_from_slice(content))).ok()?;
+            inputs.add_blob(input.digest, input.content.into()).ok()?;
+            inputs.attached.frame_bytes = attached.frame_bytes;
         }
+        (inputs.memory.add_bytes(inputs.attached.count_slack_bytes())).ok()?;
         Some(inputs)
     }
 
@@ -266,7 +293,7 @@ impl InputStore {
         };
         let mut inputs = self.create_inputs(params).ok()?;
         for (digest, content) in blobs {
-            inputs.add_blob(digest, content).ok()?;
+            inputs.add_blob(digest, content.into()).ok()?;
         }
         Some(inputs)
     }
@@ -283,7 +310,7 @@ impl InputStore {
             blobs: Vec::new(),
             is_private: false,
             owner: None,
-            unverified_count: 0,
+            attached: RetainedAttachments::default(),
             blob_bytes: 0,
             memory,
         })
@@ -313,15 +340,12 @@ impl InputStore {
             return Ok(Some(Bytes::copy_from_slice(identity.params)));
         };
         check_params_reference(reference, reference.length as usize)?;
-        let content = self
-            .cache
-            .get(&(get_caller(waiters), reference.sha256))
-            .cloned();
+        let content = (self.cache).extract_blob(&(get_caller(waiters), reference.sha256));
         if content.is_none() {
             let (digest, length) = (reference.sha256, reference.length.into());
             self.start_fetch(now, key, digest, length, waiters, out);
         }
-        Ok(content)
+        Ok(content.map(|content| content.to_contiguous()))
     }
 
     fn start_fetch(
@@ -355,7 +379,7 @@ impl InputStore {
             let is_private = waiters.has_had_private_inputs();
             fetch.inputs.is_private |= is_private;
             if let Some(owner) = supplier.filter(|_| !is_private) {
-                self.cache.insert((owner, digest), content.clone());
+                self.cache.insert_blob((owner, digest), content.clone());
             }
             fetch.inputs.record_supplier(supplier);
             fetch.inputs.add_blob(digest, content)?;
@@ -367,12 +391,16 @@ impl InputStore {
             if fetch.inputs.add_referenced_blob(digest, referenced)? {
                 continue;
             }
-            if let Some(content) = self.cache.get(&(caller, digest)) {
+            if let Some(content) = self.cache.extract_blob(&(caller, digest)) {
                 fetch.inputs.record_supplier(Some(caller));
-                fetch.inputs.add_blob(digest, content.clone())?;
+                fetch.inputs.add_blob(digest, content)?;
             } else {
                 fetch.active_count += 1;
                 self.start_fetch(now, key, digest, MAX_BLOB_BYTES as u64, waiters, out);
+                // A submitted job's record needs each blob in one buffer.
+                if !waiters.has_submitter() {
+                    self.fetcher.keep_segments(key, digest);
+                }
             }
         }
         Ok(())

@@ -6,6 +6,7 @@ use nearfield_wire::transfer::WINDOW_BYTES;
 use nearfield_wire::{Attachments, BlobReference, ErrorCode, Sha256Digest, compute_sha256};
 
 use crate::cluster::*;
+use crate::host::list_blobs;
 use crate::transfers::create_blob_identity;
 
 fn create_chunks() -> [(Sha256Digest, Bytes); 2] {
@@ -52,7 +53,7 @@ fn attached_or_cached_blobs_cost_no_more_messages_than_a_request_without_blobs()
     assert!(
         chunks
             .iter()
-            .all(|chunk| cluster.hosts[0].executions[2].blobs.contains(chunk))
+            .all(|chunk| list_blobs(&cluster.hosts[0].executions[2]).contains(chunk))
     );
     assert_eq!(
         (
@@ -72,8 +73,11 @@ fn only_a_blob_that_is_absent_or_does_not_match_its_digest_is_pulled() {
         chunks[0].clone(),
         (chunks[1].0, Bytes::from_static(b"forged")),
     ];
-    for inputs in [&forged[..], &chunks[..1]] {
+    for (inputs, is_hashed_on_arrival) in
+        [(&forged[..], false), (&forged, true), (&chunks[..1], false)]
+    {
         let mut cluster = Cluster::new();
+        cluster.hosts[0].hasher = is_hashed_on_arrival.then(Default::default);
         let token = cluster.send_call(0, &identity, attach(inputs));
         assert_eq!(
             cluster.get_reply(token),
@@ -89,7 +93,10 @@ fn only_a_blob_that_is_absent_or_does_not_match_its_digest_is_pulled() {
             panic!("expected one execution");
         };
         assert!(
-            execution.attempt == 1 && chunks.iter().all(|chunk| execution.blobs.contains(chunk))
+            execution.attempt == 1
+                && chunks
+                    .iter()
+                    .all(|chunk| list_blobs(execution).contains(chunk))
         );
         assert_eq!(cluster.hosts[0].upload_count, 2);
     }
@@ -129,7 +136,7 @@ fn attached_blob_that_later_requests_do_not_bring_is_cached() {
     cluster.finish_execution(0, Ok(b""));
     cluster.send_interest(0, &create_blob_identity(&[digest; 2]));
     assert_eq!(cluster.hosts[0].upload_count, 0);
-    assert!(cluster.hosts[0].executions[1].blobs == inputs);
+    assert!(list_blobs(&cluster.hosts[0].executions[1]) == inputs);
 }
 
 fn create_call(caller: u64) -> Call<'static> {

@@ -16,6 +16,7 @@ use nearfield_wire::link::{
 };
 use nearfield_wire::transfer::serve_range;
 use nearfield_wire::*;
+use nearfield_wire::{Frame, InputHasher};
 
 use crate::cluster::{
     BATCHED, CONTROLLER, LONG, NODE_COUNT, PLAIN, RESTRICTED, ROUTER, WITH_BLOBS, get_name,
@@ -62,6 +63,8 @@ pub struct Host {
     pub tasks: Vec<Task>,
     pub are_tasks_paused: bool,
     pub are_syncs_paused: bool,
+    /// With it, frames are hashed on arrival, as on an I/O thread.
+    pub hasher: Option<InputHasher>,
     pub kill_timer: Option<Time>,
     /// What the devices behind the router can upload. They never answer a request for a `None`.
     pub blobs: BTreeMap<Sha256Digest, Option<Vec<u8>>>,
@@ -71,6 +74,11 @@ pub struct Host {
     pub range_requests: Vec<RangeRequest>,
     /// What the router and the controller are about to send, each with its source.
     scripted_frames: Vec<(usize, Vec<u8>)>,
+}
+
+pub fn list_blobs(execution: &Execution) -> Vec<(Sha256Digest, bytes::Bytes)> {
+    let blobs = execution.blobs.iter();
+    Vec::from_iter(blobs.map(|(digest, content)| (*digest, content.to_contiguous())))
 }
 
 pub fn list_functions() -> Vec<FunctionConfig> {
@@ -141,6 +149,7 @@ impl Host {
             tasks: Vec::new(),
             are_tasks_paused: false,
             are_syncs_paused: false,
+            hasher: None,
             kill_timer: None,
             blobs: BTreeMap::new(),
             upload_count: 0,
@@ -198,8 +207,12 @@ impl Host {
         while let Some(delivery) = network.pop_input(|node| node == self.index)
             && let Input::Frame(frame) = delivery.input
         {
+            let frame = match &mut self.hasher {
+                Some(hasher) => hasher.hash_frame(frame.into()),
+                None => Frame::from(frame),
+            };
             self.node
-                .handle_frame(now, delivery.face, &frame.into(), &mut self.out);
+                .handle_frame(now, delivery.face, &frame, &mut self.out);
         }
         self.node.handle_batch_end(now, &mut self.out);
         while !self.are_syncs_paused
@@ -310,7 +323,7 @@ impl Host {
             }
             LinkMessage::Progress(reports) => self.progress.extend(reports),
             LinkMessage::Transfer(TransferMessage::Segment(segment)) => {
-                self.segments.extend(segment.bytes)
+                self.segments.extend(&segment.bytes[..])
             }
             LinkMessage::Transfer(TransferMessage::Request(request)) => {
                 self.upload_count += usize::from(request.offset == 0);

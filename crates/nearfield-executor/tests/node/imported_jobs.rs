@@ -8,6 +8,7 @@ use serde::Serialize;
 
 use self::Record::{Cancellation, Submission, Tombstone};
 use crate::cluster::*;
+use crate::host::list_blobs;
 use crate::job_records::create_job_with_input;
 
 /// Marks a disk whose submissions have been converted.
@@ -76,7 +77,7 @@ fn count_runs(cluster: &mut Cluster, disks: [MemoryStorage; NODE_COUNT]) -> usiz
     cluster.advance_time(8000);
     let input = [create_job_with_input().1];
     let mut executions = cluster.hosts.iter().flat_map(|host| &host.executions);
-    assert!(executions.all(|execution| execution.blobs == input));
+    assert!(executions.all(|execution| list_blobs(execution) == input));
     let run_count = cluster.count_executions();
     assert_eq!(cluster.count_job_copies(), [run_count; NODE_COUNT]);
     run_count

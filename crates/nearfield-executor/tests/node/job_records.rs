@@ -12,6 +12,7 @@ use nearfield_wire::link::RequestState;
 use nearfield_wire::{Attachments, ErrorCode, FaceId, Identity, Method, Selector, Sha256Digest};
 
 use crate::cluster::*;
+use crate::host::list_blobs;
 use crate::transfers::create_blob_identity;
 
 const CANCELLED: Reply = Reply::Status(RequestState::Cancelled, None);
@@ -134,7 +135,7 @@ fn salvaged_disk_keeps_a_job() {
     cluster.restart_with_disks([MemoryStorage::new(), salvaged_disk, MemoryStorage::new()]);
     cluster.advance_time(15_000);
     let executions = cluster.hosts.iter().flat_map(|host| &host.executions);
-    let inputs = Vec::from_iter(executions.flat_map(|execution| execution.blobs.clone()));
+    let inputs = Vec::from_iter(executions.flat_map(list_blobs));
     assert!(inputs == [create_job_with_input().1]);
 }
 

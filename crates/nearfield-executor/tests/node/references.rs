@@ -5,6 +5,7 @@ use nearfield_wire::{
 };
 
 use crate::cluster::*;
+use crate::host::list_blobs;
 use crate::transfers::create_blob_identity;
 
 fn save_result(cluster: &mut Cluster, content: &[u8]) -> Reference {
@@ -100,7 +101,7 @@ fn no_node_caches_the_referenced_input_of_a_handed_off_job() {
         let token = send_reference(&mut cluster, &create_blob_identity(&[digest]), &reference);
         cluster.advance_time(40);
         let receiver = 1 + cluster.hosts[2].executions.len();
-        assert!(cluster.hosts[receiver].executions[0].blobs == [(digest, content.into())]);
+        assert!(list_blobs(&cluster.hosts[receiver].executions[0]) == [(digest, content.into())]);
         cluster.finish_execution(receiver, Ok(b"moved"));
         cluster.finish_execution(0, Ok(b""));
         assert_eq!(
@@ -144,7 +145,7 @@ fn no_node_caches_the_referenced_input_of_a_submission_that_another_holder_hands
     cluster.advance_time(4000);
     cluster.finish_execution(2, Ok(b""));
     cluster.advance_time(200);
-    assert!(cluster.hosts[2].executions[1].blobs == [(digest, content.into())]);
+    assert!(list_blobs(&cluster.hosts[2].executions[1]) == [(digest, content.into())]);
     cluster.finish_execution(2, Ok(b"moved"));
     let token = cluster.send_interest(2, &create_blob_identity(&[digest; 2]));
     assert_eq!(

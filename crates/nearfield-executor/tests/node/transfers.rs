@@ -8,6 +8,7 @@ use nearfield_wire::{
 };
 
 use crate::cluster::*;
+use crate::host::list_blobs;
 
 fn offer_blob(cluster: &mut Cluster, content: &[u8]) -> Sha256Digest {
     let digest = compute_sha256(content);
@@ -71,7 +72,7 @@ fn only_blobs_that_the_node_lacks_are_uploaded() {
     let digests = Vec::from_iter((0..20).map(|byte| offer_blob(&mut cluster, &[byte; 100_000])));
     for blob_count in [15, 20] {
         cluster.send_interest(0, &create_blob_identity(&digests[..blob_count]));
-        let blobs = &cluster.hosts[0].executions.last().unwrap().blobs;
+        let blobs = list_blobs(cluster.hosts[0].executions.last().unwrap());
         assert_eq!(blobs.len(), blob_count);
         assert!(
             blobs

@@ -1,7 +1,7 @@
 //! Supplies compute nodes with blobs, from devices or from an edge router's blob store.
 
-mod cache;
 mod relay;
+mod store;
 
-pub use self::cache::Inputs;
 pub use self::relay::BlobRelay;
+pub use self::store::Inputs;

@@ -8,10 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use nearfield_wire::limits::PROGRESS_INTERVAL;
 use nearfield_wire::link::{CloseReason, RangeRequest, Segment, TransferMessage};
-use nearfield_wire::transfer::{SourceSampler, WINDOW_BYTES, send_to, serve_range};
+use nearfield_wire::transfer::{SourceSampler, WINDOW_BYTES, send_to, serve_shared_range};
 use nearfield_wire::{FaceId, Outbox, Sha256Digest, Time};
 
-use super::cache::BlobCache;
+use super::store::BlobStore;
 use crate::ForwarderConfig;
 use crate::table::entry::Entry;
 use crate::table::entry_id::EntryId;
@@ -82,7 +82,7 @@ impl Relay {
 /// A relay's key is also its transfer identifier towards the source.
 #[derive(Debug)]
 pub struct BlobRelay {
-    pub cache: BlobCache,
+    pub cache: BlobStore,
     relays: BTreeMap<u64, Relay>,
     by_upstream: BTreeMap<(FaceId, u64), u64>,
     /// Each relay's source face and key.
@@ -95,7 +95,7 @@ pub struct BlobRelay {
 impl BlobRelay {
     pub fn new(config: &ForwarderConfig) -> Self {
         Self {
-            cache: BlobCache::new(config),
+            cache: BlobStore::new(config),
             relays: BTreeMap::new(),
             by_upstream: BTreeMap::new(),
             by_source: BTreeSet::new(),
@@ -129,7 +129,8 @@ impl BlobRelay {
                 .get(&request.digest)
         });
         if let (None, Some(upload)) = (existing_id, upload) {
-            serve_range(face, request, Some(&upload.content), &mut send_to(out));
+            let content = upload.content.clone().into();
+            serve_shared_range(face, request, Some(&content), &mut send_to(out));
             return;
         }
         if existing_id.is_none()
@@ -287,7 +288,8 @@ impl BlobRelay {
         if let Some(upload) = inputs.uploads.get(&relay.digest) {
             let (face, transfer) = relay.upstream;
             if let Some(request) = relay.create_owed_request(transfer) {
-                serve_range(face, &request, Some(&upload.content), &mut send_to(out));
+                let content = upload.content.clone().into();
+                serve_shared_range(face, &request, Some(&content), &mut send_to(out));
             }
             self.remove_relay(pit, relay_id, CloseReason::Finished, out);
             return;

@@ -150,7 +150,7 @@ impl<O: Observer> Forwarder<O> {
             digest,
             lifetime_ms: Some(scheduling.get_lifetime_ms(now)),
         };
-        out.send(hop.face, |buffer| interest.encode(buffer));
+        interest.send(hop.face, out);
         (self.direct_links).refresh_versions(now, &mut self.fib, &mut self.liveness, out);
         self.replier.statistics.forwarded += 1;
         self.replier.statistics.forwarded_across_zones += u64::from(is_crossing);

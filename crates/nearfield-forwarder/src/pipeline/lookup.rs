@@ -167,7 +167,7 @@ impl<O: Observer> Forwarder<O> {
                     is_private,
                 )
             }
-            _ => Some(Inputs::new()),
+            _ => Some(Inputs::default()),
         };
         let Some(inputs) = inputs else {
             record_admitted_offer(now, &mut self.fib, &waiter, request.target);
@@ -239,7 +239,7 @@ impl<O: Observer> Forwarder<O> {
         request: Request<'_>,
         short_hash: u32,
         scope: Scope,
-        (attachments, upload_bytes, references): (Inputs, usize, &[u8]),
+        (inputs, upload_bytes, references): (Inputs, usize, &[u8]),
     ) -> EntryId {
         let (omits_content, is_private) = (waiter.omits_content(), waiter.has_private_inputs());
         let mut entry = Entry {
@@ -261,10 +261,10 @@ impl<O: Observer> Forwarder<O> {
             extension.inputs.references = references.into();
             extension.inputs.is_private = is_private;
         }
-        if !attachments.is_empty() {
-            entry.ensure_extension().inputs.attachments = attachments;
+        if !inputs.attachments.is_empty() {
+            entry.ensure_extension().inputs.attachments = inputs.attachments;
             entry.ensure_extension().inputs.attached_bytes =
-                entry.get_attachments().count_bytes() - upload_bytes;
+                entry.get_attachments().count_bytes() - upload_bytes + inputs.slack_bytes;
         }
         (self.retry_budget).record_request(entry.get_attachments().count_bytes());
         self.faces.add_usage(&entry.creator, entry.get_usage());

@@ -184,14 +184,14 @@ impl<O: Observer> Forwarder<O> {
         {
             return out.close(id);
         }
-        match (&Packet::parse(frame), face.hop) {
+        match (&Packet::parse_frame(frame), face.hop) {
             (Ok(Packet::Interest(interest)), _) => {
                 self.handle_interest(now, &face, interest, prepared, out)
             }
             (Ok(Packet::Data(data)), Some(hop)) => self.handle_data(now, hop, data, out),
             (Ok(Packet::Nack(nack)), Some(hop)) => self.handle_nack(now, hop, nack, out),
             (Ok(Packet::Message(Channel::Link, payload)), _) => {
-                match LinkMessage::decode(payload) {
+                match LinkMessage::decode_in_frame(frame, payload) {
                     Ok(message) => self.handle_link_message(now, id, &face, message, out),
                     Err(_) => self.replier.statistics.invalid_frames += 1,
                 }

@@ -65,6 +65,7 @@ impl<O: Observer> Forwarder<O> {
                         .fetched_trace
                         .clone()
                         .unwrap_or_default();
+                    let content = content.to_contiguous();
                     let reply =
                         Reply::Result(ResultContent::Large(&digest, &content), trace.as_trace());
                     self.finish_entry(now, key, reply, out);

@@ -15,7 +15,8 @@ pub struct InputState {
     pub uploads: BTreeMap<Sha256Digest, Upload>,
     /// The inputs that travel with each of the entry's Interests.
     pub attachments: Vec<(Sha256Digest, Bytes)>,
-    /// What the creator is charged for `attachments`: those that are not in `uploads`.
+    /// What the creator is charged for `attachments`: those that are not in `uploads`, and the rest
+    /// of the frame that they retain.
     pub attached_bytes: usize,
     /// The encoded references that travel with each of the entry's Interests.
     pub references: Box<[u8]>,

@@ -1,7 +1,6 @@
 //! The forwarder's state. Tables send no packets.
 
 mod adaptive_limit;
-pub mod blob_store;
 mod bound_targets;
 pub mod content_store;
 pub mod entry;

@@ -59,7 +59,9 @@ impl Download {
         network.deliver_frames();
         network.advance_ms(5);
         std::iter::from_fn(|| self.fetcher.poll_event()).find_map(|event| match event {
-            FetchEvent::Finished { result, .. } => Some(result),
+            FetchEvent::Finished { result, .. } => {
+                Some(result.map(|content| content.to_contiguous()))
+            }
             FetchEvent::Advanced { .. } => None,
         })
     }

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use nearfield_wire::link::LinkMessage;
-use nearfield_wire::{Channel, Endpoint, FaceId, Packet, tlv};
+use nearfield_wire::{Channel, Endpoint, FaceId, Frame, Packet, tlv};
 
 use super::{Simulation, compute_hash};
 use crate::cpu::Work;
@@ -89,17 +90,22 @@ impl Simulation {
         };
         self.charge_work(link.receiver, work);
         let now = self.read_clock(link.receiver);
+        // A driver hashes on arrival only with I/O threads, so every second compute node does.
+        let bytes = Bytes::copy_from_slice(frame);
+        let frame = match process {
+            Process::Compute(_) if link.receiver.is_multiple_of(2) => {
+                let hashers = &mut self.hosts[link.receiver].hashers;
+                hashers.entry(link.face).or_default().hash_frame(bytes)
+            }
+            _ => Frame::new(bytes),
+        };
         let out = &mut HostOutbox {
             host: link.receiver,
             network: &mut self.network,
             timeline: &mut self.timeline,
         };
-        with_endpoint!(process, |endpoint| endpoint.handle_frame(
-            now,
-            link.face,
-            &frame.into(),
-            out
-        ));
+        with_endpoint!(process, |endpoint| endpoint
+            .handle_frame(now, link.face, &frame, out));
     }
 
     fn record_progress_delay(&mut self, frame: &[u8], delay: Duration) {

@@ -18,11 +18,14 @@ pub use self::routes::{
 };
 pub use self::transfer::{CloseReason, RangeRequest, Segment, TransferMessage};
 use crate::packet_error::PacketError;
-use crate::{Channel, FaceId, InterestFlags, Outbox, Priority};
+use crate::{Channel, FaceId, Frame, InterestFlags, Outbox, Priority};
 
 /// Results above this size travel as a [`Content::Reference`](crate::Content::Reference) and are
 /// pulled in segments.
 pub const MAX_INLINE_RESULT_BYTES: usize = 32 << 10;
+
+/// The most bytes that precede a segment's content in its frame.
+pub(crate) const MAX_SEGMENT_HEADER_BYTES: usize = 64;
 
 /// Decodes the PIT token of a node or a native device: a `u64` in eight big-endian bytes.
 #[inline]
@@ -83,23 +86,26 @@ impl<'a> LinkMessage<'a> {
         Ok(message)
     }
 
+    /// Like [`Self::decode`] for the `payload` of `frame`, and lets a segment be retained without a copy.
+    pub fn decode_in_frame(frame: &'a Frame, payload: &'a [u8]) -> Result<Self, PacketError> {
+        let mut message = Self::decode(payload);
+        if let Ok(Self::Transfer(TransferMessage::Segment(segment))) = &mut message {
+            segment.bytes.set_frame(frame);
+        }
+        message
+    }
+
     /// Appends the message to `buffer` as one frame.
     pub fn encode(&self, buffer: &mut Vec<u8>) {
         if let Self::ConfirmCall(token, call) = self {
             let message = (Self::ConfirmWaiter(*token), call);
             return crate::encode_message(buffer, Channel::Link, &message);
         }
-        if !self.is_bulk() {
+        let Self::Transfer(TransferMessage::Segment(segment)) = self else {
             return crate::encode_message(buffer, Channel::Link, self);
-        }
-        // Measuring a segment first is cheaper than moving it to make room for the header.
-        let length = postcard::serialize_with_flavor(self, postcard::ser_flavors::Size::default());
-        crate::tlv::write_header(
-            buffer,
-            Channel::Link as u64,
-            length.expect("a segment has a known length"),
-        );
-        postcard::to_io(self, buffer).expect("writing to a Vec cannot fail");
+        };
+        encode_segment_header(buffer, segment);
+        buffer.extend_from_slice(&segment.bytes);
     }
 
     /// Whether the message must queue behind small packets.
@@ -109,12 +115,31 @@ impl<'a> LinkMessage<'a> {
 
     /// Sends the message on `face`, with low priority if it is a segment.
     pub fn send(&self, face: FaceId, out: &mut impl Outbox) {
-        if self.is_bulk() {
-            out.send_bulk(face, |buffer| self.encode(buffer));
-        } else {
-            out.send(face, |buffer| self.encode(buffer));
-        }
+        let Self::Transfer(TransferMessage::Segment(segment)) = self else {
+            return out.send(face, |buffer| self.encode(buffer));
+        };
+        let Some(content) = segment.bytes.try_share() else {
+            return out.send_bulk(face, |buffer| self.encode(buffer));
+        };
+        let mut header = Vec::with_capacity(MAX_SEGMENT_HEADER_BYTES);
+        encode_segment_header(&mut header, segment);
+        out.send_bulk_parts(face, vec![header.into(), content]);
     }
+}
+
+/// Appends the part of the frame of `segment` that precedes its bytes.
+fn encode_segment_header(buffer: &mut Vec<u8>, segment: &Segment<'_>) {
+    let empty_message = LinkMessage::Transfer(TransferMessage::Segment(Segment {
+        bytes: [].as_slice().into(),
+        ..*segment
+    }));
+    // The last byte of that message is the length of its bytes, which the real length replaces.
+    let mut fields = [0; MAX_SEGMENT_HEADER_BYTES];
+    let too_long = "a segment's fields fit in MAX_SEGMENT_HEADER_BYTES";
+    let mut end = (postcard::to_slice(&empty_message, &mut fields).expect(too_long)).len() - 1;
+    end += (postcard::to_slice(&segment.bytes.len(), &mut fields[end..]).expect(too_long)).len();
+    crate::tlv::write_header(buffer, Channel::Link as u64, end + segment.bytes.len());
+    buffer.extend_from_slice(&fields[..end]);
 }
 
 /// The latest progress of one pending Interest.

@@ -1,8 +1,8 @@
 //! The messages that move large content in segments.
 
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
-use crate::Sha256Digest;
+use crate::{Payload, Sha256Digest};
 
 /// A step of one transfer. The fetching side chooses `transfer`, which is unique among its
 /// transfers on the link.
@@ -77,8 +77,8 @@ pub struct Segment<'a> {
     /// The length of the whole content.
     pub total_length: u64,
     /// The bytes.
-    #[serde(serialize_with = "serialize_bytes")]
-    pub bytes: &'a [u8],
+    #[serde(borrow)]
+    pub bytes: Payload<'a>,
 }
 
 /// Why a fetcher ended a transfer.
@@ -90,9 +90,4 @@ pub enum CloseReason {
     Stalled,
     /// The device's bytes do not match the digest. It must not be selected for this digest again.
     Corrupt,
-}
-
-/// Serde's default for a slice writes one element at a time.
-fn serialize_bytes<S: Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {
-    serializer.serialize_bytes(bytes)
 }

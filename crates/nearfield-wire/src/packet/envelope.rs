@@ -1,6 +1,7 @@
 //! The NDNLPv2 headers around a packet.
 
 use super::{InterestOptions, Trace, read_only_element};
+use crate::Payload;
 use crate::limits::MAX_TOKEN_BYTES;
 use crate::packet_error::PacketError;
 use crate::tlv::{self, types};
@@ -118,6 +119,20 @@ impl<'a> Envelope<'a> {
     /// Writes everything that precedes the `length` value bytes of a packet of type `packet_type`.
     #[inline(always)]
     pub fn encode_headers(&self, buffer: &mut Vec<u8>, packet_type: u64, length: usize) {
+        self.encode_headers_with(buffer, packet_type, length, |buffer, content| {
+            buffer.extend_from_slice(&content)
+        });
+    }
+
+    /// Like [`Self::encode_headers`], but passes each attachment's content to `append_content`.
+    #[inline(always)]
+    pub(super) fn encode_headers_with(
+        &self,
+        buffer: &mut Vec<u8>,
+        packet_type: u64,
+        length: usize,
+        append_content: impl FnMut(&mut Vec<u8>, Payload<'_>),
+    ) {
         let packet_size = tlv::get_element_size(packet_type, length);
         let token = Some(self.token).filter(|token| !token.is_empty());
         let flags = Some(u64::from(self.flags.bits())).filter(|&bits| bits != 0);
@@ -131,7 +146,8 @@ impl<'a> Envelope<'a> {
             + self.trace.as_ref().map_or(0, Trace::get_encoded_size)
             + self.options.get_encoded_size();
         let fields_size = headers_size + tlv::get_element_size(types::FRAGMENT, packet_size);
-        buffer.reserve(tlv::get_element_size(types::LP_PACKET, fields_size));
+        let content_size = self.options.attachments.count_bytes();
+        buffer.reserve(tlv::get_element_size(types::LP_PACKET, fields_size) - content_size);
         if headers_size > 0 {
             tlv::write_header(buffer, types::LP_PACKET, fields_size);
             if let Some(token) = self.token.as_array::<8>() {
@@ -148,7 +164,7 @@ impl<'a> Envelope<'a> {
             if let Some(trace) = &self.trace {
                 trace.encode(buffer);
             }
-            self.options.encode(buffer);
+            self.options.encode(buffer, append_content);
             tlv::write_header(buffer, types::FRAGMENT, packet_size);
         }
         tlv::write_header(buffer, packet_type, length);

@@ -5,10 +5,12 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
+
 use super::{Envelope, InterestFlags, InterestOptions, reject_critical_type};
 use crate::packet_error::PacketError;
 use crate::tlv::{self, types};
-use crate::{IdentityRef, Sha256Digest, compute_sha256};
+use crate::{FaceId, IdentityRef, MIN_SHARED_BYTES, Outbox, Payload, Sha256Digest, compute_sha256};
 
 /// The InterestLifetime that the packet format assumes when the field is absent.
 const DEFAULT_LIFETIME_MS: u64 = 4000;
@@ -184,6 +186,41 @@ pub struct OutgoingInterest<'a> {
 impl OutgoingInterest<'_> {
     #[inline]
     pub fn encode(&self, buffer: &mut Vec<u8>) {
+        self.encode_with(buffer, |buffer, content| buffer.extend_from_slice(&content));
+    }
+
+    /// Returns the parts of the frame, which share the attachments' contents.
+    pub fn encode_parts(&self) -> Vec<Bytes> {
+        let (mut headers, mut contents) = (Vec::new(), Vec::new());
+        self.encode_with(&mut headers, |headers, content| match content.try_share() {
+            Some(content) => contents.push((headers.len(), content)),
+            None => headers.extend_from_slice(&content),
+        });
+        let (headers, mut start) = (Bytes::from(headers), 0);
+        let mut parts = Vec::with_capacity(2 * contents.len() + 1);
+        for (offset, content) in contents {
+            parts.extend([headers.slice(start..offset), content]);
+            start = offset;
+        }
+        parts.push(headers.slice(start..));
+        parts
+    }
+
+    /// Queues the Interest on `face`, without a copy of its attachments.
+    #[inline]
+    pub fn send(&self, face: FaceId, out: &mut impl Outbox) {
+        match self.options.attachments.count_bytes() {
+            ..MIN_SHARED_BYTES => out.send(face, |buffer| self.encode(buffer)),
+            _ => out.send_parts(face, self.encode_parts()),
+        }
+    }
+
+    #[inline]
+    fn encode_with(
+        &self,
+        buffer: &mut Vec<u8>,
+        append_content: impl FnMut(&mut Vec<u8>, Payload<'_>),
+    ) {
         let name_length = get_name_length(self.identity);
         let length = tlv::get_element_size(types::NAME, name_length)
             + self.lifetime_ms.map_or(0, |lifetime| {
@@ -196,7 +233,7 @@ impl OutgoingInterest<'_> {
             options: self.options,
             ..Envelope::default()
         }
-        .encode_headers(buffer, types::INTEREST, length);
+        .encode_headers_with(buffer, types::INTEREST, length, append_content);
         tlv::write_header(buffer, types::NAME, name_length);
         encode_name(buffer, self.identity, self.digest);
         if let Some(lifetime) = self.lifetime_ms {

@@ -1,5 +1,6 @@
 //! NDN packets in NDNLPv2 envelopes. Parsing borrows from the frame and allocates nothing.
 
+mod attachments;
 mod data;
 mod envelope;
 mod interest;
@@ -7,13 +8,15 @@ mod message;
 mod options;
 mod trace;
 
+pub use attachments::{Attachment, Attachments, RetainedAttachments};
 pub use data::{ChunkedData, Content, Data, Nack, Signature};
 pub use envelope::{Envelope, InterestFlags};
 pub use interest::{Interest, OutgoingInterest, encode_name};
 pub use message::{Channel, decode_message, encode_message};
-pub use options::{Attachments, InterestOptions, Method, Priority, compute_caller_id};
+pub use options::{InterestOptions, Method, Priority, compute_caller_id};
 pub use trace::{Source, Stage, StageTimes, Trace};
 
+use crate::Frame;
 use crate::limits::MAX_TOKEN_BYTES;
 use crate::packet_error::PacketError;
 use crate::tlv::{self, types};
@@ -44,6 +47,16 @@ impl<'a> Packet<'a> {
                 .map(|channel| Self::Message(channel, value))
                 .ok_or(PacketError::UnexpectedType(tlv_type)),
         }
+    }
+
+    /// Like [`Self::parse`], and lets an Interest's attachments be retained without a copy.
+    #[inline]
+    pub fn parse_frame(frame: &'a Frame) -> Result<Self, PacketError> {
+        let mut packet = Self::parse(frame);
+        if let Ok(Self::Interest(interest)) = &mut packet {
+            interest.options.attachments.set_frame(frame);
+        }
+        packet
     }
 
     /// Reads the PIT token and the name from the `head` of a malformed or oversized Interest, so

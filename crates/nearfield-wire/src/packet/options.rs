@@ -2,13 +2,12 @@
 
 use std::str::FromStr;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{MAX_ATTACHED_BYTES, MAX_ATTACHMENT_COUNT};
+use super::Attachments;
 use crate::packet_error::PacketError;
 use crate::tlv::{self, types};
-use crate::{Sha256Digest, Traceparent, compute_sha256};
+use crate::{Payload, Traceparent, compute_sha256};
 
 /// What an Interest asks for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -142,7 +141,11 @@ impl<'a> InterestOptions<'a> {
             + get_size(types::ATTACHMENTS, self.attachments.get_encoded_length())
     }
 
-    pub(super) fn encode(&self, buffer: &mut Vec<u8>) {
+    pub(super) fn encode(
+        &self,
+        buffer: &mut Vec<u8>,
+        mut append_content: impl FnMut(&mut Vec<u8>, Payload<'_>),
+    ) {
         for (tlv_type, value) in self.list_integer_headers() {
             tlv::write_integer(buffer, tlv_type, value);
         }
@@ -158,90 +161,11 @@ impl<'a> InterestOptions<'a> {
         if !self.attachments.is_empty() {
             let length = self.attachments.get_encoded_length();
             tlv::write_header(buffer, types::ATTACHMENTS, length);
-            for (digest, content) in self.attachments.iter() {
+            for (digest, content) in self.attachments.iter_payloads() {
                 buffer.extend_from_slice(digest);
                 buffer.extend_from_slice(&(content.len() as u32).to_be_bytes());
-                buffer.extend_from_slice(content);
+                append_content(buffer, content);
             }
         }
     }
 }
-
-/// Small inputs that travel with an Interest: blobs, and parameters that it names by reference.
-///
-/// Each digest is only the sender's statement. Whoever uses the bytes verifies them, and pulls any
-/// input that is absent or wrong.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Attachments<'a> {
-    /// From a frame: for each input its digest, a four-byte big-endian length, and its bytes.
-    encoded: &'a [u8],
-    inputs: &'a [(Sha256Digest, Bytes)],
-}
-
-const ATTACHMENT_HEADER_BYTES: usize = size_of::<Sha256Digest>() + size_of::<u32>();
-
-impl<'a> Attachments<'a> {
-    /// Returns `None` if `inputs` exceed [`MAX_ATTACHED_BYTES`] or [`MAX_ATTACHMENT_COUNT`].
-    pub fn new(inputs: &'a [(Sha256Digest, Bytes)]) -> Option<Self> {
-        Some(Self {
-            encoded: &[],
-            inputs,
-        })
-        .filter(Self::is_within_limits)
-    }
-
-    fn parse(encoded: &'a [u8]) -> Result<Self, PacketError> {
-        Some(Self {
-            encoded,
-            inputs: &[],
-        })
-        .filter(|parsed| parsed.is_within_limits() && parsed.get_encoded_length() == encoded.len())
-        .ok_or(PacketError::InvalidAttachments)
-    }
-
-    /// Whether a device has left out the content of the input `digest`, for its edge router to
-    /// supply. If the router lacks it, the reply is `missing-blob`.
-    pub fn is_offer(digest: &Sha256Digest, content: &[u8]) -> bool {
-        content.is_empty() && *digest != compute_sha256(&[])
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.encoded.is_empty() && self.inputs.is_empty()
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = (&'a Sha256Digest, &'a [u8])> + use<'a> {
-        let mut encoded = self.encoded;
-        let parsed = std::iter::from_fn(move || {
-            let (digest, rest) = encoded.split_first_chunk()?;
-            let (length, rest) = rest.split_first_chunk()?;
-            let (content, rest) = rest.split_at_checked(u32::from_be_bytes(*length) as usize)?;
-            encoded = rest;
-            Some((digest, content))
-        });
-        let inputs = self.inputs.iter();
-        parsed.chain(inputs.map(|(digest, content)| (digest, &content[..])))
-    }
-
-    /// Returns the total length of the inputs' contents.
-    pub fn count_bytes(&self) -> usize {
-        self.iter().map(|(_, content)| content.len()).sum()
-    }
-
-    fn is_within_limits(&self) -> bool {
-        self.iter().nth(MAX_ATTACHMENT_COUNT).is_none() && self.count_bytes() <= MAX_ATTACHED_BYTES
-    }
-
-    fn get_encoded_length(&self) -> usize {
-        self.iter()
-            .map(|(_, content)| ATTACHMENT_HEADER_BYTES + content.len())
-            .sum()
-    }
-}
-
-impl PartialEq for Attachments<'_> {
-    fn eq(&self, other: &Self) -> bool {
-        self.iter().eq(other.iter())
-    }
-}
-
-impl Eq for Attachments<'_> {}

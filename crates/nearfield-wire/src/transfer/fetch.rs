@@ -2,12 +2,10 @@
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
-
 use crate::link::{RangeRequest, Segment, TransferMessage};
 use crate::transfer::assembly::{Assembly, WorkSpawner};
 use crate::transfer::{Charge, MAX_UNASSEMBLED_BYTES, REFILL_BYTES, ReceiveWindow, WINDOW_BYTES};
-use crate::{Sha256Digest, Time};
+use crate::{SegmentedBytes, Sha256Digest, Time};
 
 /// Why a fetch failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -69,6 +67,8 @@ pub(crate) struct Fetch<L> {
     pub discard_count: u32,
     pub window: ReceiveWindow,
     pub window_bytes: u32,
+    /// The content stays in its frames, and is not copied into one buffer.
+    pub keeps_segments: bool,
     /// Present from the first segment.
     assembly: Option<Assembly>,
 }
@@ -87,6 +87,7 @@ impl<L: Copy + Eq> Fetch<L> {
             discard_count: 0,
             window: ReceiveWindow::default(),
             window_bytes: WINDOW_BYTES,
+            keeps_segments: false,
             assembly: None,
         }
     }
@@ -171,9 +172,15 @@ impl<L: Copy + Eq> Fetch<L> {
         segment: &Segment<'_>,
         spawner: Option<&WorkSpawner>,
     ) {
+        // The driver's hash covers one transfer, so it is the content's only if that has sent all of it.
+        let is_only_transfer = (self.transfer).is_some_and(|transfer| transfer.start_offset == 0);
+        let hasher = segment.bytes.get_hasher().filter(|_| is_only_transfer);
+        let total_length = segment.total_length as usize;
         self.assembly
-            .get_or_insert_with(|| Assembly::new(segment.total_length as usize, spawner))
-            .append_segment(segment.bytes);
+            .get_or_insert_with(|| {
+                Assembly::new(total_length, self.keeps_segments, hasher.is_some(), spawner)
+            })
+            .append_segment(segment.bytes, hasher);
         self.window.record_arrival(segment.bytes.len() as u64);
         self.record_activity(now);
     }
@@ -186,7 +193,7 @@ impl<L: Copy + Eq> Fetch<L> {
     }
 
     /// Takes the whole content and its SHA-256 once they are ready.
-    pub fn poll_content(&mut self) -> Option<(Bytes, Sha256Digest)> {
+    pub fn poll_content(&mut self) -> Option<(SegmentedBytes, Sha256Digest)> {
         if !self.is_fully_received() {
             return None;
         }

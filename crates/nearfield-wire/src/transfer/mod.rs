@@ -6,7 +6,8 @@
 //!
 //! - [`Fetcher`] pulls content through a window, verifies it, and resumes from another source when
 //!   one fails. A compute node fetches inputs with it; routers and clients fetch large results.
-//! - [`serve_range`] answers one request from bytes in memory. Devices serve their blobs with it.
+//! - [`serve_range`] answers one request with copies of bytes in memory, and [`serve_shared_range`] with
+//!   slices of an input.
 //! - [`Offers`] holds a large result until each requester has pulled it.
 //! - [`ReceiveWindow`] decides what to request, for a fetcher and for a replica that copies an outcome.
 //!
@@ -32,7 +33,7 @@ pub use fetch::FetchError;
 pub use fetcher::{FetchEvent, Fetcher};
 pub use sampler::SourceSampler;
 pub use shares::{Charge, MemoryShares};
-pub use source::{Offers, Reader, serve_range};
+pub use source::{Offers, Reader, serve_range, serve_shared_range};
 pub use window::ReceiveWindow;
 
 use crate::limits::PROGRESS_TIMEOUT;

@@ -10,7 +10,7 @@ use crate::link::{RangeRequest, Segment, TransferMessage};
 use crate::transfer::{
     Charge, IDLE_TIMEOUT, MemoryShares, SEGMENT_BYTES, STALL_TIMEOUT, WINDOW_BYTES,
 };
-use crate::{Sha256Digest, Time};
+use crate::{Payload, SegmentedBytes, Sha256Digest, Time};
 
 /// Answers `request` with segments of `content`, or with [`TransferMessage::Missing`] if `content`
 /// is `None`.
@@ -22,30 +22,63 @@ pub fn serve_range<L: Copy>(
     content: Option<&[u8]>,
     send: &mut impl FnMut(L, TransferMessage<'_>),
 ) -> bool {
-    let transfer = request.transfer;
     let Some(content) = content else {
+        let transfer = request.transfer;
         send(link, TransferMessage::Missing { transfer });
         return false;
     };
-    let mut offset = request.offset.min(content.len() as u64) as usize;
-    let end = content
-        .len()
-        .min(offset + request.length.min(WINDOW_BYTES) as usize);
-    // An empty range also gets a segment, which tells the fetcher the total length.
-    loop {
-        let bytes = &content[offset..end.min(offset + SEGMENT_BYTES)];
+    send_segments(link, request, [content.into()], content.len(), send)
+}
+
+/// Like [`serve_range`], but the queued segments share `content`, and so retain its buffers.
+pub fn serve_shared_range<L: Copy>(
+    link: L,
+    request: &RangeRequest,
+    content: Option<&SegmentedBytes>,
+    send: &mut impl FnMut(L, TransferMessage<'_>),
+) -> bool {
+    let Some(content) = content else {
+        return serve_range(link, request, None, send);
+    };
+    let parts = content.get_segments().iter().map(Payload::from);
+    send_segments(link, request, parts, content.len(), send)
+}
+
+fn send_segments<'a, L: Copy>(
+    link: L,
+    request: &RangeRequest,
+    parts: impl IntoIterator<Item = Payload<'a>>,
+    total_length: usize,
+    send: &mut impl FnMut(L, TransferMessage<'_>),
+) -> bool {
+    let start = request.offset.min(total_length as u64) as usize;
+    let end = total_length.min(start + request.length.min(WINDOW_BYTES) as usize);
+    let mut send_segment = |offset: usize, bytes| {
         let segment = Segment {
-            transfer,
+            transfer: request.transfer,
             offset: offset as u64,
-            total_length: content.len() as u64,
+            total_length: total_length as u64,
             bytes,
         };
         send(link, TransferMessage::Segment(segment));
-        offset += bytes.len();
-        if offset == end {
-            return end == content.len();
-        }
+    };
+    // An empty range also gets a segment, which tells the fetcher the total length.
+    if start == end {
+        send_segment(start, [].as_slice().into());
     }
+    let mut part_start = 0;
+    for part in parts {
+        let part_end = end.min(part_start + part.len());
+        for offset in (start.max(part_start)..part_end).step_by(SEGMENT_BYTES) {
+            let segment_end = part_end.min(offset + SEGMENT_BYTES);
+            send_segment(
+                offset,
+                part.slice(offset - part_start..segment_end - part_start),
+            );
+        }
+        part_start += part.len();
+    }
+    end == total_length
 }
 
 /// Large results that requesters have been told about and have not finished pulling.

@@ -13,7 +13,7 @@ use nearfield_transport::http::{Blobs, BodyFormat};
 use nearfield_transport::offload_if_large;
 use nearfield_wire::canonical::{Value, canonicalize};
 use nearfield_wire::limits::MAX_BLOB_BYTES;
-use nearfield_wire::{Failure, Sha256Digest};
+use nearfield_wire::{Failure, SegmentedBytes, Sha256Digest};
 
 use crate::gateway::body_budget::Reservation;
 use crate::gateway::child_request::convert_params;
@@ -28,9 +28,11 @@ pub(crate) async fn attach_parent_blobs(
     mut head: Parts,
     format: BodyFormat,
     (content, reservation): (Bytes, Reservation),
-    parent_blobs: Blobs,
+    parent_blobs: Vec<(Sha256Digest, SegmentedBytes)>,
 ) -> Result<(BufferedRequest, Option<Vec<u8>>), Failure> {
-    offload_if_large(content.len(), move || {
+    // A named blob is copied into one buffer.
+    let parent_bytes: usize = parent_blobs.iter().map(|(_, content)| content.len()).sum();
+    offload_if_large(content.len() + parent_bytes, move || {
         let is_blob = matches!(format, BodyFormat::Blob { .. });
         let (params, mut blobs) = format.parse_body(content.clone())?;
         let mut chunks = vec![content];
@@ -69,7 +71,11 @@ pub(crate) fn create_body(chunks: Vec<Bytes>) -> BufferedBody {
 }
 
 /// Returns whether it has added a blob. The edge router reports invalid `params`.
-fn add_named_blobs(params: &[u8], blobs: &mut Blobs, parent_blobs: Blobs) -> bool {
+fn add_named_blobs(
+    params: &[u8],
+    blobs: &mut Blobs,
+    parent_blobs: Vec<(Sha256Digest, SegmentedBytes)>,
+) -> bool {
     let mut digests = BTreeSet::new();
     if !parent_blobs.is_empty()
         && let Ok(params) = canonicalize(params)
@@ -86,7 +92,7 @@ fn add_named_blobs(params: &[u8], blobs: &mut Blobs, parent_blobs: Blobs) -> boo
     for (digest, content) in parent_blobs {
         if digests.contains(&digest) && content.len() <= free_bytes {
             free_bytes -= content.len();
-            blobs.push((digest, content));
+            blobs.push((digest, content.to_contiguous()));
         }
     }
     blobs.len() > own_count

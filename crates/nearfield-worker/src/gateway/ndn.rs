@@ -14,7 +14,7 @@ use nearfield_wire::limits::{MAX_BLOB_BYTES, MAX_FRAME_BYTES, PROGRESS_TIMEOUT};
 use nearfield_wire::link::{
     InterestUpdate, LinkMessage, RangeRequest, TransferMessage, decode_token,
 };
-use nearfield_wire::transfer::serve_range;
+use nearfield_wire::transfer::serve_shared_range;
 use nearfield_wire::{
     Attachments, Channel, Content, Envelope, ErrorCode, Failure, Interest, InterestFlags,
     InterestOptions, Method, Nack, Packet, Priority, Reference, Signature,
@@ -318,7 +318,7 @@ impl PendingCalls {
             .find(|((token, ..), _)| decode_token(token) == Some(request.token))?;
         let (parent, mut frames) = (call.get_parent()?, Vec::new());
         let (_, content) = (parent.blobs.iter()).find(|(digest, _)| *digest == request.digest)?;
-        serve_range((), request, Some(content), &mut |(), message| {
+        serve_shared_range((), request, Some(content), &mut |(), message| {
             LinkMessage::Transfer(message).encode(&mut frames)
         });
         Some(frames)

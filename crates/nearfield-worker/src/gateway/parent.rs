@@ -7,12 +7,11 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use nearfield_membership::function::FunctionConfig;
 use nearfield_transport::LoopbackListener;
-use nearfield_transport::http::Blobs;
 use nearfield_wire::binding::{RouteTable, covers_version, create_exact_pattern, strip_digests};
 use nearfield_wire::limits::MAX_CALL_DEPTH;
 use nearfield_wire::link::FunctionRoute;
 use nearfield_wire::{
-    ErrorCode, Failure, FunctionName, Lineage, Reference, Sha256Digest, format_name,
+    ErrorCode, Failure, FunctionName, Lineage, Reference, SegmentedBytes, Sha256Digest, format_name,
 };
 use tokio::sync::watch;
 
@@ -38,7 +37,7 @@ pub struct ParentRun {
     callees: Vec<(FunctionName, Result<String, Failure>)>,
     lineage: Lineage,
     /// The inputs that its calls may name without uploading them.
-    pub(crate) blobs: Blobs,
+    pub(crate) blobs: Vec<(Sha256Digest, SegmentedBytes)>,
     max_runtime: Duration,
     started_at: Cell<Instant>,
     /// The sum of the durations of the calls that have been answered.
@@ -95,7 +94,7 @@ impl ParentRun {
         version: &[u8],
         lineage: Lineage,
         routes: &[FunctionRoute],
-        blobs: impl Iterator<Item = (Sha256Digest, Bytes)>,
+        blobs: impl Iterator<Item = (Sha256Digest, SegmentedBytes)>,
     ) -> Self {
         let callees = config.calls.iter().map(|callee| {
             let version = String::from_utf8_lossy(version);
@@ -116,7 +115,7 @@ impl ParentRun {
             last_live_at: Cell::new(Instant::now()),
             longest_pause: Cell::default(),
             blobs: if config.calls.is_empty() {
-                Blobs::new()
+                Vec::new()
             } else {
                 blobs.collect()
             },

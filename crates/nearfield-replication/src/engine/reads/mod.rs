@@ -94,7 +94,7 @@ impl<S: Storage> Engine<S> {
                 transfer,
                 offset,
                 total_length,
-                bytes,
+                bytes: bytes[..].into(),
             }),
             ReadMessage::Missing { transfer } => TransferMessage::Missing { transfer },
         };
@@ -237,7 +237,7 @@ impl Reads {
                     let read = self.active.remove(&key).expect("a fetch has a read");
                     let result = match result {
                         Ok(content) if content.len() == read.id.content.length as usize => {
-                            Ok(content)
+                            Ok(content.to_contiguous())
                         }
                         Ok(_) | Err(FetchError::Corrupt | FetchError::TooLarge { .. }) => {
                             Err(ReadError::Mismatch)

@@ -6,15 +6,19 @@ use std::fmt;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
+use sha2::Sha256;
 
 use super::HashedBuffer;
-use crate::Sha256Digest;
 use crate::transfer::{MAX_UNASSEMBLED_BYTES, REFILL_BYTES};
+use crate::{Payload, SegmentedBytes, Sha256Digest};
 
 /// A thread is woken only for this much work, or for the last segment.
 const MIN_BATCH_BYTES: usize = REFILL_BYTES as usize;
 
 const _: () = assert!(MIN_BATCH_BYTES < (MAX_UNASSEMBLED_BYTES - REFILL_BYTES) as usize);
+
+/// With the hash state after it, if the driver has computed that.
+type QueuedSegment = (Bytes, Option<Sha256>);
 
 type Work = Box<dyn FnOnce() + Send>;
 
@@ -45,37 +49,37 @@ pub(crate) struct BackgroundAssembly {
 
 #[derive(Debug)]
 struct Shared {
-    total_length: usize,
     state: Mutex<State>,
 }
 
 #[derive(Debug, Default)]
 struct State {
-    queue: VecDeque<Vec<u8>>,
+    queue: VecDeque<QueuedSegment>,
     queued_bytes: usize,
     is_running: bool,
-    /// `None` before the first batch, and while a thread works on it.
+    /// `None` while a thread works on it.
     content: Option<HashedBuffer>,
 }
 
 impl BackgroundAssembly {
-    pub fn new(total_length: usize, spawner: WorkSpawner) -> Self {
+    pub fn new(content: HashedBuffer, total_length: usize, spawner: WorkSpawner) -> Self {
+        let state = Mutex::new(State {
+            content: Some(content),
+            ..State::default()
+        });
         Self {
-            shared: Arc::new(Shared {
-                total_length,
-                state: Mutex::default(),
-            }),
+            shared: Arc::new(Shared { state }),
             spawner,
             missing_bytes: total_length,
         }
     }
 
-    pub fn append_segment(&mut self, bytes: &[u8]) {
+    pub fn append_segment(&mut self, bytes: Payload<'_>, hasher: Option<&Sha256>) {
         self.missing_bytes -= bytes.len();
-        let segment = bytes.to_vec();
+        let segment = bytes.to_bytes();
         let mut state = self.shared.lock_state();
         state.queued_bytes += get_queue_cost(&segment);
-        state.queue.push_back(segment);
+        state.queue.push_back((segment, hasher.cloned()));
         if !state.is_running && (state.queued_bytes >= MIN_BATCH_BYTES || self.missing_bytes == 0) {
             state.is_running = true;
             drop(state);
@@ -88,7 +92,7 @@ impl BackgroundAssembly {
         self.shared.lock_state().queued_bytes
     }
 
-    pub fn poll_content(&mut self) -> Option<(Bytes, Sha256Digest)> {
+    pub fn poll_content(&mut self) -> Option<(SegmentedBytes, Sha256Digest)> {
         let mut state = self.shared.lock_state();
         let is_complete = !state.is_running;
         Some(state.content.take_if(|_| is_complete)?.take_content())
@@ -97,7 +101,7 @@ impl BackgroundAssembly {
 
 /// Includes the allocation's overhead, which bounds the memory of many tiny segments.
 fn get_queue_cost(segment: &[u8]) -> usize {
-    segment.len() + 2 * size_of::<Vec<u8>>()
+    segment.len() + size_of::<QueuedSegment>()
 }
 
 impl Shared {
@@ -107,17 +111,17 @@ impl Shared {
 
     fn drain_queue(&self) {
         let content = self.lock_state().content.take();
-        let mut content = content.unwrap_or_else(|| HashedBuffer::new(self.total_length));
+        let mut content = content.expect("one thread at a time drains the queue");
         loop {
             let mut state = self.lock_state();
-            let Some(segment) = state.queue.pop_front() else {
+            let Some((segment, hasher)) = state.queue.pop_front() else {
                 state.content = Some(content);
                 state.is_running = false;
                 return;
             };
             state.queued_bytes -= get_queue_cost(&segment);
             drop(state);
-            content.append_bytes(&segment);
+            content.append_bytes((&segment).into(), hasher.as_ref());
         }
     }
 }

@@ -1,42 +1,36 @@
-//! Joins a fetch's segments into one buffer, and hashes them as they arrive.
+//! Collects a fetch's segments, and hashes those that the driver has not.
 
 mod background;
 
-use bytes::Bytes;
 use sha2::{Digest as _, Sha256};
 
 use self::background::BackgroundAssembly;
 pub use self::background::WorkSpawner;
-use crate::Sha256Digest;
+use crate::{Payload, SegmentedBytes, SegmentedBytesBuilder, Sha256Digest};
 
-/// Shorter content is assembled as it arrives, one read at a time. Another thread would cost a copy,
-/// its wake-ups, and a timer tick before its result is seen.
+/// Shorter content is assembled as it arrives, one read at a time. Another thread would cost its
+/// wake-ups, and a timer tick before its result is seen.
 const MIN_BACKGROUND_BYTES: usize = 4 << 20;
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) struct HashedBuffer {
-    bytes: Vec<u8>,
+    builder: SegmentedBytesBuilder,
     hasher: Sha256,
 }
 
 impl HashedBuffer {
-    fn new(capacity: usize) -> Self {
-        Self {
-            bytes: Vec::with_capacity(capacity),
-            hasher: Sha256::new(),
+    /// `hasher` has hashed all the content up to the end of `bytes`.
+    fn append_bytes(&mut self, bytes: Payload<'_>, hasher: Option<&Sha256>) {
+        match hasher {
+            Some(hasher) => self.hasher = hasher.clone(),
+            None => self.hasher.update(&*bytes),
         }
+        self.builder.append_payload(bytes);
     }
 
-    fn append_bytes(&mut self, bytes: &[u8]) {
-        self.bytes.extend_from_slice(bytes);
-        self.hasher.update(bytes);
-    }
-
-    fn take_content(&mut self) -> (Bytes, Sha256Digest) {
-        (
-            std::mem::take(&mut self.bytes).into(),
-            self.hasher.finalize_reset().into(),
-        )
+    fn take_content(&mut self) -> (SegmentedBytes, Sha256Digest) {
+        let Self { builder, hasher } = std::mem::take(self);
+        (builder.build(), hasher.finalize().into())
     }
 }
 
@@ -47,19 +41,37 @@ pub(crate) enum Assembly {
 }
 
 impl Assembly {
-    pub fn new(total_length: usize, spawner: Option<&WorkSpawner>) -> Self {
-        match spawner.filter(|_| total_length >= MIN_BACKGROUND_BYTES) {
-            Some(spawner) => {
-                Self::Background(BackgroundAssembly::new(total_length, spawner.clone()))
-            }
-            None => Self::Inline(HashedBuffer::new(total_length)),
+    /// With `keeps_segments` the content stays in its frames. `is_hashed` says that the driver has
+    /// hashed the first one.
+    pub fn new(
+        total_length: usize,
+        keeps_segments: bool,
+        is_hashed: bool,
+        spawner: Option<&WorkSpawner>,
+    ) -> Self {
+        let buffer = HashedBuffer {
+            builder: match keeps_segments {
+                true => SegmentedBytesBuilder::default(),
+                false => SegmentedBytesBuilder::new_contiguous(total_length),
+            },
+            hasher: Sha256::new(),
+        };
+        let reads_bytes = !(keeps_segments && is_hashed);
+        match spawner.filter(|_| reads_bytes && total_length >= MIN_BACKGROUND_BYTES) {
+            Some(spawner) => Self::Background(BackgroundAssembly::new(
+                buffer,
+                total_length,
+                spawner.clone(),
+            )),
+            None => Self::Inline(buffer),
         }
     }
 
-    pub fn append_segment(&mut self, bytes: &[u8]) {
+    /// `hasher` has hashed all the content up to the end of `bytes`.
+    pub fn append_segment(&mut self, bytes: Payload<'_>, hasher: Option<&Sha256>) {
         match self {
-            Self::Inline(buffer) => buffer.append_bytes(bytes),
-            Self::Background(assembly) => assembly.append_segment(bytes),
+            Self::Inline(buffer) => buffer.append_bytes(bytes, hasher),
+            Self::Background(assembly) => assembly.append_segment(bytes, hasher),
         }
     }
 
@@ -72,7 +84,7 @@ impl Assembly {
     }
 
     /// Takes the content and its SHA-256 once they are ready. Every segment must be appended.
-    pub fn poll_content(&mut self) -> Option<(Bytes, Sha256Digest)> {
+    pub fn poll_content(&mut self) -> Option<(SegmentedBytes, Sha256Digest)> {
         match self {
             Self::Inline(buffer) => Some(buffer.take_content()),
             Self::Background(assembly) => assembly.poll_content(),

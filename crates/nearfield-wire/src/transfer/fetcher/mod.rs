@@ -8,14 +8,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use bytes::Bytes;
-
 use self::transfers::RequestQueue;
 use crate::limits::{MAX_BLOB_BYTES, PROGRESS_INTERVAL};
 use crate::link::{CloseReason, TransferMessage};
 use crate::transfer::fetch::{Fetch, FetchError};
 use crate::transfer::{IDLE_TIMEOUT, MemoryShares, STALL_TIMEOUT, SourceSampler, WorkSpawner};
-use crate::{Sha256Digest, Time};
+use crate::{SegmentedBytes, Sha256Digest, Time};
 
 /// How often fetches are checked for a stall.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(125);
@@ -38,8 +36,8 @@ pub enum FetchEvent<K> {
         key: K,
         /// The content's SHA-256.
         digest: Sha256Digest,
-        /// The verified content.
-        result: Result<Bytes, FetchError>,
+        /// The verified content. It is one segment, except after [`Fetcher::keep_segments`].
+        result: Result<SegmentedBytes, FetchError>,
     },
 }
 
@@ -155,6 +153,11 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
         for id in self.list_fetches(key) {
             self.get_fetch(&id).caller = caller;
         }
+    }
+
+    /// Leaves the content of a fetch that has had no segment in the frames in which it arrives.
+    pub fn keep_segments(&mut self, key: K, digest: Sha256Digest) {
+        self.get_fetch(&(key, digest)).keeps_segments = true;
     }
 
     /// Adds `extra_bytes` to the window of every fetch of `key`. No router may relay its transfers.
@@ -342,7 +345,7 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
     fn finish_fetch(
         &mut self,
         id: (K, Sha256Digest),
-        result: Result<Bytes, FetchError>,
+        result: Result<SegmentedBytes, FetchError>,
         send: &mut impl FnMut(L, TransferMessage<'_>),
     ) {
         self.remove_fetch(&id, send);

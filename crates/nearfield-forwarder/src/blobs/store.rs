@@ -1,44 +1,56 @@
-//! Serves a compute node's pulls from the blob store, and fills the store from attachments and
-//! relayed transfers.
+//! The blobs that have recently passed through an edge router, attached or relayed.
+//!
+//! Their digests are unverified, which saves the router a hash of every upload. The executor
+//! verifies what it receives, and a blob that it reports as corrupt is removed.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use foldhash::fast::FixedState;
-use nearfield_wire::limits::MAX_REATTACHED_BYTES;
+use nearfield_wire::limits::{MAX_ATTACHED_BYTES, MAX_ATTACHMENT_COUNT, MAX_REATTACHED_BYTES};
 use nearfield_wire::link::{CloseReason, RangeRequest, Segment};
-use nearfield_wire::transfer::{send_to, serve_range};
-use nearfield_wire::{Attachments, FaceId, Outbox, Role, Sha256Digest};
+use nearfield_wire::transfer::{send_to, serve_shared_range};
+use nearfield_wire::{
+    Attachments, BlobCache, BlobKey, FaceId, Outbox, Role, SegmentedBytes, SegmentedBytesBuilder,
+    Sha256Digest,
+};
 
 use crate::ForwarderConfig;
-use crate::table::blob_store::{BlobKey, BlobStore};
 use crate::table::entry::Entry;
 
-pub type Inputs = Vec<(Sha256Digest, Bytes)>;
+/// The share of the store for blobs that were used again. The rest holds the most recent ones.
+const REUSED_SHARE: f64 = 0.25;
+
+/// The inputs that travel with an entry's Interests.
+#[derive(Debug, Default)]
+pub struct Inputs {
+    pub attachments: Vec<(Sha256Digest, Bytes)>,
+    /// The other bytes of the frame that they retain.
+    pub slack_bytes: usize,
+}
 
 /// A fetcher's face and transfer identifier.
 type TransferKey = (FaceId, u64);
 
 #[derive(Debug)]
-pub struct BlobCache {
-    store: BlobStore,
+pub struct BlobStore {
+    store: BlobCache,
     capacity_bytes: usize,
     /// The blob of each transfer that the store serves, or that has filled it.
     blob_keys: BTreeMap<TransferKey, BlobKey>,
     /// The segments so far of each relayed blob that will be stored, its total length and its key.
-    assemblies: BTreeMap<TransferKey, (Vec<u8>, usize, BlobKey)>,
+    assemblies: BTreeMap<TransferKey, (SegmentedBytesBuilder, usize, BlobKey)>,
     /// The sum of those lengths. It may reach `capacity_bytes`.
     assembly_bytes: usize,
 }
 
-impl BlobCache {
+impl BlobStore {
     pub(super) fn new(config: &ForwarderConfig) -> Self {
         let capacity_bytes = match config.role {
             Role::Edge => config.limits.blob_store_bytes,
             _ => 0,
         };
         Self {
-            store: BlobStore::new(capacity_bytes, FixedState::with_seed(config.seed)),
+            store: BlobCache::new(capacity_bytes as u64, REUSED_SHARE, config.seed),
             capacity_bytes,
             blob_keys: BTreeMap::new(),
             assemblies: BTreeMap::new(),
@@ -60,26 +72,41 @@ impl BlobCache {
         caller: u64,
         is_private: bool,
     ) -> Option<Inputs> {
-        let mut inputs = uploads.to_vec();
-        for (digest, content) in attachments.iter() {
-            let content = match Attachments::is_offer(digest, content) {
-                true => self.store.find(&(caller, *digest))?.clone(),
-                false => Bytes::copy_from_slice(content),
-            };
-            inputs.push((*digest, content));
+        if attachments.is_empty() && uploads.is_empty() {
+            return Some(Inputs::default());
         }
-        let is_pulled = Attachments::new(&inputs).is_none_or(|attachments| {
-            attachments.count_bytes() > MAX_REATTACHED_BYTES
-                && (inputs.iter())
-                    .all(|(digest, content)| self.store.find(&(caller, *digest)) == Some(content))
-        });
-        for (digest, content) in inputs.iter().filter(|_| !is_private) {
-            self.store.insert((caller, *digest), content);
+        let attached = attachments.retain_inputs();
+        let mut inputs = Vec::from_iter(
+            (uploads.iter()).map(|(digest, content)| (*digest, content.clone().into())),
+        );
+        for input in &attached.inputs {
+            let content = match Attachments::is_offer(&input.digest, &input.content) {
+                true => self.store.extract_blob(&(caller, input.digest))?,
+                false => SegmentedBytes::from(input.content.clone()),
+            };
+            inputs.push((input.digest, content));
+        }
+        let byte_count: usize = inputs.iter().map(|(_, content)| content.len()).sum();
+        let is_stored = |digest| self.store.find_blob(&(caller, digest)).is_some();
+        let is_pulled = byte_count > MAX_ATTACHED_BYTES
+            || inputs.len() > MAX_ATTACHMENT_COUNT
+            || (byte_count > MAX_REATTACHED_BYTES && inputs.iter().all(|input| is_stored(input.0)));
+        if !is_private {
+            let (uploaded, received) = inputs.split_at(uploads.len());
+            (self.store).insert_group(caller, received.iter().cloned(), attached.frame_bytes);
+            for (digest, content) in uploaded {
+                self.store.insert_blob((caller, *digest), content.clone());
+            }
         }
         if is_pulled {
-            inputs.clear();
+            return Some(Inputs::default());
         }
-        Some(inputs)
+        Some(Inputs {
+            attachments: (inputs.iter())
+                .map(|(digest, content)| (*digest, content.to_contiguous()))
+                .collect(),
+            slack_bytes: attached.count_slack_bytes(),
+        })
     }
 
     /// Returns whether a possible source has joined since the router answered that a blob is
@@ -106,12 +133,12 @@ impl BlobCache {
     }
 
     /// Returns the copy of `digest` that one of the callers of `entry` has uploaded.
-    fn find_blob(&self, entry: &Entry, digest: &Sha256Digest) -> Option<(BlobKey, Bytes)> {
+    fn find_blob(&self, entry: &Entry, digest: &Sha256Digest) -> Option<(BlobKey, SegmentedBytes)> {
         let mut keys = entry.iter_waiters().map(|waiter| (waiter.caller, *digest));
-        keys.find_map(|key| Some((key, self.store.find(&key)?.clone())))
+        keys.find_map(|key| Some((key, self.store.find_blob(&key)?.clone())))
     }
 
-    pub(super) fn discard_assembly(&mut self, key: TransferKey) -> Option<Vec<u8>> {
+    pub(super) fn discard_assembly(&mut self, key: TransferKey) -> Option<SegmentedBytesBuilder> {
         let (content, total_length, _) = self.assemblies.remove(&key)?;
         self.assembly_bytes -= total_length;
         Some(content)
@@ -135,11 +162,11 @@ impl BlobCache {
             return false;
         };
         self.blob_keys.insert(key, blob_key);
-        serve_range(face, request, Some(&content), &mut send_to(out));
+        serve_shared_range(face, request, Some(&content), &mut send_to(out));
         true
     }
 
-    /// Copies a relayed segment of a blob, and stores the blob after its last one.
+    /// Retains a relayed segment of a blob, and stores the blob after its last one.
     pub(super) fn assemble_segment(
         &mut self,
         key: TransferKey,
@@ -156,25 +183,25 @@ impl BlobCache {
             self.assembly_bytes += total_length;
             self.assemblies.insert(
                 key,
-                (Vec::with_capacity(total_length), total_length, blob_key),
+                (SegmentedBytesBuilder::default(), total_length, blob_key),
             );
         }
         let Some((content, total_length, blob_key)) = self.assemblies.get_mut(&key) else {
             return;
         };
-        if segment.offset != content.len() as u64
-            || content.len() + segment.bytes.len() > *total_length
+        if segment.offset != content.get_length() as u64
+            || content.get_length() + segment.bytes.len() > *total_length
         {
             self.discard_assembly(key);
             return;
         }
-        content.extend_from_slice(segment.bytes);
+        content.append_payload(segment.bytes);
         let blob_key = *blob_key;
-        if content.len() == *total_length
+        if content.get_length() == *total_length
             && let Some(content) = self.discard_assembly(key)
         {
             self.blob_keys.insert(key, blob_key);
-            self.store.insert(blob_key, &Bytes::from(content));
+            self.store.insert_blob(blob_key, content.build());
         }
     }
 
@@ -183,7 +210,7 @@ impl BlobCache {
         if let Some(blob_key) = self.blob_keys.remove(&key)
             && reason == CloseReason::Corrupt
         {
-            self.store.remove(&blob_key);
+            self.store.remove_blob(&blob_key);
         }
     }
 }
