@@ -17,3 +17,20 @@ thus continue by itself when the hasher stops in the middle of a transfer, or wh
 
 Hashing on arrival is optional. Without I/O threads it would only add work, since a duplicate whose result is saved needs
 no hash.
+
+## Memory bounds
+
+A slice retains its whole frame, so a table that charges the slice's length can be off by any factor: an Interest with one
+new byte and 255 KiB of blobs that are already cached would cost the cache 257 bytes.
+
+| Option for the caches | Why not |
+|---|---|
+| Copy into the cache | It is the copy that the edge router makes of every image. |
+| Charge each slice the whole frame | A crop of four chunks would count four times. |
+| Insert and evict a frame's blobs as one group | Kept. It also makes one cache entry of four. |
+
+A blob that leaves a larger group for a pending request is copied, since it may outlive the group. A pending request is
+charged the frame that it retains. A segment is shared only if its frame has at most 64 other bytes, and segments under
+4 KiB are joined, so a device cannot multiply its memory by padding or by sending single bytes.
+
+Results are still copied into their send queues. A slice there would retain a result of 64 MiB for a device that does not read.
