@@ -32,7 +32,7 @@ controllers cannot register, so it serves nothing and needs no value.
 | Option | Why not |
 |---|---|
 | A map version for each tick | Every node applies and syncs each version, and any controller disk more than a tick old would need `bootstrap --recover`. |
-| No Raft entry: a value commits once half of the compute nodes have synced it | It would also close the remaining case below. But with two equal zones of which one is lost, a new leader cannot hear from a majority, and restarted nodes could date nothing. It also costs each idle node a sync a second. |
+| No Raft entry: a value commits once half of the compute nodes have synced it | It would also close the case of the next section. But with two equal zones of which one is lost, a new leader cannot hear from a majority, and restarted nodes could date nothing. It also costs each idle node a sync a second. |
 | The same, with values reserved ten seconds ahead | A new leader would have to wait those ten seconds, or expire outcomes early. |
 | The value only in heartbeat replies | Replicas would disagree for up to a second, and expiry would be a second later. The broadcast costs one small message per node. |
 | A cutoff field for each version, in place of a deletion when a retention is lengthened | Deletions already reach the routers' caches, backups and the sweep. |
@@ -40,12 +40,7 @@ controllers cannot register, so it serves nothing and needs no value.
 A wrong guess: reports first advanced at the node's own rate. A node that is cut off for a day with a clock 500 ppm fast
 would then move the counter 43 s past every other node's upper bound. They now advance by 1/1.1 of it.
 
-## Reverted: half of the members sync each value first
-
-The commit "Commit an age only once half of the members have synced it" has this fix, with its tests and documentation. The
-next commit reverts it, so the bug remains, with an expected-failure test in `ages.rs`. The fix passed the tests of membership,
-replication, the executor and the simulator, except for one: `three_times_the_highest_rate_is_served_at_80_percent_after_6_s`
-served 0.66 of the highest rate with seed 2. We did not find out whether the fix causes that, or only selects another schedule.
+## Half of the members sync each value first
 
 We first took this case for unavoidable: every controller's disk goes back, and none of the nodes that report first has the
 last values. An independent reviewer (a model) pointed out that the counter need not advance on a minority at all. A test
@@ -64,7 +59,7 @@ sync at once saved the 50 ms, but gave busy nodes a sync of their own. With it, 
 of 1.206 times the steady one, over the test's 1.2; seeds 1 to 7 did not differ. The write now shares the next sync, as before.
 
 The new messages change the simulator's schedules. Seeds 115 and 124 of the suite `uploads` then showed a node with a higher
-priority that takes over from a queued puller, which is intended, and which that commit's check allows. With the immediate sync, seed
+priority that takes over from a queued puller, which is intended, and which the check now allows. With the immediate sync, seed
 190 had a failure notice after only 1.70 s of silence under packet loss. Its cause was not found. The suite has late notices in about
 one seed of 1,000, with and without this change.
 
@@ -76,10 +71,6 @@ can lack only values from before its process started, so it commits only each no
 
 A full disk used to skip the counter's write. With most disks full nothing would then expire, and expiry is what frees them.
 So it writes every fifth reading.
-
-One case is left even with the fix. A restarted controller cannot tell which reported readings were committed, so its first map
-version commits the highest. If most nodes stop before they store it, and the controllers' disks then go back, what that version
-expired can return. Closing it needs replicas to answer `unavailable` for those outcomes until the first commit of each epoch.
 
 ## The cost on a controller's disk
 
@@ -100,9 +91,12 @@ new format with its crash cases.
 
 ## What remains
 
-If every controller's disk goes back, and none of the nodes that report first has the last values, only absent nodes know
-that the counter was higher. Waiting for them would prevent every start with a lost machine, but the reverted fix above avoids the need. Nothing expires early in that
-case, but what expired in the lost interval can return.
+A restarted controller cannot tell which of the reported readings were committed, so its first map version commits the
+highest, before half of the members have synced it. If most nodes stop in that moment and the controllers' disks then go back,
+what that version expired can return. The nodes that expired it are a fork by then, and the expected-failure test has to give
+up both of their disks. Closing it needs replicas to answer `unavailable` for those outcomes until the first commit of each epoch.
+
+If the compute disks go back too, nothing records the higher value.
 
 A retention that release 0.5.0 lengthened left no time in the map. A disk that holds a result from before looks the same
 whether the result expired first, or was live and has since lost its other copy with an emptied disk. The second must be

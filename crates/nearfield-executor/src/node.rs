@@ -380,6 +380,8 @@ impl<S: Storage> Endpoint for ComputeNode<S> {
                 .set_copy_stalled(executor.engine.is_copy_stalled());
             self.agent
                 .record_outcome_position(executor.engine.get_outcome_position());
+            self.agent
+                .report_synced_age(executor.engine.get_synced_age());
             self.agent.set_has_work(!executor.may_exit());
             if self.has_moved_shards
                 && executor.may_exit()

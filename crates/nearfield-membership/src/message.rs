@@ -60,7 +60,7 @@ impl Registration {
 /// What a node contributes to the value from which a new leader resumes the age counter.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum AgeReport {
-    /// A value that the counter has reached.
+    /// Its reading is one that the epoch's leader has reached, or would have.
     Counter(AgeCounter),
     /// The last time at which a release up to 0.6.0 used the disk.
     WallClock {
@@ -164,6 +164,11 @@ pub enum ControlMessage {
         reporter: Incarnation,
         steps: Vec<Step>,
     },
+    /// The sender's disk has synced the reading of `counter`, and the map of its epoch.
+    AgeSynced {
+        reporter: Incarnation,
+        counter: AgeCounter,
+    },
     MapReport(MapReport),
     /// Follows each heartbeat while the list is not empty.
     Proposals(Vec<VersionProposal>),
@@ -180,7 +185,7 @@ pub enum ControlMessage {
         /// The leader's reading of the age counter, which it may not have committed yet.
         age_reading: Option<Duration>,
     },
-    /// A committed value. It follows the deltas that precede it in the log.
+    /// A new reading or committed value. It follows the deltas that precede it in the log.
     Age(AgeCounter),
     Evicted(Incarnation),
     Refused {

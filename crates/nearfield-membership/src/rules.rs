@@ -47,7 +47,11 @@ pub enum Rule {
     ExtrapolateAge,
     /// A new leader resumes the age counter from the highest value that a node reports.
     ResumeAgeFromNodes,
-    /// It ignores the values of epochs other than its map's.
+    /// The counter commits a reading only once half of the members have synced it.
+    StoreAgeOnHalf,
+    /// A new leader's first committed value comes only from each node's first report.
+    ResumeAgeFromFirstReports,
+    /// A new leader ignores the values of epochs other than its map's.
     IgnoreOtherAgeEpochs,
     /// The map version that lengthens a retention deletes what has expired by then.
     LengtheningDeletesExpired,

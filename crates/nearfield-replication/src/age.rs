@@ -53,7 +53,7 @@ impl Age {
     pub fn merge_notice(&mut self, notice: AgeNotice) {
         match &mut self.committed {
             Some(known) if known.counter.epoch == notice.counter.epoch => {
-                known.counter.seconds = known.counter.seconds.max(notice.counter.seconds);
+                known.counter = known.counter.merge_values(notice.counter);
                 known.map_version = known.map_version.max(notice.map_version);
             }
             _ => {

@@ -182,7 +182,11 @@ fn create_cluster_with_retention() -> Cluster {
         function.versions[0].attempt_retention = None;
         delta.functions.insert(PLAIN.into(), function.into());
         let epoch = map.get_position();
-        delta.age = Some(AgeCounter { epoch, seconds: 0 });
+        delta.age = Some(AgeCounter {
+            epoch,
+            seconds: 0,
+            reading_seconds: 0,
+        });
     });
     cluster
 }

@@ -33,7 +33,7 @@ impl AgeBounds {
             return self.committed.seconds;
         }
         let reading = (self.reading).saturating_add((now - self.read_at).mul_f64(MAX_CLOCK_RATIO));
-        reading.as_secs().max(self.committed.seconds)
+        reading.as_secs().max(self.committed.reading_seconds)
     }
 }
 
@@ -42,6 +42,8 @@ pub(super) struct AgeTracker {
     started_at: Time,
     /// With the time at which its committed value arrived.
     bounds: Option<(AgeBounds, Time)>,
+    /// The last value that the node has reported as synced.
+    pub synced: Option<AgeCounter>,
 }
 
 impl AgeTracker {
@@ -49,6 +51,7 @@ impl AgeTracker {
         Self {
             started_at: now,
             bounds: None,
+            synced: None,
         }
     }
 
@@ -61,12 +64,19 @@ impl AgeTracker {
         let bounds = match self.get_bounds() {
             // The first map has this process's registration, so it was planned after the start.
             None => {
-                let reading = Duration::from_secs(committed.seconds.saturating_add(1));
+                let reading = Duration::from_secs(committed.reading_seconds.saturating_add(1));
                 AgeBounds::new(committed, self.started_at, reading)
             }
-            Some(AgeBounds {
-                committed: known, ..
-            }) if known.epoch == committed.epoch && known.seconds >= committed.seconds => return,
+            Some(bounds) if bounds.committed.epoch == committed.epoch => {
+                let committed = bounds.committed.merge_values(committed);
+                if committed == bounds.committed {
+                    return;
+                }
+                AgeBounds {
+                    committed,
+                    ..bounds
+                }
+            }
             Some(bounds) => AgeBounds {
                 committed,
                 ..bounds
@@ -84,12 +94,12 @@ impl AgeTracker {
         }
     }
 
-    /// Returns a value that the clock of the epoch's leader has reached by `now`, or would have.
+    /// Returns a reading that the clock of the epoch's leader has reached by `now`, or would have.
     pub fn create_report(&self, now: Time) -> Option<AgeReport> {
         let (AgeBounds { committed, .. }, received_at) = self.bounds?;
         let elapsed = (now - received_at).div_f64(MAX_CLOCK_RATIO);
         Some(AgeReport::Counter(AgeCounter {
-            seconds: committed.seconds.saturating_add(elapsed.as_secs()),
+            reading_seconds: committed.reading_seconds.saturating_add(elapsed.as_secs()),
             ..committed
         }))
     }
@@ -106,7 +116,11 @@ mod tests {
             version: 1,
             branch: BranchId(1),
         };
-        AgeCounter { epoch, seconds }
+        AgeCounter {
+            epoch,
+            seconds,
+            reading_seconds: seconds,
+        }
     }
 
     #[test]
@@ -127,6 +141,10 @@ mod tests {
         let mut tracker = AgeTracker::new(Time::ZERO);
         tracker.record_commit(Time::ZERO, create_counter(500));
         let report = tracker.create_report(Time::ZERO + Duration::from_secs(1101));
-        assert_eq!(report, Some(AgeReport::Counter(create_counter(1500))));
+        let expected = AgeCounter {
+            reading_seconds: 1500,
+            ..create_counter(500)
+        };
+        assert_eq!(report, Some(AgeReport::Counter(expected)));
     }
 }

@@ -255,6 +255,15 @@ impl Agent {
         }
     }
 
+    /// Tells the leader that the disk has synced `counter`, unless it has done so.
+    pub fn report_synced_age(&mut self, counter: Option<AgeCounter>) {
+        if mem::replace(&mut self.age.synced, counter) != counter
+            && let Some((reporter, counter)) = self.get_incarnation().zip(counter)
+        {
+            self.send_to_leader(ControlMessage::AgeSynced { reporter, counter });
+        }
+    }
+
     /// Sets the function versions that this node asks the controllers to pin.
     pub fn set_proposals(&mut self, proposals: Vec<VersionProposal>) {
         if self.proposals != proposals {

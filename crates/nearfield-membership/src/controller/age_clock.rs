@@ -1,5 +1,8 @@
 //! Advances the [age counter](AgeCounter) by the leader's monotonic clock.
 //!
+//! Each second the leader sends its reading to the compute nodes, and commits it once half of the
+//! members have synced it. Restarted controllers wait for most members, so they hear of it.
+//!
 //! A leader resumes from the highest value of the map's epoch that it knows of. That is a compute
 //! node's if the controllers were down, or have started from old disks. It then begins an epoch of
 //! its own, so that a node which returns later with a higher value cannot make the counter jump.
@@ -17,40 +20,68 @@ use crate::rules::Rule;
 /// When a proposal is considered lost. It is long, because each one waits in a leader without a quorum.
 const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// The latest report of each compute node, by name. Followers keep them too.
+#[derive(Clone, Copy, Debug)]
+struct NodeReports {
+    /// It covers the values that this controller's log may have lost. Later ones are in the log.
+    first: Option<AgeReport>,
+    latest: AgeReport,
+}
+
+/// The reports of each compute node, by name. Followers keep them too.
 #[derive(Clone, Debug, Default)]
-pub(super) struct AgeReports(BTreeMap<String, AgeReport>);
+pub(super) struct AgeReports(BTreeMap<String, NodeReports>);
 
 impl AgeReports {
     pub fn record_report(&mut self, name: &str, report: Option<AgeReport>) {
         match (self.0.get_mut(name), report) {
-            (Some(recorded), Some(report)) => *recorded = report,
-            (None, Some(report)) => _ = self.0.insert(name.to_owned(), report),
+            (Some(reports), Some(report)) => {
+                reports.first.get_or_insert(report);
+                reports.latest = report;
+            }
+            (None, Some(latest)) => {
+                let first = Some(latest);
+                self.0
+                    .insert(name.to_owned(), NodeReports { first, latest });
+            }
             (_, None) => {}
         }
     }
 
-    fn find_start_seconds(&self, map: &ClusterMap) -> u64 {
+    /// Reports that the log may have lost values since the nodes' first reports.
+    pub fn discard_first_reports(&mut self) {
+        self.0.values_mut().for_each(|reports| reports.first = None);
+    }
+
+    /// Returns a new leader's first committed value, and the first reading of its clock.
+    fn find_start_seconds(&self, map: &ClusterMap) -> (u64, u64) {
         let Some(age) = map.get_age() else {
-            return self.find_first_seconds(map.get_cluster_id());
+            let seconds = self.find_first_seconds(map.get_cluster_id());
+            return (seconds, seconds);
         };
         let is_usable = |counter: &AgeCounter| {
             Rule::ResumeAgeFromNodes.is_enforced()
                 && (counter.epoch == age.epoch || !Rule::IgnoreOtherAgeEpochs.is_enforced())
         };
-        let reported = self.0.values().filter_map(|report| match report {
-            AgeReport::Counter(counter) if is_usable(counter) => Some(counter.seconds),
-            _ => None,
-        });
-        reported.fold(age.seconds, u64::max)
+        let get_reading = |report| match report {
+            AgeReport::Counter(counter) if is_usable(&counter) => counter.reading_seconds,
+            _ => 0,
+        };
+        let (mut seconds, mut reading_seconds) = (age.seconds, age.reading_seconds);
+        for &NodeReports { first, latest } in self.0.values() {
+            // A later reading may be on the disks of a minority only.
+            let first = first.filter(|_| Rule::ResumeAgeFromFirstReports.is_enforced());
+            seconds = seconds.max(get_reading(first.unwrap_or(latest)));
+            reading_seconds = reading_seconds.max(get_reading(latest));
+        }
+        (seconds, reading_seconds.max(seconds))
     }
 
     /// Continues the Unix times of a release up to 0.6.0, so that its dates stay valid. A new
     /// cluster starts at 0.
     fn find_first_seconds(&self, own_cluster_id: ClusterId) -> u64 {
         let (mut confirmed_times, mut local_times) = (Vec::new(), Vec::new());
-        for report in self.0.values() {
-            match *report {
+        for reports in self.0.values() {
+            match reports.latest {
                 AgeReport::WallClock {
                     cluster_id,
                     unix_seconds,
@@ -72,9 +103,17 @@ impl AgeReports {
 #[derive(Clone, Debug)]
 pub(super) struct AgeClock {
     branch: BranchId,
-    /// When this leader resumed the counter, and from which value.
+    /// When this leader resumed the counter, and from which reading.
     start: Option<(Time, u64)>,
+    /// The committed value of the map version that begins this leader's first epoch.
+    resumed_seconds: u64,
+    /// The last value that each node has reported as synced.
+    synced: BTreeMap<NodeId, AgeCounter>,
+    /// The highest of those whose reading half of the members have synced.
+    durable: Option<AgeCounter>,
     next_second_at: Time,
+    /// When to check for a value to commit.
+    next_proposal_at: Time,
     proposed_at: Option<Time>,
 }
 
@@ -83,7 +122,11 @@ impl AgeClock {
         Self {
             branch,
             start: None,
+            resumed_seconds: 0,
+            synced: BTreeMap::new(),
+            durable: None,
             next_second_at: Time::MAX,
+            next_proposal_at: Time::MAX,
             proposed_at: None,
         }
     }
@@ -101,9 +144,12 @@ impl AgeClock {
         let map = draft.get_base();
         let (started_at, start_seconds) = *self.start.get_or_insert_with(|| {
             self.next_second_at = now + Duration::from_secs(1);
-            (now, reports.find_start_seconds(map))
+            let (seconds, reading_seconds) = reports.find_start_seconds(map);
+            self.resumed_seconds = seconds;
+            (now, reading_seconds)
         });
-        let seconds = start_seconds.saturating_add((now - started_at).as_secs());
+        let reading_seconds = start_seconds.saturating_add((now - started_at).as_secs());
+        let seconds = self.get_durable_seconds(map);
         let lengthens_retention = cutoffs::plan_cutoffs(seconds, draft);
         let epoch = match map.get_age() {
             Some(age)
@@ -118,34 +164,85 @@ impl AgeClock {
                 branch: self.branch,
             },
         };
-        draft.set_age(AgeCounter { epoch, seconds });
+        draft.set_age(AgeCounter {
+            epoch,
+            seconds,
+            reading_seconds,
+        });
+    }
+
+    /// Returns the highest value that may be committed on top of `map`.
+    fn get_durable_seconds(&self, map: &ClusterMap) -> u64 {
+        let Some(age) = map.get_age() else {
+            return self.resumed_seconds;
+        };
+        let durable = self.durable.filter(|durable| durable.epoch == age.epoch);
+        let seconds = durable.map_or(0, |durable| durable.reading_seconds);
+        seconds.max(age.seconds).max(self.resumed_seconds)
+    }
+
+    /// Records that `node` has synced `counter`.
+    pub fn record_sync(&mut self, now: Time, node: NodeId, counter: AgeCounter, map: &ClusterMap) {
+        self.synced.insert(node, counter);
+        if map.get_age().is_none_or(|age| age.epoch != counter.epoch)
+            || counter.reading_seconds <= self.get_durable_seconds(map)
+        {
+            return;
+        }
+        let has_synced = |id| {
+            self.synced.get(&id).is_some_and(|synced| {
+                synced.epoch == counter.epoch && synced.reading_seconds >= counter.reading_seconds
+            })
+        };
+        if map.is_stored_on_half(has_synced) || !Rule::StoreAgeOnHalf.is_enforced() {
+            self.durable = Some(counter);
+            self.next_proposal_at = now;
+        }
     }
 
     /// Reports that the log has applied a proposal, or a map version that makes it obsolete.
-    pub fn handle_commit(&mut self) {
+    pub fn handle_commit(&mut self, now: Time) {
         self.proposed_at = None;
+        self.next_proposal_at = now;
     }
 
     pub fn poll_timeout(&self) -> Time {
-        self.next_second_at
+        self.next_second_at.min(self.next_proposal_at)
     }
 
-    /// Returns the proposal for the second that has begun. `may_propose` requires a verified map and
-    /// a recent quorum.
-    pub fn handle_timeout(
+    /// Returns the value with the reading of the second that has begun, for the nodes to sync.
+    pub fn take_reading(&mut self, now: Time, map: &ClusterMap) -> Option<AgeCounter> {
+        let (started_at, _) = self.start.filter(|_| now >= self.next_second_at)?;
+        self.next_second_at = started_at + Duration::from_secs((now - started_at).as_secs() + 1);
+        self.next_proposal_at = now;
+        Some(AgeCounter {
+            reading_seconds: self.read_clock(now, map)?.as_secs(),
+            ..map.get_age()?
+        })
+    }
+
+    /// Returns a proposal if one is due. `may_propose` requires a verified map and a recent quorum.
+    pub fn take_proposal(
         &mut self,
         now: Time,
         map: &ClusterMap,
         may_propose: impl FnOnce() -> bool,
     ) -> Option<Command> {
-        let (started_at, _) = self.start.filter(|_| now >= self.next_second_at)?;
-        self.next_second_at = started_at + Duration::from_secs((now - started_at).as_secs() + 1);
+        if now < self.next_proposal_at {
+            return None;
+        }
+        self.next_proposal_at = Time::MAX;
+        let age = map.get_age()?;
         let counter = AgeCounter {
-            seconds: self.read_clock(now, map)?.as_secs(),
-            ..map.get_age()?
+            epoch: age.epoch,
+            seconds: self.get_durable_seconds(map),
+            reading_seconds: self.read_clock(now, map)?.as_secs(),
         };
+        // While most nodes are down, only the log carries the reading to the next leader.
+        let is_due = counter.seconds > age.seconds
+            || counter.reading_seconds > age.reading_seconds.saturating_add(1);
         let is_pending = (self.proposed_at).is_some_and(|time| now < time + PROPOSAL_TIMEOUT);
-        (!is_pending && may_propose()).then(|| {
+        (is_due && !is_pending && may_propose()).then(|| {
             self.proposed_at = Some(now);
             Command::AdvanceAge {
                 map_version: map.get_version(),

@@ -162,6 +162,9 @@ impl Leader {
                 self.reconfigurator.record_steps(reporter, &steps, map);
                 self.schedule_plan(now);
             }
+            ControlMessage::AgeSynced { reporter, counter } if is_sender(reporter) => {
+                self.age_clock.record_sync(now, reporter.node, counter, map);
+            }
             _ => {}
         }
     }
@@ -247,15 +250,19 @@ impl Leader {
         self.subscribers
             .extend(self.registrations.handle_commit(map, out));
         self.proposed_at = None;
-        self.age_clock.handle_commit();
+        self.age_clock.handle_commit(now);
         let interval = TICK_INTERVAL.min(VERSION_INTERVAL_PER_NODE * map.get_nodes().len() as u32);
         self.next_version_at =
             (self.next_version_at).max(now - interval * VERSION_BURST_COUNT) + interval;
         self.schedule_plan(now);
     }
 
-    pub fn handle_age_commit(&mut self, counter: AgeCounter, out: &mut Actions) {
-        self.age_clock.handle_commit();
+    pub fn handle_age_commit(&mut self, now: Time, counter: AgeCounter, out: &mut Actions) {
+        self.age_clock.handle_commit(now);
+        self.broadcast_age(counter, out);
+    }
+
+    fn broadcast_age(&self, counter: AgeCounter, out: &mut Actions) {
         for name in &self.subscribers {
             out.send(name, ControlMessage::Age(counter));
         }
@@ -283,7 +290,11 @@ impl Leader {
                 .is_some_and(|time| now < time + LOG_TIMEOUT)
                 && verification.find_problem(Some(map)).is_none()
         };
-        let command = self.age_clock.handle_timeout(now, map, may_advance_age);
+        let reading = (self.age_clock.take_reading(now, map)).filter(|_| may_advance_age());
+        let command = self.age_clock.take_proposal(now, map, may_advance_age);
+        if let Some(counter) = reading {
+            self.broadcast_age(counter, out);
+        }
         out.0.extend(command.map(ControllerAction::Propose));
         if now >= self.get_plan_deadline() {
             self.next_plan_at = now + TICK_INTERVAL;

@@ -150,10 +150,13 @@ impl Controller {
             }
             (&Command::AdvanceAge { counter, .. }, leader, _) => {
                 if let Some(leader) = leader {
-                    leader.handle_age_commit(counter, &mut self.actions);
+                    leader.handle_age_commit(now, counter, &mut self.actions);
                 }
             }
-            (Command::Recover { .. }, ..) => self.handle_leadership(now, self.is_leader()),
+            (Command::Recover { .. }, ..) => {
+                self.age_reports.discard_first_reports();
+                self.handle_leadership(now, self.is_leader());
+            }
             _ => self.announce_leadership(),
         }
     }
@@ -204,6 +207,7 @@ impl Controller {
             && Rule::DiscardReportsOnReconnection.is_enforced()
         {
             self.verification = Verification::default();
+            self.age_reports.discard_first_reports();
             for name in &self.peers {
                 self.actions.send(name, ControlMessage::RequestPosition);
             }

@@ -6,13 +6,27 @@ use serde::{Deserialize, Serialize};
 
 use super::{ClusterMap, MapPosition};
 
-/// A committed value of the age counter.
+/// A committed value of the age counter, and a reading of the clock that it follows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct AgeCounter {
     /// The map version that began this run of values, during which no retention is lengthened and
     /// one leader advances the counter. `seconds` applies only together with a map of this epoch.
     pub epoch: MapPosition,
+    /// The value by which outcomes expire: a reading that half of the members have synced.
     pub seconds: u64,
+    /// A value that the leader's clock has reached. It is at least `seconds`.
+    pub reading_seconds: u64,
+}
+
+impl AgeCounter {
+    /// Returns the higher of each value. `other` must be of the same epoch.
+    pub fn merge_values(self, other: Self) -> Self {
+        Self {
+            epoch: self.epoch,
+            seconds: self.seconds.max(other.seconds),
+            reading_seconds: self.reading_seconds.max(other.reading_seconds),
+        }
+    }
 }
 
 /// The counter's first value. Outcomes with a lower map version were dated by wall clocks.
@@ -35,7 +49,7 @@ impl ClusterMap {
 
     /// Returns whether `counter` would move this map's back, as a proposal that was overtaken does.
     pub(crate) fn is_past_age(&self, counter: AgeCounter) -> bool {
-        self.age.is_some_and(|age| age.seconds > counter.seconds)
+        (self.age).is_some_and(|age| counter.merge_values(age) != counter)
     }
 
     pub(crate) fn set_age(&mut self, counter: AgeCounter) {

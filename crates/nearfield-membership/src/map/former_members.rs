@@ -53,6 +53,17 @@ impl ClusterMap {
         (self.former_members.iter()).any(|former| former.create_step() == step)
     }
 
+    /// Returns whether half of the members satisfy `has_stored`, and half of each set of former members,
+    /// which a controller with an old disk may wait for instead.
+    pub(crate) fn is_stored_on_half(&self, has_stored: impl Fn(NodeId) -> bool) -> bool {
+        let members = self.list_members();
+        let former_sets = self.former_members.iter().map(|former| &former.nodes);
+        former_sets.chain([&members]).all(|nodes| {
+            let nodes = (nodes.iter()).filter(|id| self[**id].state != NodeState::ForceRemoved);
+            2 * nodes.clone().filter(|id| has_stored(**id)).count() >= nodes.count()
+        })
+    }
+
     pub(super) fn list_members(&self) -> Vec<NodeId> {
         let members = (self.nodes.iter()).filter(|node| node.state == NodeState::Member);
         members.map(|node| node.id).collect()

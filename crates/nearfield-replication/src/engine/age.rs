@@ -1,6 +1,6 @@
 //! Passes the age counter to the replica, and to the peers that have fallen behind it.
 
-use nearfield_membership::{AgeBounds, NodeId};
+use nearfield_membership::{AgeBounds, AgeCounter, NodeId};
 use nearfield_wire::Time;
 
 use super::Engine;
@@ -22,9 +22,15 @@ impl<S: Storage> Engine<S> {
         }
     }
 
-    /// Returns the latest committed value of the age counter that this node knows.
+    /// Returns the latest reading of the leader's age clock that this node knows.
     pub fn get_age_seconds(&self) -> Option<u64> {
-        self.acceptor.replica.lifetimes.age.get_seconds()
+        let notice = self.acceptor.replica.lifetimes.age.get_notice()?;
+        Some(notice.counter.reading_seconds)
+    }
+
+    /// Returns the latest value of the age counter that is synced, for the agent to report.
+    pub fn get_synced_age(&self) -> Option<AgeCounter> {
+        self.acceptor.replica.get_synced_age()
     }
 
     pub(super) fn handle_age_notice(&mut self, notice: AgeNotice) -> StorageResult {

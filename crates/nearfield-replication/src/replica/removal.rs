@@ -89,7 +89,7 @@ impl<S: Storage> Replica<S> {
         key: Key,
         record: &OutcomeRecord,
     ) -> StorageResult<bool> {
-        self.sync_age();
+        self.store_committed_age()?;
         self.expired_counter = self.expired_counter.max(record.header.ballot.counter);
         let tombstone = self.create_tombstone(key, record)?.map(Arc::new);
         if let Some(entry) = self.entries.get_mut(&key) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nearfield_membership::{FunctionChange, Operation};
+use nearfield_membership::{ClusterMap, FunctionChange, Operation};
 use nearfield_replication::{Event, FailureReason, Storage, Table};
 use nearfield_wire::Selector;
 
@@ -121,6 +121,116 @@ pub fn old_disks_of_the_controller_and_a_replica_revive_no_result() {
     }
 }
 
+/// Saves request 0 on seven nodes, and kills all of them but two of its replicas, which it returns.
+fn start_outage_of_most_nodes() -> (Cluster, [usize; 2]) {
+    let mut cluster = start_cluster(7);
+    cluster.expect_outcome(Call::Claim, 0, 0);
+    run_for_seconds(&mut cluster, 2);
+    let survivors = [0, 1].map(|index| cluster.get_replicas(0)[index]);
+    for node in (0..7).filter(|node| !survivors.contains(node)) {
+        cluster.kill_node(node);
+    }
+    run_for_seconds(&mut cluster, 20);
+    (cluster, survivors)
+}
+
+fn has_expired(cluster: &mut Cluster, node: usize) -> bool {
+    matches!(
+        cluster.run_call(Call::Lookup, node, 0),
+        Event::NotFound { .. }
+    )
+}
+
+/// Starts the controller on `old_map`, with all nodes but `survivors`. Then `recover_node` handles each
+/// of those. Expects the result to be saved exactly if they had not expired it.
+fn expect_no_revival(
+    cluster: &mut Cluster,
+    survivors: [usize; 2],
+    old_map: ClusterMap,
+    recover_node: fn(&mut Cluster, usize),
+) {
+    let had_expired = has_expired(cluster, survivors[0]);
+    let third_replica = cluster.get_replicas(0)[2];
+    survivors.iter().for_each(|node| cluster.kill_node(*node));
+    cluster.restart_controller(old_map);
+    for node in (0..7).filter(|node| !survivors.contains(node)) {
+        cluster.start_node(node);
+    }
+    run_for_seconds(cluster, 1);
+    survivors
+        .iter()
+        .for_each(|node| recover_node(cluster, *node));
+    cluster.wait_until(20, |cluster| {
+        cluster
+            .get_copyset(0)
+            .iter_voters()
+            .all(|voter| !cluster.history.dead_incarnations.contains(&voter))
+    });
+    match (had_expired, is_saved(cluster, third_replica)) {
+        (true, true) => panic!("the result has returned"),
+        (false, false) => panic!("the result has expired early"),
+        _ => run_for_seconds(cluster, RETENTION_SECONDS),
+    }
+    assert!(has_expired(cluster, third_replica));
+}
+
+#[test]
+pub fn old_controller_disk_revives_no_result_after_an_outage_of_most_nodes() {
+    let (mut cluster, survivors) = start_outage_of_most_nodes();
+    let old_map = cluster.get_map().clone();
+    run_for_seconds(&mut cluster, RETENTION_SECONDS);
+    expect_no_revival(&mut cluster, survivors, old_map, Cluster::start_node);
+}
+
+/// The survivors report their readings to the new leader. Its map version makes their disks a fork.
+#[test]
+pub fn election_during_an_outage_of_most_nodes_expires_nothing_that_can_return() {
+    let (mut cluster, survivors) = start_outage_of_most_nodes();
+    let old_map = cluster.get_map().clone();
+    run_for_seconds(&mut cluster, RETENTION_SECONDS);
+    cluster.controller.handle_leadership(cluster.now, true);
+    run_for_seconds(&mut cluster, 3);
+    expect_no_revival(&mut cluster, survivors, old_map, Cluster::force_removal);
+}
+
+#[test]
+fn results_expire_on_time_without_exactly_half_of_the_nodes() {
+    let mut cluster = start_cluster(6);
+    cluster.expect_outcome(Call::Claim, 0, 0);
+    let replicas = cluster.get_replicas(0);
+    for node in (0..6).filter(|node| !replicas.contains(node)) {
+        cluster.kill_node(node);
+    }
+    cluster.run_for_millis(1000 * RETENTION_SECONDS - 100);
+    assert!(is_saved(&mut cluster, replicas[0]));
+    cluster.run_for_millis(1300);
+    assert!(!is_saved(&mut cluster, replicas[0]));
+}
+
+#[test]
+fn counter_catches_up_once_half_of_the_nodes_are_back() {
+    let (mut cluster, survivors) = start_outage_of_most_nodes();
+    run_for_seconds(&mut cluster, 100);
+    let returning_nodes = (0..7).filter(|node| !survivors.contains(node));
+    for node in returning_nodes.take(2) {
+        assert!(!has_expired(&mut cluster, survivors[0]));
+        cluster.start_node(node);
+        run_for_seconds(&mut cluster, 2);
+    }
+    assert!(has_expired(&mut cluster, survivors[0]));
+}
+
+#[test]
+fn counter_does_not_wait_for_removed_nodes() {
+    let (mut cluster, survivors) = start_outage_of_most_nodes();
+    let stalled_seconds = get_age_seconds(&cluster);
+    for node in (0..7).filter(|node| !survivors.contains(node)).take(3) {
+        assert_eq!(get_age_seconds(&cluster), stalled_seconds);
+        cluster.force_removal(node);
+    }
+    assert!(get_age_seconds(&cluster) > stalled_seconds + 20);
+}
+
 /// Only node 6 receives the values that the controller's old disk lacks.
 #[test]
 pub fn node_that_returns_with_a_higher_counter_ends_no_result_early() {
@@ -170,27 +280,27 @@ fn replica_that_has_missed_an_epoch_does_not_return_an_expired_result() {
 
 /// Request 0 expires before the change, which makes node 0 send its counter. Request 1 does not.
 #[test]
-pub fn replicas_that_have_missed_a_longer_retention_ignore_a_later_counter() {
+pub fn replica_that_has_missed_a_longer_retention_ignores_a_later_counter() {
     let mut cluster = start_cluster(3);
     cluster.expect_outcome(Call::Claim, 0, 0);
     run_for_seconds(&mut cluster, 5);
     cluster.expect_outcome(Call::Claim, 0, 1);
     run_for_seconds(&mut cluster, RETENTION_SECONDS - 6);
-    (1..3).for_each(|node| cluster.nodes[node].is_isolated = true);
+    cluster.nodes[2].is_isolated = true;
     cluster.wait_until(4, |cluster| !has_copy(cluster, 0));
     let version = create_version(&cluster, [None; 2]);
     commit_change(&mut cluster, FunctionChange::Deploy(version));
     run_for_seconds(&mut cluster, 5);
+    cluster.nodes[1].is_paused = true;
     cluster.run_call(Call::Lookup, 0, 0);
-    cluster.run_call(Call::Lookup, 1, 1);
-    (1..3).for_each(|node| cluster.nodes[node].is_isolated = false);
-    for node in 1..3 {
-        let storage = cluster.get_engine(node).get_storage();
-        let outcome = storage.get(Table::Outcomes, &compute_key(1).0).unwrap();
-        assert!(outcome.is_some(), "the result has expired early");
-    }
+    cluster.run_call(Call::Lookup, 2, 1);
+    cluster.nodes[1].is_paused = false;
+    cluster.nodes[2].is_isolated = false;
+    let storage = cluster.get_engine(2).get_storage();
+    let outcome = storage.get(Table::Outcomes, &compute_key(1).0).unwrap();
+    assert!(outcome.is_some(), "the result has expired early");
     run_for_seconds(&mut cluster, 2);
-    cluster.expect_outcome(Call::Lookup, 1, 1);
+    cluster.expect_outcome(Call::Lookup, 2, 1);
 }
 
 #[test]
@@ -230,33 +340,23 @@ fn reported_age_counts_without_the_controller() {
 mod known_issues {
     use super::*;
 
-    /// The counter advances on two of seven nodes, and the controller resumes it from the other five.
+    /// A restarted controller cannot tell which reported readings were committed, so its first map
+    /// version commits the highest. Most nodes stop again before they store that version.
     #[test]
     #[should_panic(expected = "the result has returned")]
-    fn old_controller_disk_revives_no_result_after_an_outage_of_most_nodes() {
-        let mut cluster = start_cluster(7);
-        cluster.expect_outcome(Call::Claim, 0, 0);
-        run_for_seconds(&mut cluster, 2);
-        let survivors = [0, 1].map(|index| cluster.get_replicas(0)[index]);
-        let other_nodes = Vec::from_iter((0..7).filter(|node| !survivors.contains(node)));
-        other_nodes.iter().for_each(|node| cluster.kill_node(*node));
-        run_for_seconds(&mut cluster, 20);
+    fn first_value_of_a_restarted_controller_revives_no_result() {
+        let (mut cluster, survivors) = start_outage_of_most_nodes();
         let old_map = cluster.get_map().clone();
         run_for_seconds(&mut cluster, RETENTION_SECONDS);
-        let event = cluster.run_call(Call::Lookup, survivors[0], 0);
-        let had_expired = matches!(event, Event::NotFound { .. });
-
-        survivors.iter().for_each(|node| cluster.kill_node(*node));
-        cluster.restart_controller(old_map);
+        cluster.restart_controller(cluster.get_map().clone());
+        run_for_seconds(&mut cluster, 2);
+        let other_nodes = Vec::from_iter((0..7).filter(|node| !survivors.contains(node)));
         other_nodes
             .iter()
             .for_each(|node| cluster.start_node(*node));
+        cluster.run_for_millis(1);
+        other_nodes.iter().for_each(|node| cluster.kill_node(*node));
         run_for_seconds(&mut cluster, 2);
-        survivors.iter().for_each(|node| cluster.start_node(*node));
-        cluster.wait_until_replicated();
-        assert!(
-            !(had_expired && is_saved(&mut cluster, 0)),
-            "the result has returned"
-        );
+        expect_no_revival(&mut cluster, survivors, old_map, Cluster::force_removal);
     }
 }

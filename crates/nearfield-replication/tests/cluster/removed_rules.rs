@@ -31,6 +31,12 @@ expect_detection! {
     without_resume_age_from_nodes: nearfield_membership::ResumeAgeFromNodes,
         crate::ages::old_disks_of_the_controller_and_a_replica_revive_no_result,
         "has returned";
+    without_store_age_on_half: nearfield_membership::StoreAgeOnHalf,
+        crate::ages::old_controller_disk_revives_no_result_after_an_outage_of_most_nodes,
+        "has returned";
+    without_resume_age_from_first_reports: nearfield_membership::ResumeAgeFromFirstReports,
+        crate::ages::election_during_an_outage_of_most_nodes_expires_nothing_that_can_return,
+        "has returned";
     without_ignore_other_age_epochs: nearfield_membership::IgnoreOtherAgeEpochs,
         crate::ages::node_that_returns_with_a_higher_counter_ends_no_result_early,
         "expired early";
@@ -38,7 +44,7 @@ expect_detection! {
         crate::retention::longer_retention_revives_no_result_if_errors_had_the_longer_one,
         "outcome";
     without_lengthening_ends_age_epoch: nearfield_membership::LengtheningEndsAgeEpoch,
-        crate::ages::replicas_that_have_missed_a_longer_retention_ignore_a_later_counter,
+        crate::ages::replica_that_has_missed_a_longer_retention_ignores_a_later_counter,
         "expired early";
     without_update_lagging_peers: nearfield_replication::UpdateLaggingPeers,
         crate::ages::replica_without_the_controller_learns_of_an_expiry_from_its_peers,

@@ -326,7 +326,7 @@ fn longer_retention_keeps_every_live_result() {
         }))
     };
     // Late in a second, the nodes have reported its expiries, and the next ones are not due yet.
-    cluster.wait_until(2, |cluster| cluster.now.as_millis() % 1000 == 10);
+    cluster.wait_until(2, |cluster| cluster.now.as_millis() % 1000 == 100);
     let expected = list_live_requests(&mut cluster);
     cluster.wait_until(2, |cluster| cluster.now.as_millis() % 1000 == 950);
     remove_retention(&mut cluster);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use nearfield_client::Blob;
 use nearfield_wire::link::{LinkMessage, TransferMessage, decode_token};
-use nearfield_wire::{Channel, Key, Packet, Role};
+use nearfield_wire::{Channel, Key, Packet, Priority, Role};
 use rand::rngs::SmallRng;
 
 use super::Simulation;
@@ -17,7 +17,11 @@ use crate::test_request::LONG_DEADLINE;
 pub struct Uploads {
     /// The identity of each Interest, by router, compute node and PIT token.
     interests: BTreeMap<(HostId, HostId, u64), Key>,
+    /// The highest priority of an identity's Interests at each compute node.
+    priorities: BTreeMap<(Key, HostId), Priority>,
     pullers: BTreeMap<Key, BTreeSet<HostId>>,
+    /// The identities with a second puller that had no higher priority than an earlier one.
+    duplicate_pulls: BTreeSet<Key>,
     /// The pulls that have not fired [`Trigger::UploadStart`] yet.
     new_pulls: Vec<(Key, HostId)>,
 }
@@ -36,15 +40,27 @@ impl Uploads {
             && let Some((identity, token)) =
                 interest.get_identity().zip(decode_token(interest.token))
         {
-            self.interests
-                .insert((sender, receiver, token), identity.compute_key());
+            let key = identity.compute_key();
+            self.interests.insert((sender, receiver, token), key);
+            let priority = self
+                .priorities
+                .entry((key, receiver))
+                .or_insert(Priority::Low);
+            *priority = interest.options.priority.max(*priority);
         } else if matches!(roles, [Role::Compute, Role::ZoneRouter | Role::Edge])
             && let Ok(Packet::Message(Channel::Link, payload)) = Packet::parse(frame)
             && let Ok(LinkMessage::Transfer(TransferMessage::Request(request))) =
                 LinkMessage::decode(payload)
         {
             let key = self.interests[&(receiver, sender, request.token)];
-            if self.pullers.entry(key).or_default().insert(sender) {
+            let pullers = self.pullers.entry(key).or_default();
+            if pullers.insert(sender) {
+                // A node with a higher priority does not wait for a puller that is queued.
+                let get_priority = |host| self.priorities[&(key, host)];
+                let mut earlier_pullers = pullers.iter().filter(|host| **host != sender);
+                if earlier_pullers.any(|host| get_priority(*host) >= get_priority(sender)) {
+                    self.duplicate_pulls.insert(key);
+                }
                 self.new_pulls.push((key, sender));
             }
         }
@@ -100,7 +116,9 @@ impl Simulation {
                     || attempts.worker_crash_count > 0
             });
             assert!(
-                pullers.len() == 1 || self.scenario.fault_count > 0 || was_interrupted,
+                !self.recorder.uploads.duplicate_pulls.contains(key)
+                    || self.scenario.fault_count > 0
+                    || was_interrupted,
                 "{} nodes pulled the inputs of {key:?} without a fault",
                 pullers.len()
             );

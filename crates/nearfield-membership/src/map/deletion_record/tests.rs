@@ -105,7 +105,13 @@ impl Model {
     fn start_age_counter(&mut self) -> u64 {
         self.branch.0 += 1;
         let epoch = self.disks.map.get_position();
-        self.commit_version(|draft| draft.set_age(AgeCounter { epoch, seconds: 90 }));
+        self.commit_version(|draft| {
+            draft.set_age(AgeCounter {
+                epoch,
+                seconds: 90,
+                reading_seconds: 90,
+            })
+        });
         self.disks.map.get_version()
     }
 

@@ -213,6 +213,7 @@ impl Cluster {
             .agent
             .record_outcome_position(engine.get_outcome_position());
         process.agent.set_copy_stalled(engine.is_copy_stalled());
+        process.agent.report_synced_age(engine.get_synced_age());
         while let Some(event) = engine.poll_event() {
             if let Event::Step(step) = event {
                 process.agent.report_step(step);
