@@ -20,14 +20,14 @@ routes, and assumed that the router's own description was the current one.
 
 ## Options
 
-None of these was implemented.
+The first three were not implemented.
 
 | Option | Why not |
 |---|---|
 | Mark a description as confirmed only if a node with a lease announces it | A surviving edge router would keep the fork's. Leases also end 10 s after the controllers see the fork. |
 | Keep the description that was last confirmed | A surviving router that hears a current node without a lease observes what a healthy router does that hears a forked one. |
 | Let any confirmed route win | A zone router passes on a paused node's last announcement as confirmed. |
-| Announce the map's lineage | It would also find a fork that only has another active version. But each remembered description would carry up to 256 terms, and routers would need the rules for recovered maps. It is the next step for the first limit below. |
+| Announce the map's lineage | It would also find a fork that only has another active version. But each remembered description would carry up to 256 terms, and routers would need the rules for recovered maps. |
 
 ## Result
 
@@ -37,10 +37,19 @@ router; and every router, without a pause. No request after the fork got the los
 **Cost.** Once the leases have ended, one forked compute node makes the function unavailable until it stops or the map is recovered. Routers that had
 not survived the fork used to keep serving. Speed was not measured.
 
+## Lineages, added later
+
+If no label had two codes, the restored nodes looked like nodes that had missed an activation, and routers followed the fork's higher epoch.
+Routes now carry the lineage after all, as a second proof of a conflict; the rules above are unchanged. Two routes conflict if their lineages
+give the lower epoch different branches. The feared size went away: an announcement encodes a lineage once for consecutive routes, about 12 bytes
+for each term, and routes share it in memory. A recovered map lists the terms of its bases first, so routers need no rule for recoveries.
+
+Two cheaper ideas were rejected by reasoning. The route's own branch alone cannot show whether an unknown term descends from a known one.
+Ordering terms by the leader's wall clock fails exactly when a machine's snapshot brings back the clock with the disk.
+
 ## Limits
 
-- If no label has two codes, the restored nodes look like nodes that have missed an activation, and routers follow the fork's higher
-  epoch. `surviving_routers_forget_an_activation_that_only_a_fork_has` is an expected failure.
+- A fork with over 256 elections has forgotten where it began. Only a label with two codes then reveals it.
 - A router that hears no node of the current history cannot notice the fork.
 - A paused forked node still overrules current nodes without leases until its probe times out, after about 165 ms.
 

@@ -81,6 +81,7 @@ fn encode_event(event: Event, function: &FunctionName) -> Option<Vec<u8>> {
 
 fn encode_announcement(function: &FunctionName) -> Vec<u8> {
     let route = FunctionRoute {
+        lineage: Default::default(),
         deletion_number: 0,
         is_unconfirmed: false,
         was_confirmed: false,

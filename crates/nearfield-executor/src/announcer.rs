@@ -84,27 +84,29 @@ impl Announcer {
         let shards: Vec<_> = copysets
             .flat_map(|copyset| copyset.shards.clone())
             .collect();
-        if self.update_routes(catalog, map.get_version()) || shards != self.announcement.shards {
+        if self.update_routes(catalog, map) || shards != self.announcement.shards {
             self.announcement.shards = shards;
             self.send_announcement(&self.routers, out);
         }
     }
 
     /// Announces the routes of `catalog`, if they have changed.
-    pub fn announce_routes(&mut self, catalog: &Catalog, map_version: u64, out: &mut impl Outbox) {
-        if self.update_routes(catalog, map_version) {
+    pub fn announce_routes(&mut self, catalog: &Catalog, map: &ClusterMap, out: &mut impl Outbox) {
+        if self.update_routes(catalog, map) {
             self.send_announcement(&self.routers, out);
         }
     }
 
     /// Returns whether the routes have changed. Only then does their epoch change, so that other
     /// changes of the map never reach the edges.
-    fn update_routes(&mut self, catalog: &Catalog, map_version: u64) -> bool {
+    fn update_routes(&mut self, catalog: &Catalog, map: &ClusterMap) -> bool {
         let routes = &mut self.announcement.functions;
-        let epoch = routes.first().map_or(0, |route| route.epoch);
-        let have_changed = catalog.list_routes(epoch) != *routes;
+        let (epoch, lineage) = (routes.first())
+            .map(|route| (route.epoch, route.lineage.clone()))
+            .unwrap_or_default();
+        let have_changed = catalog.list_routes(epoch, &lineage) != *routes;
         if have_changed {
-            *routes = catalog.list_routes(map_version);
+            *routes = catalog.list_routes(map.get_version(), &map.create_route_lineage());
         }
         have_changed
     }

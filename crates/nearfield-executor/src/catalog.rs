@@ -8,7 +8,7 @@ use nearfield_membership::{
     ClusterMap, CodeSource, Function, FunctionVersion, VersionProposal, VersionState,
 };
 use nearfield_wire::binding::{get_own_version, list_qualified_callees, strip_callees};
-use nearfield_wire::link::{self, FunctionRoute, VersionRoute};
+use nearfield_wire::link::{self, FunctionRoute, RouteLineage, VersionRoute};
 use nearfield_wire::{FunctionName, IdentityRef, Sha256Digest, format_name};
 
 use crate::peer_message::VersionName;
@@ -184,10 +184,14 @@ impl Catalog {
     }
 
     /// Lists one route per function that has an active version, whether or not this node runs it.
-    pub fn list_routes(&self, epoch: u64) -> Vec<FunctionRoute> {
+    pub fn list_routes(&self, epoch: u64, lineage: &RouteLineage) -> Vec<FunctionRoute> {
         let routes = self.routes.iter().cloned();
         routes
-            .map(|route| FunctionRoute { epoch, ..route })
+            .map(|route| FunctionRoute {
+                epoch,
+                lineage: lineage.clone(),
+                ..route
+            })
             .collect()
     }
 

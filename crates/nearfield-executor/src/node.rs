@@ -97,7 +97,7 @@ impl<S: Storage> ComputeNode<S> {
     /// Sets whether the node serves an installed version whenever the map pins its digest.
     pub fn set_offered(&mut self, function_index: usize, is_offered: bool, out: &mut impl Outbox) {
         if let (Some(executor), Some(map)) = (&mut self.executor, self.agent.get_map()) {
-            executor.set_offered(function_index, is_offered, map.get_version(), out);
+            executor.set_offered(function_index, is_offered, map, out);
         }
     }
 

@@ -204,7 +204,7 @@ fn digests_do_not_count_against_the_size_of_a_binding() {
 }
 
 #[test]
-fn an_announcement_carries_calls_and_digests() {
+fn an_announcement_carries_calls_digests_and_lineages() {
     let create_message = |functions: &[FunctionRoute]| {
         LinkMessage::Announcement(Announcement {
             functions: functions.to_vec(),
@@ -213,6 +213,9 @@ fn an_announcement_carries_calls_and_digests() {
     };
     let (mut routes, mut frame) = (create_qualified_routes(), Vec::new());
     (routes[0].deletion_number, routes[0].is_unconfirmed) = (7, true);
+    for route in &mut routes[1..] {
+        route.lineage = vec![(1, u64::MAX), (8, 5)].into();
+    }
     create_message(&routes).encode(&mut frame);
     let Ok(Packet::Message(_, payload)) = Packet::parse(&frame) else {
         panic!("the frame is not a message");

@@ -58,12 +58,12 @@ impl<S: Storage> Executor<S> {
         &mut self,
         function_index: usize,
         is_offered: bool,
-        map_version: u64,
+        map: &ClusterMap,
         out: &mut impl Outbox,
     ) {
         self.catalog.set_offered(function_index, is_offered);
         self.load.request_check();
-        (self.announcer).announce_routes(&self.catalog, map_version, out);
+        (self.announcer).announce_routes(&self.catalog, map, out);
     }
 
     /// Allows new claims before `claim_deadline` only, and none once the node is draining.

@@ -26,7 +26,7 @@ pub struct Fib {
     routes: Vec<Route>,
     functions: Vec<FunctionEntry>,
     function_indexes: HashMap<FunctionName, usize>,
-    /// The functions with a label for which this router cannot tell the current code from a fork's.
+    /// The functions for which this router cannot tell the current routes from a fork's.
     /// They are not listed.
     disputed_functions: Vec<FunctionName>,
     /// Whether a compute node's lease has overruled another route.
@@ -127,7 +127,7 @@ impl Fib {
             return Ok(());
         };
         let message = format!(
-            "forks of the cluster map give a version of {function} different code; run `nearfield status`"
+            "forks of the cluster map disagree on the versions of {function}; run `nearfield status`"
         );
         Err(Failure::new(ErrorCode::Unavailable, message))
     }

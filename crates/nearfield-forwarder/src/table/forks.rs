@@ -1,8 +1,9 @@
-//! Finds routes that give one label different code.
+//! Finds routes from forks of the map, whose epochs are not comparable.
 //!
-//! One history of the map never does that, so such routes come from forks, whose epochs are not
-//! comparable. See `journal/router-survives-fork.md`.
+//! Their lineages diverge, or they give one label different code, which one history never does.
+//! See `journal/router-survives-fork.md`.
 
+use std::cmp::max_by_key;
 use std::collections::BTreeMap;
 
 use hashbrown::HashMap;
@@ -31,31 +32,40 @@ pub fn remove_overruled_routes(routes: &mut Vec<AnnouncedRoute<'_>>) -> bool {
     routes.len() < route_count
 }
 
-/// Lists the functions that have a label to which two of `routes` give different code.
+/// Lists the functions for which two of `routes` conflict.
 pub fn list_disputed_functions(routes: &[AnnouncedRoute<'_>]) -> Vec<FunctionName> {
     let mut qualified_versions = HashMap::new();
+    let mut latest_routes = HashMap::new();
     let mut functions = Vec::new();
-    for (.., route) in routes {
+    for &(.., route) in routes {
+        // Without a fork, all routes so far are ancestors of the latest one.
+        let latest = latest_routes.entry(&route.function).or_insert(route);
+        let mut has_conflict = route.is_forked_from(latest);
+        *latest = max_by_key(*latest, route, |route| route.epoch);
         for label in route.list_labels() {
             let version = route.get_qualified_version(label);
             let first_version = qualified_versions.entry((&route.function, label));
-            if *first_version.or_insert(version) != version && !functions.contains(&route.function)
-            {
-                functions.push(route.function.clone());
-            }
+            has_conflict |= *first_version.or_insert(version) != version;
+        }
+        if has_conflict && !functions.contains(&route.function) {
+            functions.push(route.function.clone());
         }
     }
     functions
 }
 
-/// Returns the latest of `routes` for each set of qualified versions, with and without a lease. They
-/// have no costs, because the sender forwards no request for a disputed function.
+/// Returns the latest of `routes` for each branch and set of qualified versions, with and without a
+/// lease. They have no costs, because the sender forwards no request for a disputed function.
 pub fn summarize_routes<'a>(routes: impl Iterator<Item = &'a FunctionRoute>) -> Vec<FunctionRoute> {
     let mut routes = Vec::from_iter(routes);
     routes.sort_by_key(|route| route.epoch);
     let latest_routes = BTreeMap::from_iter(routes.into_iter().map(|route| {
         let versions = (route.list_labels()).map(|label| route.get_qualified_version(label));
-        ((Vec::from_iter(versions), route.is_unconfirmed), route)
+        let branch = route.lineage.find_branch(route.epoch);
+        (
+            (Vec::from_iter(versions), branch, route.is_unconfirmed),
+            route,
+        )
     }));
     let mut summary = Vec::from_iter(latest_routes.into_values().cloned());
     for route in &mut summary {

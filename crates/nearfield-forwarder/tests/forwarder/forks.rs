@@ -151,32 +151,60 @@ fn a_function_is_refused_while_two_histories_give_its_callee_different_code() {
     assert_unavailable(&mut network, &zone);
 }
 
-mod known_issues {
-    use super::*;
-
-    /// No label has two codes, so the restored node looks like one that has missed an activation.
-    #[test]
-    #[should_panic(expected = "the router uses the fork's active version")]
-    fn surviving_routers_forget_an_activation_that_only_a_fork_has() {
-        let (mut network, zone) = create_zone(1, 1);
-        let mut forked = create_announcement("2", 9);
-        for route in &mut forked.functions {
-            route.other_versions.push(VersionRoute {
-                version: "1".into(),
-                class: route.class,
-                cost: Some(0),
-                share_ppm: 0,
-            });
-        }
-        network.send_announcement(zone.computes[0], forked);
-        network.disconnect_node(zone.computes[0]);
-        let node = add_compute_node(&mut network, &zone, create_announcement("1", 5));
-        network.send_call(zone.devices[0], &Call::new(1));
-        let job = expect_one(network.take_jobs(&[node]));
-        assert_eq!(
-            job.identity.as_ref().version,
-            b"1",
-            "the router uses the fork's active version"
-        );
+/// Both versions are deployed. `terms` has the first map version and the branch of each term.
+fn create_activation(active: &str, other: &str, epoch: u64, terms: &[(u64, u64)]) -> Announcement {
+    let mut announcement = create_announcement(active, epoch);
+    for route in &mut announcement.functions {
+        route.lineage = terms.to_vec().into();
+        route.other_versions.push(VersionRoute {
+            version: other.into(),
+            class: route.class,
+            cost: Some(0),
+            share_ppm: 0,
+        });
     }
+    announcement
+}
+
+#[track_caller]
+fn assert_active_version(
+    network: &mut Network,
+    zone: &Zone,
+    node: NodeId,
+    id: usize,
+    expected: &str,
+) {
+    network.send_call(zone.devices[0], &Call::new(id));
+    let job = expect_one(network.take_jobs(&[node]));
+    assert_eq!(job.identity.as_ref().version, expected.as_bytes());
+}
+
+/// No label has two codes, so only the lineages tell the restored node from one that has missed an
+/// activation. The fork has had no election since the disks were copied, or two.
+#[test]
+fn surviving_routers_forget_an_activation_that_only_a_fork_has() {
+    for forked_terms in [&[(1, 10)][..], &[(1, 10), (4, 11), (8, 12)]] {
+        let forked = create_activation("2", "1", 9, forked_terms);
+        let (mut network, forked_zone) = create_forked_zone(2, forked);
+        network.disconnect_node(forked_zone.computes[0]);
+        let current = create_activation("1", "2", 5, &[(1, 10), (4, 20)]);
+        let zone = network.add_zone("yard", 1, 1);
+        network.send_announcement(zone.computes[0], current.clone());
+        for &router in &forked_zone.routers {
+            network.connect_nodes(zone.routers[0], router);
+        }
+        assert_active_version(&mut network, &zone, zone.computes[0], 2, "1");
+        let node = add_compute_node(&mut network, &forked_zone, current);
+        assert_active_version(&mut network, &forked_zone, node, 1, "1");
+    }
+}
+
+#[test]
+fn routers_keep_an_activation_that_a_node_of_an_earlier_term_has_missed() {
+    let latest = create_activation("2", "1", 9, &[(1, 10), (4, 11), (8, 12)]);
+    let (mut network, zone) = create_forked_zone(2, latest);
+    network.disconnect_node(zone.computes[0]);
+    let outdated = create_activation("1", "2", 5, &[(1, 10), (4, 11)]);
+    let node = add_compute_node(&mut network, &zone, outdated);
+    assert_active_version(&mut network, &zone, node, 2, "2");
 }

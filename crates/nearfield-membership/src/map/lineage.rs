@@ -5,6 +5,7 @@
 
 use std::fmt;
 
+use nearfield_wire::link::RouteLineage;
 use serde::{Deserialize, Serialize};
 
 use super::history::Term;
@@ -90,6 +91,18 @@ impl ClusterMap {
     pub(super) fn iter_lineages(&self) -> impl Iterator<Item = (u64, &Lineage)> {
         let bases = (self.recovery_bases.iter()).map(|(version, lineage)| (*version, lineage));
         bases.chain([(self.version, &self.lineage)])
+    }
+
+    /// Returns the terms of this map and of the bases of its recoveries, back to the first gap.
+    pub fn create_route_lineage(&self) -> RouteLineage {
+        let mut terms = Vec::new();
+        for (_, Lineage(branches)) in self.iter_lineages() {
+            if branches.len() == MAX_BRANCH_COUNT {
+                terms.clear();
+            }
+            terms.extend(branches.iter().map(|(start, branch)| (*start, branch.0)));
+        }
+        terms.into()
     }
 
     /// Returns whether the map at `position` is this one or an ancestor.

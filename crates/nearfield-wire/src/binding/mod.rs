@@ -112,12 +112,13 @@ impl FunctionRoute {
         matches_part(strip_callees(pattern.as_bytes()), qualified.as_bytes()).then_some(qualified)
     }
 
-    /// Returns whether `other` gives one of this route's labels other code.
+    /// Returns whether `other` is from a fork: by its lineage, or because it gives a label other code.
     pub fn conflicts_with(&self, other: &Self) -> bool {
-        self.list_labels().any(|label| {
-            (other.find_deployed_version(label))
-                .is_some_and(|qualified| qualified != self.get_qualified_version(label))
-        })
+        self.is_forked_from(other)
+            || self.list_labels().any(|label| {
+                (other.find_deployed_version(label))
+                    .is_some_and(|qualified| qualified != self.get_qualified_version(label))
+            })
     }
 }
 

@@ -4,6 +4,7 @@
 //! so new variants go at the end of an enum.
 
 mod confirmation;
+mod lineage;
 mod load;
 mod routes;
 mod transfer;
@@ -11,6 +12,7 @@ mod transfer;
 use serde::{Deserialize, Serialize};
 
 pub use self::confirmation::{CallCutoff, PendingCall, convert_cutoff};
+pub use self::lineage::RouteLineage;
 pub use self::load::{CANNOT_SERVE, FunctionLoad, FunctionShares, LoadReport, ZoneLoad};
 pub use self::routes::{
     Announcement, CallsByVersion, FunctionClass, FunctionRoute, NodeAddress, VERSION_TTL,

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::lineage::{self, RouteLineage};
 use crate::FunctionName;
 
 /// A router trusts the active versions that it knows for this long after a round trip to a next
@@ -16,6 +17,7 @@ pub const VERSION_TTL: Duration = Duration::from_secs(5);
 pub struct Announcement {
     /// Every function that the sender knows, including those that it cannot reach. Empty for a device,
     /// whose release may differ.
+    #[serde(with = "lineage")]
     pub functions: Vec<FunctionRoute>,
     /// The shards that a compute node replicates. Empty from a router.
     pub shards: Vec<u16>,
@@ -51,6 +53,9 @@ pub struct FunctionRoute {
     /// An epoch of the cluster map in which `version` is active. Routers adopt the version with the
     /// highest epoch.
     pub epoch: u64,
+    /// The history of `epoch`. An [`Announcement`] encodes it once for consecutive routes.
+    #[serde(skip)]
+    pub lineage: RouteLineage,
     /// The slots that the function uses.
     pub class: FunctionClass,
     /// Router hops to a node that runs the function: 0 from that node, `None` if the sender has no
@@ -81,6 +86,7 @@ impl FunctionRoute {
             function,
             version: version.into(),
             epoch: 1,
+            lineage: RouteLineage::default(),
             class: FunctionClass::Short,
             cost: Some(0),
             retention: None,

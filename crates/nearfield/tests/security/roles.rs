@@ -27,6 +27,7 @@ fn deliver_frames(stream: &mut TlsStream, mut frames: Vec<u8>) -> Result<()> {
 
 fn encode_announcement() -> Result<Vec<u8>> {
     let route = FunctionRoute {
+        lineage: Default::default(),
         deletion_number: 0,
         is_unconfirmed: false,
         was_confirmed: false,
