@@ -23,6 +23,9 @@ use crate::message::{Message, SegmentMessage};
 use crate::operation::LocatedOutcome;
 use crate::outcome::{OutcomeRecord, SegmentedBody, slice_parts};
 
+/// The segments that a source loads beyond those that are requested.
+const READ_AHEAD_SEGMENTS: u32 = 4 * SEGMENT_WINDOW;
+
 /// What waits for a download.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Consumer {
@@ -286,6 +289,11 @@ fn list_ids(key: Key, body: SegmentedBody) -> [DownloadId; 2] {
 pub(super) fn select_segments(body: SegmentedBody, indexes: &Range<u32>) -> Range<u32> {
     let max_end = indexes.start.saturating_add(MAX_REQUESTED_SEGMENTS);
     indexes.start..indexes.end.min(body.count_segments()).min(max_end)
+}
+
+/// Returns the segments to load along with `indexes`, so that disk reads overlap the transfer.
+pub(super) fn select_read_ahead(body: SegmentedBody, indexes: &Range<u32>) -> Range<u32> {
+    indexes.end..(indexes.end + READ_AHEAD_SEGMENTS).min(body.count_segments())
 }
 
 /// Returns the messages that answer a request for the segments at `indexes`. They come from

@@ -10,7 +10,7 @@ use nearfield_membership::Incarnation;
 use nearfield_wire::{Identity, Key, Time};
 
 use super::Engine;
-use super::downloads::select_segments;
+use super::downloads::{select_read_ahead, select_segments};
 use super::reads::prefetch_range;
 use crate::database::StorageResult;
 use crate::limits::{
@@ -118,7 +118,11 @@ impl<S: Storage> Engine<S> {
     }
 
     fn offer_message(&mut self, parked: ParkedMessage) -> StorageResult {
-        let key = get_outcome_key(&parked.message);
+        let key = match &parked.message {
+            // A download drops a segment that overtakes an earlier one.
+            Message::Segment(key, _, SegmentMessage::Fetch(_)) => Some(*key),
+            message => get_outcome_key(message),
+        };
         let deadline = parked.arrival_time + MAX_PARKING_TIME;
         let is_ready = key.is_none_or(|key| !self.parking.message_keys.contains_key(&key))
             && self.check_copy_rate(&parked)
@@ -193,8 +197,13 @@ impl<S: Storage> Engine<S> {
         let database = &mut replica.database;
         match message {
             Message::Segment(key, body, SegmentMessage::Fetch(indexes)) => {
-                self.coordinator.find_stored_content(*key, *body).is_some()
-                    || database.prefetch_segments(*key, *body, select_segments(*body, indexes))
+                if self.coordinator.find_stored_content(*key, *body).is_some() {
+                    return true;
+                }
+                let indexes = select_segments(*body, indexes);
+                let is_loaded = database.prefetch_segments(*key, *body, indexes.clone());
+                database.prefetch_segments(*key, *body, select_read_ahead(*body, &indexes));
+                is_loaded
             }
             Message::CatchUp(_, CatchUpMessage::List(request)) => match *request {
                 ListRequest::Changes { position, .. } => database.prefetch_changes(position),
