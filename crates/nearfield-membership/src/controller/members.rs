@@ -2,7 +2,7 @@
 
 use super::balancer::ShardBalancer;
 use super::drain::URGENT_REPAIR_DELAY;
-use super::recovery::{Context, RecoveryPlan};
+use super::recovery::{Backlog, Context, RecoveryPlan, estimate_backlog};
 use crate::map::*;
 
 /// Returns the members that `copyset` needs after restarts, losses, drains and removals.
@@ -36,6 +36,9 @@ pub(super) fn choose_members(
             .iter()
             .any(|member| !member.is_placeholder() && !copyset.has_member(*member))
     {
+        if plan.recovery != Recovery::Quorum {
+            omit_slowest_receiver(copyset, &mut members, map);
+        }
         return members;
     }
 
@@ -64,7 +67,7 @@ pub(super) fn choose_members(
         && (has_one_copy || balancer.may_receive(candidate))
     {
         members[index] = candidate;
-        if !lacks_quorum || plan.defers_copy() {
+        if !lacks_quorum || plan.defers_copy(copyset, map) {
             return members;
         }
     }
@@ -90,6 +93,22 @@ pub(super) fn choose_members(
         members.remove(index);
     }
     members
+}
+
+/// Replaces one of three receivers with a placeholder, if its copy would prolong an outage. It remains
+/// a source, and the next reconfiguration adds it while the other two serve.
+fn omit_slowest_receiver(copyset: &Copyset, members: &mut Members, map: &ClusterMap) {
+    let receivers = members.iter_mut().filter(|member| !member.is_placeholder());
+    let receivers = Vec::from_iter(receivers);
+    if receivers.len() == REPLICA_COUNT
+        && copyset.has_opened()
+        && let Some((backlog, slowest)) = (receivers.into_iter())
+            .map(|receiver| (estimate_backlog(copyset, *receiver, map), receiver))
+            .max_by_key(|(backlog, _)| *backlog)
+        && backlog > Backlog::Recent
+    {
+        *slowest = Incarnation::new_placeholder(slowest.node);
+    }
 }
 
 /// A member that is `Drained` is about to exit, with whichever shards it still has.

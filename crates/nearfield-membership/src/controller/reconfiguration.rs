@@ -279,10 +279,10 @@ fn start_reconfiguration(
         number: draft.get_version(),
         members,
     };
-    if plan.defers_copy() {
+    if plan.defers_copy(copyset, draft) {
         let new_member = receivers
             .iter()
-            .find(|receiver| !plan.sources.contains(receiver));
+            .find(|receiver| !copyset.has_member(**receiver));
         draft
             .edit_copyset(copyset.id)
             .incomplete_members

@@ -56,11 +56,47 @@ pub(super) struct RecoveryPlan {
 }
 
 impl RecoveryPlan {
-    /// Returns whether the shards reopen with one new member, which copies the outcomes afterwards.
-    pub fn defers_copy(&self) -> bool {
+    /// Returns whether the shards reopen with the survivor and one other member, which copies the
+    /// outcomes afterwards.
+    pub fn defers_copy(&self, copyset: &Copyset, map: &ClusterMap) -> bool {
+        let mut others = (self.sources.iter()).filter(|source| !copyset.has_member(**source));
         self.recovery == Recovery::Survivor
-            && self.sources.len() == 1
             && self.returned_disks.is_empty()
+            && others.clone().count() + 1 == self.sources.len()
+            && others.all(|source| estimate_backlog(copyset, *source, map) != Backlog::Recent)
+    }
+}
+
+/// The outcomes that a receiver must copy before it can vote.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Backlog {
+    /// At most those of a few seconds.
+    Recent,
+    /// Those of an outage of any length.
+    Outage,
+    All,
+}
+
+pub(super) fn estimate_backlog(
+    copyset: &Copyset,
+    receiver: Incarnation,
+    map: &ClusterMap,
+) -> Backlog {
+    let has_disk = |voter: &Incarnation| {
+        *voter == receiver
+            || voter.node == receiver.node
+                && map[voter.node].disk_generations.contains(&voter.generation)
+    };
+    let is_returned_disk = copyset.missing_disks.contains(&receiver.node)
+        && !map[receiver.node].has_absent_generations();
+    match copyset.iter_voters().find(has_disk) {
+        None if is_returned_disk => Backlog::Outage,
+        None => Backlog::All,
+        Some(voter) if !copyset.incomplete_members.contains(&voter) => Backlog::Recent,
+        Some(_) if copyset.has_deferred_copy() => Backlog::All,
+        // A live member is listed for a gap, which its next poll closes.
+        Some(voter) if voter == receiver => Backlog::Recent,
+        Some(_) => Backlog::Outage,
     }
 }
 

@@ -117,16 +117,16 @@ impl Copyset {
         self.current.members.contains(&incarnation)
     }
 
-    /// Returns whether `receiver` may complete the pending reconfiguration with the survivor's claim
-    /// records alone. The survivor is in every quorum of the next configuration, so no quorum misses
-    /// an outcome. The following reconfiguration copies them, while the shards serve.
+    /// Returns whether `receiver` may complete the pending reconfiguration with the sources' claim
+    /// records alone. The survivor merges every source and is in every quorum of the next configuration,
+    /// so no quorum misses an outcome. The following reconfiguration copies them, while the shards serve.
     pub fn may_defer_copy(&self, receiver: Incarnation) -> bool {
         self.next.as_ref().is_some_and(|next| {
             let others = next.receivers.iter().filter(|other| **other != receiver);
+            let survivors = (next.sources.iter()).filter(|source| self.has_member(**source));
             next.recovery == Recovery::Survivor
                 && next.returned_disks.is_empty()
-                && next.sources.len() == 1
-                && others.eq(&next.sources)
+                && others.eq(survivors)
                 && self.incomplete_members.contains(&receiver)
         })
     }

@@ -115,6 +115,33 @@ fn losing_the_survivor_before_the_deferred_copy_waits_for_every_disk() {
 }
 
 #[test]
+fn a_second_fault_during_a_repair_does_not_wait_for_the_copy() {
+    for is_restarted in [true, false] {
+        let (mut cluster, [emptied, crashed, _]) = start_cluster();
+        cluster.is_copying_stalled = true;
+        cluster.restart_without_label(emptied, false);
+        cluster.run_for(seconds(5));
+        cluster.hosts[emptied].stalled_step = is_restarted.then_some(StepKind::Copied);
+        cluster.is_copying_stalled = !is_restarted;
+        cluster.stop_hosts(&[crashed]);
+        if is_restarted {
+            cluster.restart_host(crashed);
+        }
+        cluster.run_for(seconds(13));
+        assert!(is_first_copyset_open(&cluster));
+        assert_eq!(
+            get_first_copyset(&cluster).has_deferred_copy(),
+            !is_restarted
+        );
+
+        cluster.hosts[emptied].stalled_step = None;
+        cluster.resume_copying();
+        cluster.restart_host(crashed);
+        cluster.run_until_healthy(seconds(5));
+    }
+}
+
+#[test]
 fn a_survivor_continues_and_remembers_the_missing_disks() {
     let (mut cluster, [returning, removed, _]) = start_cluster();
     cluster.stop_hosts(&[returning, removed]);

@@ -92,6 +92,24 @@ fn replacing_every_disk_in_turn_loses_nothing() {
 }
 
 #[test]
+fn two_intact_disks_serve_while_the_third_is_repaired() {
+    for restarted_count in [1, 2] {
+        let mut cluster = Cluster::start(3);
+        cluster.expect_outcomes(Call::Claim, 0, 0..100);
+        cluster.replace_disk(2, MemoryStorage::new());
+        cluster.nodes[2].is_sync_stalled = true;
+        cluster.run_for_millis(1000);
+        (0..restarted_count).for_each(|node| cluster.restart_node(node));
+        cluster.run_for_millis(1000);
+        cluster.expect_outcomes(Call::Claim, 0, 0..200);
+
+        cluster.nodes[2].is_sync_stalled = false;
+        cluster.wait_until_replicated();
+        assert_eq!(count_outcomes(&mut cluster, 2), 200);
+    }
+}
+
+#[test]
 fn old_disks_catch_up_although_their_log_positions_are_reused() {
     let mut cluster = Cluster::start(3);
     cluster.expect_outcomes(Call::Claim, 0, 0..100);

@@ -7,12 +7,14 @@ use super::scenario::NodeSet;
 use super::system::{ABSENT_NODE, FinalFault, PlannerInput, State, System};
 
 impl System {
-    /// Leaves out the faults after which fewer than two nodes lack the outcome, and the maps that are
-    /// older than a remaining node's, which `bootstrap --recover` must replace.
+    /// Leaves out the faults after which fewer than two nodes lack the outcome, unless they interrupt
+    /// a copy, and the maps that are older than a remaining node's, which `bootstrap --recover` must
+    /// replace.
     pub fn list_final_faults(&self, state: &State) -> Vec<FinalFault> {
         let mut faults = Vec::new();
         for remaining_nodes in NodeSet::iter_subsets(self.scenario.node_count) {
-            for stale_node in remaining_nodes.iter().map(Some).chain([None]) {
+            let stale_nodes = remaining_nodes.iter().filter(|_| !state.has_emptied_disk);
+            for stale_node in stale_nodes.map(Some).chain([None]) {
                 let nodes = remaining_nodes.iter().map(|index| {
                     let source = if Some(index) == stale_node {
                         &self.initial
@@ -21,7 +23,9 @@ impl System {
                     };
                     self.get_node(source, index)
                 });
-                if nodes.clone().filter(|node| !node.has_outcome).count() < QUORUM {
+                if nodes.clone().filter(|node| !node.has_outcome).count() < QUORUM
+                    && state.copying_node.is_none()
+                {
                     continue;
                 }
                 let newest_version = nodes.filter_map(|node| Some(node.position?.version)).max();

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use nearfield_membership::{
-    Copyset, FormerMembers, Incarnation, NodeId, Phase, Reconfiguration, Step, StepKind,
+    Copyset, FormerMembers, Incarnation, NodeId, Phase, QUORUM, Reconfiguration, Recovery, Step,
+    StepKind,
 };
 use nearfield_wire::Time;
 
@@ -33,7 +34,7 @@ impl System {
             incarnations.push(map.get_nodes()[index].get_latest_incarnation());
         }
         for local in &incarnations {
-            if state.full_node != Some(local.node) {
+            if ![state.full_node, state.copying_node].contains(&Some(local.node)) {
                 self.poll_peers(state, *local, &incarnations);
             }
         }
@@ -42,6 +43,31 @@ impl System {
             .map(|local| (*local, self.complete_steps(state, *local, &incarnations)));
         let input = PlannerInput::Plan(reports.collect(), state.full_node);
         self.update_planner(state, input);
+    }
+
+    /// Returns whether the shard stays without a quorum for as long as a copy lasts, although the
+    /// controllers have decided how to recover it.
+    pub fn is_blocked_by_copy(&mut self, state: &State) -> bool {
+        let map = self.get_map(state);
+        let copyset = map.get_shard_copyset(SHARD);
+        let is_awaited = |next: &Reconfiguration| {
+            let nodes = next.receivers.iter().map(|receiver| receiver.node);
+            let (copying, others): (Vec<_>, Vec<_>) =
+                nodes.partition(|node| Some(*node) == state.copying_node);
+            // A shard with one intact disk and no record of a missing one must restore a second copy.
+            !copying.is_empty() && (others.len() >= QUORUM || next.recovery == Recovery::Survivor)
+        };
+        if map.count_live_members(copyset) >= QUORUM || !copyset.next.iter().any(is_awaited) {
+            return false;
+        }
+        let (mut waiting, mut finished) = (*state, *state);
+        finished.copying_node = None;
+        let mut is_open = |state: &mut State| {
+            self.run_until_stable(state);
+            let map = self.get_map(state);
+            map.count_live_members(map.get_shard_copyset(SHARD)) >= QUORUM
+        };
+        !is_open(&mut waiting) && is_open(&mut finished)
     }
 
     pub fn evict_disconnected_nodes(&mut self, state: &mut State) {
@@ -154,6 +180,7 @@ impl System {
         for copyset in map.get_copysets() {
             let Some(next) = &copyset.next else { continue };
             let has_sources = state.full_node != Some(local.node)
+                && (state.copying_node != Some(local.node) || copyset.may_defer_copy(local))
                 && has_enough_sources(next, |source| incarnations.contains(&source));
             let is_receiver = next.receivers.contains(&local);
             let mut kinds = Vec::new();

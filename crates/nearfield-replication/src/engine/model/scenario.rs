@@ -16,6 +16,9 @@ pub struct Scenario {
     pub requires_stale_map: bool,
     /// The index of the shard's first member whose disk may fill at any time, and have space later.
     pub full_member: Option<usize>,
+    /// The index of the member that may restart with an empty disk at any time, and then copies for
+    /// arbitrarily long. The final fault then has no stale disk.
+    pub emptied_member: Option<usize>,
     /// If nonzero, the search starts once both holders of the outcome have crashed, and takes this
     /// many of their restarts and operator commands instead of a final fault.
     pub disk_step_count: u8,

@@ -13,7 +13,7 @@ use super::system::{SHARD, State, Step, System};
 type Predecessors = IndexMap<State, Option<(usize, Step)>, hashbrown::DefaultHashBuilder>;
 
 impl Scenario {
-    /// Expects that no quorum ever lacks a reported outcome.
+    /// Expects that no quorum ever lacks a reported outcome, and that no recovery waits for a copy.
     #[track_caller]
     pub fn check(self) -> Self {
         match self.explore_states() {
@@ -50,9 +50,14 @@ impl Scenario {
         let mut states = Predecessors::from_iter([(system.initial, None)]);
         let mut index = 0;
         while let Some((&state, _)) = states.get_index(index) {
-            if let Some(quorum) = system.find_uninformed_quorum(&state) {
+            let violation = match system.find_uninformed_quorum(&state) {
+                Some(quorum) => Some(format!("{quorum:?} lack the outcome")),
+                None => (system.is_blocked_by_copy(&state))
+                    .then(|| "the shard waits for a full copy".into()),
+            };
+            if let Some(violation) = violation {
                 let mut path = describe_path(&system, &states, index);
-                path.push(format!("{quorum:?} lack the outcome"));
+                path.push(violation);
                 return Err(path);
             }
             for step in system.list_steps(&state) {

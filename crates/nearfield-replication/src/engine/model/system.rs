@@ -23,7 +23,7 @@ use crate::message::Gap;
 pub const SHARD: Shard = 0;
 /// The index of a node that has never started, or that never returns.
 pub const ABSENT_NODE: Id = 0;
-/// Each partition and the final fault begin a new epoch. Epochs are longer than every timeout.
+/// The time that passes at each partition, emptied disk and final fault. It exceeds every timeout.
 const EPOCH_DURATION: Duration = Duration::from_secs(10);
 
 pub type Id = u32;
@@ -41,6 +41,10 @@ pub enum Step {
     FillDisk(NodeId),
     /// The full disk has space again.
     FreeDisk,
+    /// This node restarts with an empty disk.
+    EmptyDisk(NodeId),
+    /// Its copy, which has been in progress until now, can complete.
+    FinishCopy,
     Save(Save),
     /// Applies to the entry of `State::holders` with this index.
     ChangeDisk(usize, DiskStep),
@@ -58,6 +62,9 @@ pub struct State {
     is_partition_new: bool,
     pub full_node: Option<NodeId>,
     has_filled_disk: bool,
+    /// The node whose copy does not complete yet, although it is not stalled.
+    pub copying_node: Option<NodeId>,
+    pub has_emptied_disk: bool,
     pub is_saved: bool,
     pub has_failed: bool,
     /// The crashed replicas that have saved the outcome, in a scenario with disk steps.
@@ -67,7 +74,7 @@ pub struct State {
 
 impl State {
     pub fn get_time(&self) -> Time {
-        Time::ZERO + EPOCH_DURATION * u32::from(self.epoch)
+        Time::ZERO + EPOCH_DURATION * (u32::from(self.epoch) + u32::from(self.has_emptied_disk))
     }
 }
 
@@ -158,6 +165,7 @@ impl System {
         let mut steps = vec![Step::Round];
         steps.extend(self.is_map_confirmed(state).then_some(Step::Evict));
         steps.extend(state.full_node.map(|_| Step::FreeDisk));
+        steps.extend(state.copying_node.map(|_| Step::FinishCopy));
         steps.extend(self.list_disk_steps(state));
         // A partition changes nothing until the controller acts.
         if state.has_failed || state.is_partition_new {
@@ -170,11 +178,15 @@ impl System {
                     .map(Step::Partition),
             );
         }
-        if let Some(index) = self.scenario.full_member
-            && !state.has_filled_disk
-        {
-            let copyset = self.get_map(&self.initial).get_shard_copyset(SHARD);
-            steps.push(Step::FillDisk(copyset.current.members[index].node));
+        let copyset = self.get_map(&self.initial).get_shard_copyset(SHARD);
+        let get_member = |index: usize| copyset.current.members[index].node;
+        if !state.has_filled_disk {
+            steps
+                .extend((self.scenario.full_member).map(|index| Step::FillDisk(get_member(index))));
+        }
+        if !state.has_emptied_disk {
+            let member = self.scenario.emptied_member.map(get_member);
+            steps.extend(member.map(Step::EmptyDisk));
         }
         if state.is_saved {
             steps.extend(self.list_final_faults(state).into_iter().map(Step::Fail));
@@ -194,6 +206,11 @@ impl System {
             Step::Evict => self.evict_disconnected_nodes(state),
             Step::FillDisk(node) => (state.full_node, state.has_filled_disk) = (Some(node), true),
             Step::FreeDisk => state.full_node = None,
+            Step::EmptyDisk(node) => {
+                state.nodes[node.to_index()] = ABSENT_NODE;
+                (state.copying_node, state.has_emptied_disk) = (Some(node), true);
+            }
+            Step::FinishCopy => state.copying_node = None,
             Step::Save(save) => self.apply_save(state, save),
             Step::ChangeDisk(index, step) => self.apply_disk_step(state, index, step),
             Step::Fail(fault) => self.apply_final_fault(state, fault),

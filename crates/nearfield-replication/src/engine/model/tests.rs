@@ -14,6 +14,7 @@ fn start_cluster(node_count: usize, partitions: &'static [Partition]) -> Scenari
         partitions,
         requires_stale_map: false,
         full_member: None,
+        emptied_member: None,
         disk_step_count: 0,
     }
 }
@@ -122,6 +123,26 @@ fn three_nodes_with_a_full_disk() {
     let scenario = Scenario {
         full_member: Some(0),
         ..start_cluster(3, &[Any, Any])
+    };
+    scenario.check();
+}
+
+#[test]
+#[ignore = "over 100,000 states"]
+fn three_nodes_with_a_disk_under_repair() {
+    let scenario = Scenario {
+        emptied_member: Some(0),
+        ..start_cluster(3, &[Any])
+    };
+    scenario.check();
+}
+
+#[test]
+#[ignore = "over 100,000 states"]
+fn four_nodes_that_lose_a_replica_during_a_repair() {
+    let scenario = Scenario {
+        emptied_member: Some(0),
+        ..start_cluster(4, &[Without(&[1])])
     };
     scenario.check();
 }
