@@ -19,11 +19,15 @@ fn every_method_gives_a_blob_body_the_identity_of_its_complete_parameters() -> R
         let send_blob = |method| send_post(&address, &format!("/v1/{method}{TARGET}"), &blob);
         assert_failure(&send_blob("lookup")?, 404, "not-found", "");
         assert_failure(&send_blob("cancel")?, 404, "not-found", "");
-        assert_eq!(send_blob("submit")?.status, 202);
+        // A job that finishes before its acceptance is confirmed answers with its result.
+        let submitted = send_blob("submit")?;
+        let early_result = (submitted.status != 202).then_some(submitted);
 
         let params = json!({"crop": "å+", "blobs": hex::encode(compute_sha256(&blob))}).to_string();
         let without_blob = cluster.call(EDGE, "/test/echo-blobs", &params)?;
-        for reply in [without_blob, send_blob("call")?, send_blob("lookup")?] {
+        let replies = [without_blob, send_blob("call")?, send_blob("lookup")?];
+        for reply in replies.into_iter().chain(early_result) {
+            assert_eq!(reply.status, 200, "{:.300}", reply.get_text());
             assert_eq!(
                 reply.get_header("Nearfield-Params-Sha256"),
                 Some(&*compute_params_sha256(&params)?)
