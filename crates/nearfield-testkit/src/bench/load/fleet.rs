@@ -102,6 +102,24 @@ impl Fleet {
             .for_each(|device| device.start(now, out));
     }
 
+    /// Returns when to call it again, or `None` after the last request.
+    pub fn send_due_requests(&mut self, now: Time, out: &mut impl Outbox) -> Option<Time> {
+        for _ in 0..MAX_SEND_BATCH_SIZE {
+            let Some((_, scheduled)) = self.get_next_send().filter(|&(time, _)| time <= now) else {
+                break;
+            };
+            let input = self.inputs.take_input(scheduled.input);
+            let id = self.recorder.record_send(now, &scheduled, &input);
+            let request = input
+                .request
+                .with_deadline(Duration::from_millis(scheduled.deadline_ms.into()));
+            let position = self.share.get_position(scheduled.device);
+            self.update_device(now, position, |device| device.submit(now, id, request, out));
+        }
+        self.get_next_send()
+            .map(|(time, _)| time.round_up(SEND_GRANULARITY))
+    }
+
     fn get_next_send(&self) -> Option<(Time, ScheduledRequest)> {
         let scheduled = *self.schedule.get(self.recorder.counters.sent as usize)?;
         Some((
@@ -149,25 +167,9 @@ impl Endpoint for Fleet {
         {
             self.update_device(now, position, |device| device.handle_timeout(now, out));
         }
-        for _ in 0..MAX_SEND_BATCH_SIZE {
-            let Some((_, scheduled)) = self.get_next_send().filter(|&(time, _)| time <= now) else {
-                break;
-            };
-            let input = self.inputs.take_input(scheduled.input);
-            let id = self.recorder.record_send(now, &scheduled, &input);
-            let request = input
-                .request
-                .with_deadline(Duration::from_millis(scheduled.deadline_ms.into()));
-            let position = self.share.get_position(scheduled.device);
-            self.update_device(now, position, |device| device.submit(now, id, request, out));
-        }
     }
 
     fn poll_timeout(&self) -> Option<Time> {
-        let next_send = self
-            .get_next_send()
-            .map(|(time, _)| time.round_up(SEND_GRANULARITY));
-        let next_timer = self.timers.get_earliest().map(|(timeout, _)| timeout);
-        next_send.into_iter().chain(next_timer).min()
+        self.timers.get_earliest().map(|(timeout, _)| timeout)
     }
 }

@@ -4,6 +4,7 @@ mod fleet;
 mod inputs;
 pub mod protocol;
 mod recorder;
+mod send_timer;
 mod timers;
 
 use std::io::{stdin, stdout};
@@ -17,6 +18,7 @@ use tokio::time::{Instant, sleep};
 
 use self::fleet::{Fleet, parse_device_position};
 use self::protocol::{Assignment, LoadMessage, StartTime, read_message, write_message};
+use self::send_timer::send_on_schedule;
 
 pub const COMMAND_NAME: &str = "bench-load";
 /// The run starts without the remaining devices when none has connected for this long.
@@ -49,14 +51,9 @@ async fn run_devices(assignment: Assignment) -> Result<()> {
 
     let start: StartTime = tokio::task::spawn_blocking(|| read_message(&mut stdin())).await??;
     reactor.with(|fleet, _, _| fleet.recorder.set_start(start));
-    let mut is_finished = false;
-    while !is_finished {
-        // One more interval after the last reply gives a duplicate of it time to arrive.
-        is_finished = reactor.inspect(Fleet::is_finished);
-        sleep(POLL_INTERVAL).await;
-        send_message(&LoadMessage::Counters(
-            reactor.inspect(|fleet| fleet.recorder.counters),
-        ))?;
+    tokio::select! {
+        Err(error) = send_on_schedule(&reactor) => return Err(error).context("the send timer failed"),
+        outcome = report_until_finished(&reactor) => outcome?,
     }
 
     for records in reactor
@@ -75,6 +72,19 @@ async fn run_devices(assignment: Assignment) -> Result<()> {
             device_timeout_count: recorder.device_timeout_count,
         }),
     )
+}
+
+async fn report_until_finished(reactor: &Reactor<Fleet>) -> Result<()> {
+    let mut is_finished = false;
+    while !is_finished {
+        // One more interval after the last reply gives a duplicate of it time to arrive.
+        is_finished = reactor.inspect(Fleet::is_finished);
+        sleep(POLL_INTERVAL).await;
+        send_message(&LoadMessage::Counters(
+            reactor.inspect(|fleet| fleet.recorder.counters),
+        ))?;
+    }
+    Ok(())
 }
 
 /// Returns how many devices have reached their own edge router.
