@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterable
 from typing import Any
 
-from thread_times import SERVER_ROLES, ThreadTimes
+from thread_times import HOST_STATE_COLUMNS, SERVER_ROLES, ThreadTimes
 
 Report = dict[str, Any]
 # A row of threads that used fewer cores than this is omitted.
@@ -52,7 +52,7 @@ def format_summary(report: Report, threads: list[ThreadTimes]) -> str:
     for kind, images in report["images"].items():
         lines.append(f" {kind} {format_comparison(images)}")
         for period in images["periods"]:
-            lines.append(f"  from {period['start_s']:g} s {format_comparison(period)}")
+            lines.append(f"  from {period['start_s']:.1f} s {format_comparison(period)}")
     roles = " ".join(f"{role}={cpu_us[role]:.0f}" for role in ("compute", "edge", "worker", "load"))
     lines.append(f" cpu_us servers={sum(cpu_us[role] for role in SERVER_ROLES):.0f} {roles}")
     return "\n".join(lines)
@@ -116,3 +116,34 @@ def format_tables(report: Report, threads: list[ThreadTimes]) -> str:
     for kind, images in report["images"].items():
         tables += [format_phases(kind, images), describe_slowest(kind, images)]
     return "\n".join([*tables, format_threads(report, threads)])
+
+
+def format_host(shares: dict[str, float]) -> str:
+    return " host " + " ".join(f"{state}={share:.0%}" for state, share in shares.items())
+
+
+def format_machines(report: Report, machines: list[Report]) -> str:
+    """Each row shows how one measure is distributed over the machines that have it."""
+    values: dict[str, list[float]] = defaultdict(list)
+    for machine in machines:
+        tier = machine["tier"]
+        for phase, seconds in machine["phases_s"].items():
+            values[f"{tier}: {phase}, s"].append(seconds)
+        for key in ("sent_mb_s", "round_trip_ms", "clock_offset_ms"):
+            if key in machine:
+                values[f"{tier}: bare network, {key}"].append(machine[key])
+        for state in HOST_STATE_COLUMNS:
+            values[f"{tier}: {state}, % of cores"].append(100 * machine["host"][state])
+    for kind, images in report["images"].items():
+        for node in images["compute_nodes"].values():
+            values[f"compute: {kind} results"].append(node["latency_ms"]["count"])
+            values[f"compute: {kind} p99, ms"].append(node["latency_ms"]["p99"])
+            for phase in images["phases"]:
+                label = f"compute: {kind} p99 of {phase['name']}, ms"
+                values[label].append(node["phase_p99_ms"][phase["name"]])
+    rows = []
+    for label, numbers in sorted(values.items(), key=lambda item: item[0].partition(":")[0]):
+        numbers.sort()
+        indexes = [0, *(math.ceil(len(numbers) * share) - 1 for share in (0.5, 0.9, 1))]
+        rows.append([label, *(format_number(numbers[index]) for index in indexes)])
+    return format_table(["machines", "first", "half", "90%", "last"], rows)

@@ -5,6 +5,7 @@ import os
 import re
 import time
 from collections import Counter, defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -12,6 +13,8 @@ TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 STATE_SAMPLE_INTERVAL_S = 0.05
 SERVER_ROLES = ("compute", "edge", "zone-router", "controller")
 ROLES_BY_SUBCOMMAND = {"bench": "bench", "bench-load": "load", "bench-worker": "worker"}
+# The columns of `/proc/stat` that each state of a machine's cores sums.
+HOST_STATE_COLUMNS = {"user": [0, 1], "kernel": [2, 5, 6], "disk": [4], "stolen": [7], "idle": [3]}
 
 ThreadId = tuple[int, int]
 
@@ -95,3 +98,21 @@ def measure_threads(root_pid: int, seconds: float) -> list[ThreadTimes]:
             thread.kernel_s -= initial.kernel_s
             thread.run_queue_s -= initial.run_queue_s
     return list(after.values())
+
+
+def read_host_ticks() -> dict[str, int]:
+    ticks = Path("/proc/stat").read_text().split()[1:]
+    return {
+        state: sum(int(ticks[column]) for column in columns)
+        for state, columns in HOST_STATE_COLUMNS.items()
+    }
+
+
+@contextlib.contextmanager
+def measure_host() -> Iterator[dict[str, float]]:
+    """At its end, fills the dictionary with the share of all cores' time in each state."""
+    shares: dict[str, float] = {}
+    before = read_host_ticks()
+    yield shares
+    ticks = {state: count - before[state] for state, count in read_host_ticks().items()}
+    shares.update({state: count / sum(ticks.values()) for state, count in ticks.items()})
