@@ -26,7 +26,7 @@ one supersedes it.
 
 - A job that has ended leaves a permanent record without inputs, and so does the first successful cancel of a call.
 - A cancel takes three more round trips and two syncs. Beside a replica that has just failed it takes up to 0.95 s instead of 0.65 s.
-- A cancel that overlaps a submit of the same job can find a generation that it has not read, and replies `unavailable`.
+- A cancel that overlaps a submit of the same job can find a generation that it has not read, and replied `unavailable` until it [locked the register](cancel-locks-the-register.md).
 - The update lengthens the time between a cancel's stop and its commit. In a kill test, a call that arrived then restarted the cancelled work: its node
   had the fence before any replica had a cutoff. [A fence now brings its cutoff](fence-ahead-of-the-commit.md).
 - A job's run starts one read after its grant. It keeps its slot from lower priorities for up to 20 ms meanwhile.
@@ -39,5 +39,5 @@ one supersedes it.
 - Acceptance takes longer than a run that fails at once, so the transient error answered half of the submits during a function's outage. The job is now
   parked until its submit has its reply.
 
-**Limit.** An outcome names only the generation that its executor has read. After such a crash and removal, a job still runs if a further submit had
+**Limit.** An outcome named only the generation that its executor had read, until [replicas retained outcomes](replica-retains-job-outcome.md). After such a crash and removal, a job still ran if a further submit had
 joined it on another node, if it was accepted only after its run had ended, or if a plain call produced the outcome.

@@ -103,6 +103,8 @@ pub enum Rule {
     SubmitRenewsGeneration,
     /// A submit replaces an ended record only if it names that record's generation.
     SubmitNamesEndedGeneration,
+    /// A submit joins a job that a cancel has locked only if it names that lock.
+    CancelLocksJob,
     /// A read of a job that finds only a promise stores an ended record over it.
     ReadSettlesPromise,
     /// A run that only a submitted job needs starts only if a read after the grant finds it pending.

@@ -104,10 +104,8 @@ impl Simulation {
         self.wait_for_recovery();
         for index in indexes {
             let test_request = &self.workload.test_requests[index];
-            let mut cancels = self.iter_records(index, Method::Cancel);
             assert!(
-                !test_request.cancellations.is_in_doubt
-                    || cancels.all(|cancel| self.has_submit_since(index, cancel.sent_us)),
+                !test_request.cancellations.is_in_doubt,
                 "the cancellation of {:?} has failed during a restart",
                 test_request.key
             );
@@ -124,12 +122,6 @@ impl Simulation {
             ((call.test_request_index, call.method) == (test_request_index, method))
                 .then_some(record)
         })
-    }
-
-    /// Returns whether a `submit` was unanswered at or after `time_us`. It may fail a cancellation.
-    pub fn has_submit_since(&self, test_request_index: usize, time_us: u64) -> bool {
-        (self.iter_records(test_request_index, Method::Submit))
-            .any(|submit| (submit.reply).is_none_or(|reply| reply.received_us >= time_us))
     }
 
     /// Returns whether a `submit` that followed the replies to all cancellations was accepted.

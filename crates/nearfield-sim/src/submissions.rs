@@ -41,7 +41,7 @@ pub fn generate_scenario(rng: &mut SmallRng) -> Scenario {
     scenario.topology.spare_count = 0;
     (scenario.compute.slots, scenario.compute.long_slots) = (1, choose_value(rng, &[1, 2]));
     scenario.worker_fault_probability = choose_value(rng, &[0.0, 0.0, 0.2]);
-    (scenario.fault_count, scenario.allows_failures) = (ROUND_COUNT, true);
+    (scenario.fault_count, scenario.allows_failures) = (ROUND_COUNT + 1, true);
     scenario
 }
 
@@ -100,6 +100,8 @@ impl Simulation {
             self.delete_random_outcomes();
         }
         self.wait_for_recovery();
+        ended_jobs.extend(self.crash_executor_and_delete_outcome());
+        self.wait_for_recovery();
         for (index, run_count) in ended_jobs {
             let key = self.workload.test_requests[index].key;
             assert_eq!(
@@ -123,6 +125,43 @@ impl Simulation {
                 test_request.key
             );
         }
+    }
+
+    /// A job joins a running call or job. Its executor crashes as soon as two disks have the outcome,
+    /// which is then deleted. Returns the test request's index and its number of runs.
+    fn crash_executor_and_delete_outcome(&mut self) -> Option<(usize, usize)> {
+        let runtime = self.timeline.draw_duration(2.0..=3.0);
+        let index = self.add_timed_request(true, runtime);
+        let first_method = choose_value(&mut self.timeline.rng, &[Method::Call, Method::Submit]);
+        let submit_delay = self.timeline.draw_duration(0.0..=0.8);
+        for (method, delay) in [
+            (first_method, Duration::ZERO),
+            (Method::Submit, submit_delay),
+        ] {
+            let call = Call {
+                method,
+                remaining_retries: 0,
+                // A call whose deadline has passed needs no further run.
+                deadline: Duration::from_secs(1),
+                ..Call::new(index)
+            };
+            self.schedule_call(call, delay);
+        }
+        let key = self.workload.test_requests[index].key;
+        let deadline = self.timeline.now + 2 * runtime;
+        while self.count_outcome_copies(key) < 2 {
+            if self.timeline.now >= deadline {
+                return None;
+            }
+            self.run_for(Duration::from_micros(200));
+        }
+        let run_count = self.count_runs(index);
+        let executors = self.recorder.executors.range((key, 0)..=(key, HostId::MAX));
+        let hosts = executors.map(|(_, host)| *host).collect();
+        self.apply_fault(FaultKind::Crash, hosts, Duration::from_secs(1));
+        self.delete_outcome(index);
+        (self.recorder.coverage).increment("submitted job", "deleted after a crash");
+        Some((index, run_count))
     }
 
     fn count_runs(&self, index: usize) -> usize {

@@ -44,6 +44,11 @@ fn a_delayed_submit_that_revives_a_cancelled_job_is_detected() {
 }
 
 #[test]
+fn a_finished_job_that_runs_after_a_deletion_is_detected() {
+    expect_detection("RemovedOutcomeEndsJob", Suite::Jobs, "has run again");
+}
+
+#[test]
 fn a_reply_that_a_healthy_edge_router_drops_is_detected() {
     expect_detection(
         "DropReplies",

@@ -90,6 +90,7 @@ fn submitted_jobs_finish_through_a_fault_or_a_rolling_restart_unless_cancelled()
     for (category, name) in [
         ("submitted job", "finished"),
         ("submitted job", "cancelled"),
+        ("submitted job", "deleted after a crash"),
         ("operator", "rolling restart"),
         ("fault", "site-power-loss"),
         ("execution", "rerun"),

@@ -199,7 +199,7 @@ impl<S: Storage> Executor<S> {
         let key = identity.compute_key();
         let submitters = self.submissions.acceptances.finish_store(key);
         let reply = match record {
-            Ok(Some(record)) if record.is_pending() => {
+            Ok(Some(record)) if record.get_required_ballot().is_none() => {
                 // A job that has ended meanwhile has usually had an outcome.
                 let Some(job) = self.jobs.find_job_mut(key) else {
                     return self.start_submitted_job(now, identity, &record, None, true, out);
@@ -213,7 +213,8 @@ impl<S: Storage> Executor<S> {
                 }
             }
             Ok(record) => {
-                let generation = record.expect("an update stores a record").generation;
+                let ballot = record.and_then(|record| record.get_required_ballot());
+                let ballot = ballot.expect("an update stores a record");
                 (self.submissions).release_reservations(key, &mut self.engine, out);
                 if let Some(job) = self.jobs.find_job_mut(key) {
                     // The ended job may have left an outcome, or a cancellation's fence.
@@ -221,8 +222,7 @@ impl<S: Storage> Executor<S> {
                     for (face, token) in &submitters {
                         LinkMessage::CheckWaiter(*token).send(*face, out);
                     }
-                    (self.submissions.acceptances)
-                        .await_confirmation(now, key, generation, submitters);
+                    (self.submissions.acceptances).await_confirmation(now, key, ballot, submitters);
                 }
                 return;
             }

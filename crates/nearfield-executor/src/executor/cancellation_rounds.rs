@@ -50,7 +50,8 @@ impl<S: Storage> Executor<S> {
                 return self.start_settlement(now, request, round, out);
             }
             Round::Register => {
-                let (identity, generation) = (request.identity.clone(), request.generation);
+                let identity = request.identity.clone();
+                let generation = request.generation.expect("a plan follows a lock");
                 let (update, continuation) = (
                     JobUpdate::Cancel { generation },
                     Continuation::Cancellation(request),
@@ -96,13 +97,10 @@ impl<S: Storage> Executor<S> {
             {
                 return self.finish_preparation(now, request, &result, out);
             }
-            (Round::Prepare, _) => {
-                let identity = request.identity.clone();
-                let (continuation, register) = (
-                    Continuation::Preparation(request, result),
-                    &mut self.submissions.register,
-                );
-                return register.start_read(now, identity, continuation, &mut self.engine);
+            // A lock stores a record, which a cancel of unknown work must not.
+            (Round::Prepare, answer) => {
+                let is_locking = request.may_end_work(answer);
+                return self.query_register(now, request, result, is_locking);
             }
             (Round::Confirmation, Answer::Absent) => {
                 request.progress.is_confirmed = true;
@@ -143,6 +141,29 @@ impl<S: Storage> Executor<S> {
         }
     }
 
+    /// Reads or locks the job's register, after a first round with `result`.
+    fn query_register(
+        &mut self,
+        now: Time,
+        mut request: Box<CancellationRequest>,
+        result: QueryResult,
+        is_locking: bool,
+    ) {
+        request.is_locking = is_locking;
+        let (identity, register) = (request.identity.clone(), &mut self.submissions.register);
+        let continuation = Continuation::Preparation(request, result);
+        match is_locking {
+            true => register.start_update(
+                now,
+                identity,
+                JobUpdate::Lock,
+                continuation,
+                &mut self.engine,
+            ),
+            false => register.start_read(now, identity, continuation, &mut self.engine),
+        }
+    }
+
     /// Adds the job's `record` to the `result` of the first round.
     pub(super) fn add_job_to_preparation(
         &mut self,
@@ -160,17 +181,21 @@ impl<S: Storage> Executor<S> {
         request.generation = record.as_ref().map(|record| record.generation);
         if let Some(description) = record.as_ref().and_then(JobRecord::get_description) {
             let caller = request.cancellation.fence.caller;
-            result.merge(
-                match caller.is_none_or(|caller| description.is_requested_only_by(caller)) {
-                    true => Answer::Queued.into(),
-                    false => Answer::Shared.into(),
-                },
-            );
+            let answer = match caller.is_none_or(|caller| description.is_requested_only_by(caller))
+            {
+                true => Answer::Queued,
+                false => Answer::Shared,
+            };
+            if !request.is_locking && result.answer < answer && request.may_end_work(answer) {
+                return self.query_register(now, request, result, true);
+            }
+            result.merge(answer.into());
         }
         self.finish_preparation(now, request, &result, out);
     }
 
-    /// A `record` that is still pending has had a submit since the first round, which may be a delayed copy.
+    /// A `record` that is still pending has had a submit that was confirmed after the lock, on a node that
+    /// the first round has not reached, or for which the cancellation has taken too long.
     pub(super) fn finish_job_cancellation(
         &mut self,
         now: Time,

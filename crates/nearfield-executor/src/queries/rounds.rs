@@ -47,7 +47,9 @@ pub(crate) struct CancellationRequest {
     /// `None` for an orphan.
     pub waiter: Option<Waiter>,
     pub cancellation: Cancellation,
-    /// That of the job's register, as read before the confirmation.
+    /// The latest request to the job's register locks it, and is no mere read.
+    pub is_locking: bool,
+    /// That of the job's register, once the cancellation has locked it. That precedes the confirmation.
     pub generation: Option<Ballot>,
     /// A round has ended a job, so the cancellation can no longer be refused.
     pub has_stopped_job: bool,
@@ -75,6 +77,7 @@ impl CancellationRequest {
             identity,
             waiter,
             cancellation,
+            is_locking: false,
             generation: None,
             has_stopped_job: false,
             doubts_outcome: false,
@@ -100,6 +103,14 @@ impl CancellationRequest {
 
     pub fn take_next_round(&mut self) -> Option<Round> {
         self.remaining_rounds.pop()
+    }
+
+    /// Returns whether the first round's `answer` names work that the canceller may end.
+    pub fn may_end_work(&self, answer: Answer) -> bool {
+        match answer {
+            Answer::Shared | Answer::Started => self.cancellation.is_privileged(),
+            answer => answer == Answer::Queued,
+        }
     }
 
     /// Makes a lookup the next round.

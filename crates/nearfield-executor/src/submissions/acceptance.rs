@@ -1,8 +1,8 @@
 //! The submits that this node has admitted and not yet answered.
 //!
 //! Two replicas reserve capacity, and then sync the pending record. If the register has an ended one,
-//! the submit may be a delayed copy of the job that it has ended. It then replaces that record only
-//! once its device has confirmed that it still waits.
+//! or one that a cancel has locked, the submit may be a delayed copy that predates the end. It then
+//! changes that record only once its device has confirmed that it still waits, and no cancel is in progress.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -28,7 +28,9 @@ pub(crate) enum Rejection {
     Unpublished,
     #[error("fewer than two replicas of the request have answered")]
     NoQuorum,
-    #[error("an earlier job of the request has ended, and the device has not confirmed this one")]
+    #[error(
+        "an earlier job of the request has ended or had a cancel, and the device has not confirmed this one"
+    )]
     Unconfirmed,
 }
 
@@ -56,13 +58,13 @@ pub(crate) struct Submit {
 enum Step {
     Reserving {
         submit: Box<Submit>,
-        ended_generation: Option<Ballot>,
+        confirmed_ballot: Option<Ballot>,
         answers: BTreeMap<NodeId, Result<(), Rejection>>,
     },
     Storing,
     /// Waits until a device confirms, and then until its job may continue.
     Confirming {
-        ended_generation: Ballot,
+        required_ballot: Ballot,
         confirmed_submitters: Submitters,
     },
 }
@@ -97,12 +99,12 @@ impl Acceptances {
     }
 
     pub(super) fn start_acceptance(&mut self, now: Time, key: Key, submit: Submit) {
-        let ended_generation = match self.entries.remove(&key).map(|entry| entry.step) {
+        let confirmed_ballot = match self.entries.remove(&key).map(|entry| entry.step) {
             Some(Step::Confirming {
-                ended_generation,
+                required_ballot,
                 confirmed_submitters,
             }) if (confirmed_submitters.iter()).any(|id| submit.submitters.contains(id)) => {
-                Some(ended_generation)
+                Some(required_ballot)
             }
             _ => None,
         };
@@ -110,7 +112,7 @@ impl Acceptances {
             submitters: submit.submitters.clone(),
             step: Step::Reserving {
                 submit: Box::new(submit),
-                ended_generation,
+                confirmed_ballot,
                 answers: BTreeMap::new(),
             },
             deadline: now + STEP_TIMEOUT,
@@ -147,7 +149,7 @@ impl Acceptances {
         }
         let Step::Reserving {
             submit,
-            ended_generation,
+            confirmed_ballot,
             ..
         } = std::mem::replace(&mut entry.step, Step::Storing)
         else {
@@ -157,7 +159,7 @@ impl Acceptances {
         let update = JobUpdate::Submit {
             id: submit.id,
             description: submit.description,
-            ended_generation,
+            confirmed_ballot,
         };
         Some((submit.identity, JobRequest::Update(update, submit.inputs)))
     }
@@ -168,18 +170,18 @@ impl Acceptances {
         entry.expect("a store ends only here").submitters
     }
 
-    /// The register has `ended_generation`, and `submitters` have been asked for a confirmation.
+    /// The register has `required_ballot`, and `submitters` have been asked for a confirmation.
     pub fn await_confirmation(
         &mut self,
         now: Time,
         key: Key,
-        ended_generation: Ballot,
+        required_ballot: Ballot,
         submitters: Submitters,
     ) {
         let acceptance = Acceptance {
             submitters,
             step: Step::Confirming {
-                ended_generation,
+                required_ballot,
                 confirmed_submitters: Vec::new(),
             },
             deadline: now + STEP_TIMEOUT,

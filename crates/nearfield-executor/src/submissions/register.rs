@@ -30,7 +30,7 @@ pub(crate) enum Continuation {
     Completion,
     /// Answers a lookup that has found no job in any node's memory.
     Lookup(Waiter, QueryResult),
-    /// Plans a cancellation, whose first round has had this result.
+    /// Plans a cancellation, whose first round has had this result. The record is locked or only read.
     Preparation(Box<CancellationRequest>, QueryResult),
     Cancellation(Box<CancellationRequest>),
     /// Clears the job's error, and reports the reset of its outcome.
@@ -165,7 +165,7 @@ impl RegisterClient {
             && job.is_pending()
             && self.cancelled_ids.contains(&job.id)
         {
-            let generation = Some(job.generation);
+            let generation = job.generation;
             let update = JobUpdate::Cancel { generation };
             queue.requests[0].0 = JobRequest::Update(update, JobInputs::default());
         } else if let Some((request, continuations)) = queue.requests.pop_front() {

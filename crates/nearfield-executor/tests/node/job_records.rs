@@ -369,3 +369,64 @@ fn removed_outcome_of_a_call_ends_the_job_that_has_joined_it() {
     let frames = end_run(&mut cluster, Ok(b""));
     assert_job_does_not_run_again(&mut cluster, frames);
 }
+
+/// Node 0 misses the removal of an error, and receives a later job before it catches up.
+#[test]
+fn outcome_that_a_replica_has_not_seen_removed_does_not_end_a_later_job() {
+    for (removed_rule, expected_count) in [(None, 1), (Some(Rule::SubmitFollowsRemovals), 0)] {
+        REMOVED_RULE.set(removed_rule);
+        let (mut cluster, identity) = (Cluster::new(), create_plain_identity(0));
+        cluster.send_interest(1, &identity);
+        cluster.finish_execution(1, Err("error"));
+        cluster.advance_time(2000);
+        for index in 0..NODE_COUNT {
+            cluster.send_interest(index, &create_plain_identity(100 + index as u32));
+        }
+        cluster.hosts[0].is_paused = true;
+        remove_outcome(&mut cluster, &identity, PLAIN, Removal::Reset);
+        cluster.advance_time(400);
+        drop(cluster.network.hold_inputs(0));
+        let reply = send_request(&mut cluster, 1, Method::Submit, &identity);
+        assert_eq!(reply, Reply::Status(RequestState::Queued, None));
+        cluster.hosts[0].is_paused = false;
+        cluster.advance_time(3000);
+        assert_eq!(cluster.count_job_copies(), [expected_count; 3]);
+    }
+}
+
+mod known_issues {
+    use super::*;
+
+    /// The job is on nodes 1 and 2, and its outcome on nodes 0 and 1. Node 1 fails before any catch-up.
+    #[test]
+    #[should_panic(expected = "the finished job has run again")]
+    fn removed_outcome_ends_a_job_although_the_only_replica_with_both_has_failed() {
+        let (mut cluster, identity) = (Cluster::new(), create_plain_identity(0));
+        cluster.send_interest(0, &identity);
+        cluster.hosts[0].is_paused = true;
+        let reply = send_request(&mut cluster, 1, Method::Submit, &identity);
+        assert!(matches!(reply, Reply::Status(..)), "{reply:?}");
+        drop(cluster.network.hold_inputs(0));
+        cluster.hosts[0].is_paused = false;
+        let frames = end_run(&mut cluster, Ok(b""));
+        cluster.delivers_replica_messages = false;
+        cluster.hosts[2].is_paused = true;
+        deliver_frames(&mut cluster, frames);
+        drop(cluster.network.hold_inputs(2));
+        cluster.hosts[2].is_paused = false;
+        assert_eq!(cluster.count_job_copies(), [0, 1, 1]);
+
+        remove_outcome(&mut cluster, &identity, PLAIN, Removal::Deletion);
+        cluster.hosts[1].is_paused = true;
+        drop(cluster.network.hold_inputs(0));
+        let disk = cluster.get_disk(0).clone();
+        cluster.start_next_incarnation(0, disk);
+        cluster.delivers_replica_messages = true;
+        cluster.advance_time(10_000);
+        assert_eq!(
+            cluster.count_executions(),
+            0,
+            "the finished job has run again"
+        );
+    }
+}

@@ -1,8 +1,8 @@
 //! A copy on the disk of a returning node runs only if its job is still pending, and then it does.
 
 use nearfield_replication::MemoryStorage;
+use nearfield_wire::Method;
 use nearfield_wire::link::RequestState;
-use nearfield_wire::{ErrorCode, Method};
 
 use crate::cluster::*;
 
@@ -118,13 +118,6 @@ fn cancellation_ends_a_job_that_only_a_returning_disk_has() {
         let mut cluster = Cluster::new();
         load_last_copy(&mut cluster);
         cluster.advance_time(delay_ms);
-        // See `known_issues::first_cancellation_ends_a_copy_that_has_not_spread`.
-        if cluster.count_job_copies() == [1, 0, 0] {
-            let token = send_request(&mut cluster, 1, Method::Cancel, 0);
-            cluster.advance_time(50);
-            let expected = Some(Reply::Failure(ErrorCode::Unavailable));
-            assert_eq!(cluster.get_reply(token), expected, "{delay_ms} ms");
-        }
         assert_eq!(cancel_and_count_runs(&mut cluster), 0, "{delay_ms} ms");
         assert_eq!(cluster.count_job_copies(), [0; 3], "{delay_ms} ms");
         assert_eq!(cluster.count_executions(), 3, "{delay_ms} ms");
@@ -264,37 +257,31 @@ fn cancellation_ends_a_submission_that_only_a_failed_host_has() {
     assert_eq!(count_runs(&cluster), 0, "the cancelled job has run");
 }
 
-mod known_issues {
-    use super::*;
+/// A quorum may miss the only copy, which the cancel's lock then supersedes.
+#[test]
+fn first_cancellation_ends_a_copy_that_has_not_spread() {
+    let mut cluster = Cluster::new();
+    load_last_copy(&mut cluster);
+    cluster.advance_time(740);
+    assert_eq!(cancel_and_count_runs(&mut cluster), 0);
+}
 
-    /// The read of the register misses the only copy, and the update then finds an unread generation.
-    #[test]
-    #[should_panic(expected = "the cancel has failed")]
-    fn first_cancellation_ends_a_copy_that_has_not_spread() {
-        let mut cluster = Cluster::new();
-        load_last_copy(&mut cluster);
-        cluster.advance_time(740);
-        assert_eq!(cancel_and_count_runs(&mut cluster), 0);
-    }
-
-    /// The submit stores a new generation between the cancel's read and its update.
-    #[test]
-    #[should_panic(expected = "the cancel has failed")]
-    fn cancellation_succeeds_beside_a_repeated_submit() {
-        let mut cluster = Cluster::new();
-        occupy_slots(&mut cluster, 100);
-        submit_job(&mut cluster, 1);
-        // The submit repeats its lost reservations while the cancel awaits its confirmation.
-        cluster.delivers_executor_messages = false;
-        send_request(&mut cluster, 1, Method::Submit, 0);
-        cluster.delivers_executor_messages = true;
-        cluster.hosts[2].confirms_cancellations = false;
-        let token = send_request(&mut cluster, 2, Method::Cancel, 0);
-        cluster.advance_time(600);
-        let confirmation = nearfield_wire::link::LinkMessage::ConfirmWaiter(token);
-        cluster.hosts[2].push_frame(ROUTER, |buffer| confirmation.encode(buffer));
-        cluster.advance_time(400);
-        let reply = cluster.get_reply(token).expect("the cancel has a reply");
-        assert_eq!(Some(reply), CANCELLED, "the cancel has failed");
-    }
+/// The submit reaches the register between the cancel's lock and its update.
+#[test]
+fn cancellation_succeeds_beside_a_repeated_submit() {
+    let mut cluster = Cluster::new();
+    occupy_slots(&mut cluster, 100);
+    submit_job(&mut cluster, 1);
+    // The submit repeats its lost reservations while the cancel awaits its confirmation.
+    cluster.delivers_executor_messages = false;
+    send_request(&mut cluster, 1, Method::Submit, 0);
+    cluster.delivers_executor_messages = true;
+    cluster.hosts[2].confirms_cancellations = false;
+    let token = send_request(&mut cluster, 2, Method::Cancel, 0);
+    cluster.advance_time(600);
+    let confirmation = nearfield_wire::link::LinkMessage::ConfirmWaiter(token);
+    cluster.hosts[2].push_frame(ROUTER, |buffer| confirmation.encode(buffer));
+    cluster.advance_time(400);
+    let reply = cluster.get_reply(token).expect("the cancel has a reply");
+    assert_eq!(Some(reply), CANCELLED, "the cancel has failed");
 }

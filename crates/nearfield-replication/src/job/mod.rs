@@ -19,6 +19,7 @@ pub use self::inputs::JobInputs;
 pub(crate) use self::update::JobOperation;
 pub use self::update::{JobRequest, JobUpdate};
 use crate::outcome::{Body, OutcomeHeader, OutcomeRecord, Stamp};
+use crate::rule::Rule;
 use crate::{Ballot, FailureReason, OutcomeKind};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -29,6 +30,8 @@ pub struct JobRecord {
     /// disks. A submit that joins a pending job keeps it.
     pub id: u64,
     pub state: JobState,
+    /// The ballot of the latest [`JobUpdate::Lock`] of a pending job, until a submit names it.
+    pub lock: Option<Ballot>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -111,6 +114,15 @@ impl JobRecord {
 
     pub fn is_pending(&self) -> bool {
         self.get_description().is_some()
+    }
+
+    /// Returns the ballot that a submit must name to change this record, unless any submit may join it.
+    /// A node names it only after its device has confirmed that it still waits.
+    pub fn get_required_ballot(&self) -> Option<Ballot> {
+        match self.is_pending() {
+            true => self.lock.filter(|_| Rule::CancelLocksJob.is_enforced()),
+            false => Some(self.generation),
+        }
     }
 }
 

@@ -24,15 +24,15 @@ pub enum JobRequest {
 
 /// A conditional change. A coordinator may apply it again after a lost acknowledgement, and
 /// arbitrarily late, so each names the generation that it expects. The resulting record shows
-/// whether it has taken effect: a submit leaves it pending, and the others do not.
+/// whether it has taken effect: a submit leaves it pending and unlocked, and an end does not.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum JobUpdate {
-    /// Joins a pending job, or else creates one. It replaces an ended record only if that has
-    /// `ended_generation`.
+    /// Joins a pending job, or else creates one. It changes an ended or a locked record only if
+    /// `confirmed_ballot` is [the required one](JobRecord::get_required_ballot).
     Submit {
         id: u64,
         description: JobDescription,
-        ended_generation: Option<Ballot>,
+        confirmed_ballot: Option<Ballot>,
     },
     /// Ends `generation`, which the caller has read before it began to read or save the outcome.
     /// Without `error`, it also clears the error with which that generation has ended.
@@ -40,9 +40,12 @@ pub enum JobUpdate {
         generation: Ballot,
         error: Option<String>,
     },
-    /// Ends `generation`, which is `None` if the caller has read no record. Without a pending job it
-    /// still stores a new generation, which no earlier submit can replace.
-    Cancel { generation: Option<Ballot> },
+    /// Begins a cancel: no submit that is in flight can change the record afterwards. It ends nothing,
+    /// so it may precede the canceller's confirmation, and needs no release.
+    Lock,
+    /// Ends `generation`, which the caller's `Lock` has returned. Without a pending job it still stores
+    /// a new generation, which no earlier submit can replace.
+    Cancel { generation: Ballot },
 }
 
 /// The state of one coordinator's [`JobRequest`].
@@ -112,15 +115,17 @@ impl JobOperation {
             job.map(|job| job.generation),
             job.is_some_and(JobRecord::is_pending),
         );
-        let is_expected = |expected: Option<Ballot>| {
-            expected == generation || !Rule::EndOnlyNamedGeneration.is_enforced()
+        let is_expected = |expected: Ballot| {
+            Some(expected) == generation || !Rule::EndOnlyNamedGeneration.is_enforced()
         };
+        let required_ballot = job.and_then(JobRecord::get_required_ballot);
         let end_job = |generation, state| {
             let id = job.map_or(0, |job| job.id);
             let job = JobRecord {
                 generation,
                 id,
                 state,
+                lock: None,
             };
             OutcomeRecord::new_ended_job(ballot, self.stamp, identity, job)
         };
@@ -133,8 +138,16 @@ impl JobOperation {
             body.horizon.get_or_insert(self.horizon);
         }
         match (&self.update, &mut body.job.state) {
+            (
+                Some(JobUpdate::Submit {
+                    confirmed_ballot, ..
+                }),
+                _,
+            ) if required_ballot.is_some_and(|required| Some(required) != *confirmed_ballot)
+                && (is_pending || Rule::SubmitNamesEndedGeneration.is_enforced()) => {}
             (Some(JobUpdate::Submit { description, .. }), JobState::Pending(pending)) => {
                 pending.merge(description);
+                body.job.lock = None;
                 (body.horizon, body.imported_renewals) = (Some(self.horizon), None);
                 if Rule::SubmitRenewsGeneration.is_enforced() {
                     body.job.generation = ballot;
@@ -142,15 +155,10 @@ impl JobOperation {
             }
             (
                 Some(JobUpdate::Submit {
-                    id,
-                    description,
-                    ended_generation,
+                    id, description, ..
                 }),
                 _,
-            ) if generation.is_none()
-                || generation == *ended_generation
-                || !Rule::SubmitNamesEndedGeneration.is_enforced() =>
-            {
+            ) => {
                 if let Body::Segmented(inputs) = &mut self.inputs
                     && inputs.origin == Ballot::ZERO
                 {
@@ -161,6 +169,7 @@ impl JobOperation {
                         generation: ballot,
                         id: *id,
                         state: JobState::Pending(description.clone()),
+                        lock: None,
                     },
                     inputs: self.inputs.clone(),
                     horizon: Some(self.horizon),
@@ -168,9 +177,7 @@ impl JobOperation {
                 };
                 return OutcomeRecord::new_job(ballot, self.stamp, identity, body);
             }
-            (Some(JobUpdate::Finish { generation, error }), state)
-                if is_expected(Some(*generation)) =>
-            {
+            (Some(JobUpdate::Finish { generation, error }), state) if is_expected(*generation) => {
                 match (state, error) {
                     (JobState::Pending(_), Some(message)) => {
                         let message = &message[..message.floor_char_boundary(MAX_INLINE_BYTES)];
@@ -182,7 +189,10 @@ impl JobOperation {
                     _ => {}
                 }
             }
-            (Some(JobUpdate::Cancel { .. }), _) if !is_pending => body.job.generation = ballot,
+            (Some(JobUpdate::Lock | JobUpdate::Cancel { .. }), _) if !is_pending => {
+                body.job.generation = ballot
+            }
+            (Some(JobUpdate::Lock), _) => body.job.lock = Some(ballot),
             (Some(JobUpdate::Cancel { generation }), _) if is_expected(*generation) => {
                 return end_job(ballot, JobState::Cancelled);
             }

@@ -27,6 +27,8 @@ pub enum Violation {
     LostJob,
     /// A job is pending after a coordinator was told that it is not.
     EndedJobIsPending,
+    /// A cancel has left its job pending, although no device has confirmed a submit since its lock.
+    FailedCancel,
 }
 
 impl System {

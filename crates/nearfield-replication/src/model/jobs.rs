@@ -1,7 +1,7 @@
 //! The scenarios and the properties of a job's register.
 //!
 //! A coordinator's goal is a submit, a read, or another update. The generation that an update names
-//! comes from a read that precedes it, as in the executor.
+//! comes from a read or a lock that precedes it, as in the executor.
 
 use nearfield_membership::{QUORUM, Recovery};
 
@@ -29,6 +29,7 @@ pub struct JobHistory {
     accepted_ballot: Option<Ballot>,
     /// It has been told that no job is pending. With `true`, a record has shown that.
     denial: Option<bool>,
+    has_failed_cancel: bool,
 }
 
 fn create_kind(update: Option<JobUpdate>) -> OperationKind {
@@ -51,8 +52,9 @@ impl JobHistory {
                     })
                 ) =>
             {
+                let is_cancel = matches!(job.update, Some(JobUpdate::Cancel { .. }));
                 self.next_update = job.update;
-                create_kind(None)
+                create_kind(is_cancel.then_some(JobUpdate::Lock))
             }
             goal => goal,
         }
@@ -67,22 +69,24 @@ impl JobHistory {
         let job = record.and_then(OutcomeRecord::get_job);
         let pending_ballot = (record.map(|record| record.header.ballot))
             .filter(|_| job.is_some_and(JobRecord::is_pending));
+        let required_ballot = job.and_then(JobRecord::get_required_ballot);
         match (pending_ballot, &operation.update) {
             (None, _) => self.denial = Some(job.is_some()),
-            (_, Some(JobUpdate::Submit { .. })) => self.accepted_ballot = pending_ballot,
+            (_, Some(JobUpdate::Submit { .. })) if required_ballot.is_none() => {
+                self.accepted_ballot = pending_ballot
+            }
+            (_, Some(JobUpdate::Cancel { .. })) => self.has_failed_cancel = true,
             _ => {}
         }
         let (mut update, current) = (self.next_update.take()?, job.map(|job| job.generation));
         match &mut update {
             JobUpdate::Submit {
-                ended_generation, ..
-            } => *ended_generation = current,
-            JobUpdate::Finish { generation, .. } => {
+                confirmed_ballot, ..
+            } => *confirmed_ballot = required_ballot,
+            JobUpdate::Finish { generation, .. } | JobUpdate::Cancel { generation } => {
                 (*generation, self.ended_ballot) = (current?, pending_ballot)
             }
-            JobUpdate::Cancel { generation } => {
-                (*generation, self.ended_ballot) = (current, pending_ballot)
-            }
+            JobUpdate::Lock => unreachable!("a lock is no goal"),
         }
         Some(create_kind(Some(update)))
     }
@@ -95,6 +99,11 @@ impl System {
         let histories = coordinators.map(|node| &self.get_process(state, node).job_history);
         let accepted_ballot = (histories.clone().map(|history| history.accepted_ballot)).max();
         let ended_ballot = (histories.clone().map(|history| history.ended_ballot)).max();
+        if histories.clone().any(|history| history.has_failed_cancel)
+            && (self.scenario.goals.iter()).all(|(goal, _)| *goal != resubmit())
+        {
+            return Err(Violation::FailedCancel);
+        }
         // Without a record, a submit that is still running may yet succeed.
         let has_live_submitter = (self.scenario.get_coordinators().zip(&self.scenario.goals))
             .any(|(node, (goal, _))| *goal == submit() && self.is_alive(state, node));
@@ -128,7 +137,7 @@ fn create_submit(id: u64) -> OperationKind {
     create_kind(Some(JobUpdate::Submit {
         id,
         description: Default::default(),
-        ended_generation: None,
+        confirmed_ballot: None,
     }))
 }
 
@@ -149,7 +158,9 @@ fn finish() -> OperationKind {
 }
 
 fn cancel() -> OperationKind {
-    create_kind(Some(JobUpdate::Cancel { generation: None }))
+    create_kind(Some(JobUpdate::Cancel {
+        generation: Ballot::ZERO,
+    }))
 }
 
 /// The first coordinator's job is accepted, and only `replicas` have it.
@@ -164,9 +175,17 @@ fn start_with_accepted_job(replicas: &'static [usize], goals: &[(OperationKind, 
 fn submit_and_cancel() {
     Scenario::new(&[(submit(), 2), (cancel(), 3)]).check(&[
         Rule::SubmitNamesEndedGeneration,
-        Rule::EndOnlyNamedGeneration,
+        Rule::CancelLocksJob,
         Rule::RefuseBelowPromise,
     ]);
+}
+
+#[test]
+fn cancel_and_confirmed_submit() {
+    start_with_accepted_job(&[0, 1], &[(cancel(), 3), (resubmit(), 2)])
+        .start_round(SECOND, &[0, 1])
+        .take_steps(&[Step::Crash(FIRST)])
+        .check(&[Rule::SubmitRenewsGeneration, Rule::EndOnlyNamedGeneration]);
 }
 
 #[test]

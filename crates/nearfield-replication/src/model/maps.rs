@@ -11,7 +11,7 @@ pub const NODE_COUNT: usize = 8;
 pub const KEY: Key = Key([0; 32]);
 pub static IDENTITY: LazyLock<Identity> = LazyLock::new(|| {
     IdentityRef {
-        function: b"f",
+        function: b"\x08\x01f",
         version: b"1",
         params: b"\xa0",
     }

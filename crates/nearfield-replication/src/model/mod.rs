@@ -5,6 +5,7 @@
 //! may stay in the network for ever. A reply arrives at once or is lost, and syncs are instant.
 
 mod checks;
+mod job_outcomes;
 mod jobs;
 mod maps;
 mod process;

@@ -11,36 +11,39 @@ use crate::trace::trace;
 
 impl Simulation {
     pub fn delete_random_outcomes(&mut self) {
-        let map_version = self.consensus.get_map().get_version();
         let test_request_count = self.workload.test_requests.len();
         for index in 0..test_request_count {
-            if !self
+            if self
                 .timeline
                 .rng
                 .random_ratio(3.min(test_request_count as u32), test_request_count as u32)
             {
-                continue;
+                self.delete_outcome(index);
             }
-            let test_request = &mut self.workload.test_requests[index];
-            let key = test_request.key;
-            let selector = Selector {
-                params_sha256: Some(test_request.identity.params_sha256),
-                shard: Some(key.get_shard()),
-                ..Selector::new(test_request.request.get_function().clone())
-            };
-            test_request.is_saved = false;
-            test_request.attempts.reset_count += 1;
-            test_request.deletions.push(DeletionRequest {
-                selector: selector.clone(),
-                map_version,
-                deleted_execution_ids: test_request.delivered_execution_ids.clone(),
-            });
-            trace!(self, "fault deletes {key:?}");
-            self.submit_operation(Operation::Delete {
-                selector,
-                map_version,
-            });
         }
+    }
+
+    pub fn delete_outcome(&mut self, test_request_index: usize) {
+        let map_version = self.consensus.get_map().get_version();
+        let test_request = &mut self.workload.test_requests[test_request_index];
+        let key = test_request.key;
+        let selector = Selector {
+            params_sha256: Some(test_request.identity.params_sha256),
+            shard: Some(key.get_shard()),
+            ..Selector::new(test_request.request.get_function().clone())
+        };
+        test_request.is_saved = false;
+        test_request.attempts.reset_count += 1;
+        test_request.deletions.push(DeletionRequest {
+            selector: selector.clone(),
+            map_version,
+            deleted_execution_ids: test_request.delivered_execution_ids.clone(),
+        });
+        trace!(self, "fault deletes {key:?}");
+        self.submit_operation(Operation::Delete {
+            selector,
+            map_version,
+        });
     }
 
     /// Does what `nearfield delete` does once every replica has applied the deletion.

@@ -240,9 +240,7 @@ impl Simulation {
                 !is_healthy
                     || self.may_be_in_doubt(test_request.key)
                     || test_request.attempts.was_refused
-                    || call.method == Method::Cancel
-                        && (overlaps_crash
-                            || self.has_submit_since(call.test_request_index, sent_us))
+                    || call.method == Method::Cancel && overlaps_crash
             }
             // A holder that is evicted behind a partition has used its attempt before it exits.
             ErrorCode::AttemptsExhausted => {

@@ -231,6 +231,7 @@ impl<S: Storage> Database<S> {
             generation: ballot,
             id,
             state,
+            lock: None,
         };
         let Some((submission, inputs, description)) = pending else {
             // A cancellation names no identity. Its entry in the index keeps its time.

@@ -1,0 +1,276 @@
+//! Takes one replica through every order of a job's store, an outcome's store and that outcome's removal.
+//!
+//! Replicas end a job independently, so the only input from the others is the horizon of its submit.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use nearfield_membership::{AgeCounter, ClusterMap, Deletion, MapDelta, NodeId};
+use nearfield_wire::{Key, Selector};
+
+use super::maps::{IDENTITY, KEY, create_initial_map, get_copyset, get_incarnation};
+use crate::database::Database;
+use crate::job::{JobOperation, convert_job_key};
+use crate::message::{Reply, Request, Vote};
+use crate::outcome::{OutcomeHeader, OutcomeRecord, Stamp};
+use crate::replica::Replica;
+use crate::rule::{REMOVED_RULE, Rule};
+use crate::topology::Topology;
+use crate::{Ballot, JobInputs, JobRequest, JobUpdate, MemoryStorage, OutcomeKind};
+
+const EXPIRY_SECONDS: u64 = 60;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Removal {
+    Reset,
+    Deletion,
+    Expiry,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Step {
+    StoreJob,
+    /// A reader stores the pending record again, under a higher ballot.
+    RewriteJob,
+    StoreOutcome,
+    RemoveOutcome,
+    /// Drops the outcome if it has ended, without telling the replica.
+    DropOutcome,
+    Restart,
+}
+
+struct Node {
+    topology: Topology,
+    replica: Replica<MemoryStorage>,
+    age_seconds: u64,
+}
+
+fn get_job_key() -> Key {
+    convert_job_key(KEY)
+}
+
+fn edit_map(map: &ClusterMap, edit: impl FnOnce(&mut MapDelta)) -> Arc<ClusterMap> {
+    let mut delta = MapDelta {
+        version: map.get_version() + 1,
+        ..MapDelta::default()
+    };
+    edit(&mut delta);
+    let mut map = map.clone();
+    map.apply_delta(&delta).unwrap();
+    Arc::new(map)
+}
+
+impl Node {
+    fn new() -> Self {
+        let map = create_initial_map();
+        let epoch = map.get_position();
+        let map = edit_map(&map, |delta| {
+            delta.age = Some(AgeCounter {
+                epoch,
+                seconds: 0,
+                reading_seconds: 0,
+            })
+        });
+        let database = Database::open(MemoryStorage::new(), &map, get_incarnation(0)).unwrap();
+        let mut node = Self {
+            topology: Topology::new(get_incarnation(0), map),
+            replica: Replica::load(database).unwrap(),
+            age_seconds: 0,
+        };
+        node.update_lifetimes();
+        node
+    }
+
+    fn update_lifetimes(&mut self) {
+        let lifetimes = &mut self.replica.lifetimes;
+        lifetimes.set_map(&self.topology.map);
+        let mut notice = lifetimes.age.get_notice().unwrap();
+        notice.counter.seconds = self.age_seconds;
+        lifetimes.age.merge_notice(notice);
+    }
+
+    fn create_ballot(&self, counter: u64) -> Ballot {
+        Ballot {
+            configuration: get_copyset(&self.topology.map).current.number,
+            counter,
+            owner: get_incarnation(1),
+        }
+    }
+
+    fn send_request(&mut self, key: Key, request: Request) -> Reply {
+        let reply = self.replica.handle_request(&self.topology, key, &request);
+        reply.unwrap().unwrap().0
+    }
+
+    fn store_record(&mut self, key: Key, record: OutcomeRecord) -> Vote {
+        let (record, source) = (Arc::new(record), NodeId(1));
+        self.send_request(key, Request::Store { record, source })
+            .vote
+    }
+
+    fn store_outcome(&mut self, counter: u64, kind: OutcomeKind, attempt: u8, stamp: Stamp) {
+        let header = OutcomeHeader::new(self.create_ballot(counter), kind, attempt, stamp);
+        self.store_record(
+            KEY,
+            OutcomeRecord::new(header, IDENTITY.clone(), &Bytes::new()),
+        );
+    }
+
+    fn store_error(&mut self) {
+        let stamp = Stamp {
+            expires_at: Some(EXPIRY_SECONDS),
+            ..Stamp::default()
+        };
+        self.store_outcome(1, OutcomeKind::Error, 1, stamp);
+    }
+
+    fn remove_outcome(&mut self, removal: Removal) {
+        match removal {
+            Removal::Reset => {
+                let stamp = Stamp {
+                    map_version: self.topology.map.get_version(),
+                    ..Stamp::default()
+                };
+                self.store_outcome(2, OutcomeKind::Tombstone, 0, stamp)
+            }
+            Removal::Deletion => {
+                let map = edit_map(&self.topology.map, |delta| {
+                    let selector = Selector::new("/f".parse().unwrap());
+                    delta.deletions = vec![Deletion::new(delta.version, selector)];
+                });
+                self.topology.replace_map(map);
+            }
+            Removal::Expiry => self.age_seconds = EXPIRY_SECONDS,
+        }
+        self.update_lifetimes();
+    }
+
+    /// Returns the record of a submit whose prepare this node answers.
+    fn prepare_submit(&mut self, ballot: Ballot) -> OutcomeRecord {
+        let update = JobUpdate::Submit {
+            id: 1,
+            description: Default::default(),
+            confirmed_ballot: None,
+        };
+        let request = JobRequest::Update(update, JobInputs::default());
+        let (mut operation, _) = JobOperation::new(request, Stamp::default());
+        let prepare = Request::Prepare {
+            ballot,
+            held_claim: None,
+            passes_doubt: true,
+            is_job: true,
+        };
+        let reply = self.send_request(get_job_key(), prepare);
+        operation.horizon.merge(reply.horizon.unwrap());
+        let proposal = operation.propose_record(ballot, &IDENTITY, NodeId(1), None);
+        Arc::unwrap_or_clone(proposal.record)
+    }
+
+    fn take_step(&mut self, step: Step, removal: Removal, job: &OutcomeRecord) {
+        match step {
+            Step::StoreJob => _ = self.store_record(get_job_key(), job.clone()),
+            Step::RewriteJob => {
+                let mut job = job.clone();
+                job.header.ballot.counter += 1;
+                self.store_record(get_job_key(), job);
+            }
+            Step::StoreOutcome => self.store_error(),
+            Step::RemoveOutcome => self.remove_outcome(removal),
+            Step::DropOutcome => {
+                if let Some(record) = self.replica.database.read_outcome(KEY).unwrap()
+                    && self.replica.lifetimes.has_ended(&record)
+                {
+                    self.replica.database.delete_outcome(KEY, &record).unwrap();
+                }
+            }
+            Step::Restart => {
+                let mut incarnation = get_incarnation(0);
+                incarnation.generation += 1;
+                let storage = self.replica.database.storage.clone();
+                let database = Database::open(storage, &self.topology.map, incarnation).unwrap();
+                self.replica = Replica::load(database).unwrap();
+                self.update_lifetimes();
+            }
+        }
+    }
+
+    fn is_job_pending(&mut self) -> bool {
+        let lookup = Request::Lookup(self.create_ballot(9));
+        match self.send_request(get_job_key(), lookup).vote {
+            Vote::Outcome { record, .. } => record.is_pending_job(),
+            vote => panic!("the lookup of a stored job has the vote {vote:?}"),
+        }
+    }
+}
+
+fn list_permutations(steps: &[Step]) -> Vec<Vec<Step>> {
+    if steps.is_empty() {
+        return vec![Vec::new()];
+    }
+    let permutations = (0..steps.len()).flat_map(|index| {
+        let rests = list_permutations(&[&steps[..index], &steps[index + 1..]].concat());
+        (rests.into_iter()).map(move |rest| [&steps[index..=index], &rest].concat())
+    });
+    permutations.collect()
+}
+
+/// Returns an order after which the job's state is wrong. It must have ended exactly if the replica has
+/// had it beside the live outcome, and the submit has not followed the removal.
+fn find_violation(removal: Removal, follows_removal: bool) -> Option<Vec<Step>> {
+    let mut voter = Node::new();
+    voter.store_error();
+    if follows_removal {
+        voter.remove_outcome(removal);
+    }
+    let job = voter.prepare_submit(voter.create_ballot(3));
+    let steps = [
+        Step::StoreJob,
+        Step::RewriteJob,
+        Step::StoreOutcome,
+        Step::RemoveOutcome,
+        Step::DropOutcome,
+        Step::Restart,
+    ];
+    list_permutations(&steps).into_iter().find(|steps| {
+        let mut node = Node::new();
+        (steps.iter()).for_each(|step| node.take_step(*step, removal, &job));
+        let earlier_steps = steps.split(|step| *step == Step::RemoveOutcome).next();
+        let precedes_removal = |step| earlier_steps.unwrap().contains(&step);
+        let has_had_both = precedes_removal(Step::StoreOutcome)
+            && (precedes_removal(Step::StoreJob) || precedes_removal(Step::RewriteJob));
+        node.is_job_pending() == (has_had_both && !follows_removal)
+    })
+}
+
+#[test]
+fn removed_outcome_ends_exactly_the_job_whose_submit_precedes_the_removal() {
+    for removal in [Removal::Reset, Removal::Deletion, Removal::Expiry] {
+        for (rule, follows_removal) in [
+            (Rule::RemovedOutcomeEndsJob, false),
+            (Rule::EndOutlastsRewrite, false),
+            (Rule::SubmitFollowsRemovals, true),
+        ] {
+            REMOVED_RULE.set(None);
+            assert_eq!(
+                find_violation(removal, follows_removal),
+                None,
+                "{removal:?}"
+            );
+            REMOVED_RULE.set(Some(rule));
+            let violation = find_violation(removal, follows_removal);
+            assert!(violation.is_some(), "{removal:?} does not need {rule:?}");
+        }
+    }
+}
+
+#[test]
+fn replica_refuses_a_submit_under_the_ballot_of_its_own_end() {
+    let mut node = Node::new();
+    let job = node.prepare_submit(node.create_ballot(3));
+    for step in [Step::StoreJob, Step::StoreOutcome, Step::RemoveOutcome] {
+        node.take_step(step, Removal::Reset, &job);
+    }
+    let later_job = node.prepare_submit(job.header.ballot.get_successor());
+    let vote = node.store_record(get_job_key(), later_job);
+    assert!(matches!(vote, Vote::Refused { .. }), "{vote:?}");
+}
