@@ -25,6 +25,7 @@ mod node;
 mod offload;
 mod reactor;
 mod read_ahead;
+mod read_turn;
 #[cfg(feature = "server")]
 mod refusal;
 #[cfg(feature = "server")]

@@ -84,6 +84,11 @@ impl LocalNode {
             .with_context(|| format!("cannot listen on {key}_address {address}"))
     }
 
+    /// Returns whether the protocol thread is so busy that even short work is worth another thread.
+    pub fn uses_io_threads(&self) -> bool {
+        self.io_threads.is_in_use()
+    }
+
     /// Returns `None` in a cluster without credentials.
     pub fn get_certificate_expiry(&self) -> Option<SystemTime> {
         self.authenticator

@@ -21,8 +21,8 @@ impl<S: Stream> Stream for TlsStream<S> {
         self.get_ref().0.get_inner().get_socket()
     }
 
-    fn get_socket_mut(&mut self) -> Option<&mut Socket> {
-        self.get_mut().0.get_inner_mut().get_socket_mut()
+    fn move_to_current_runtime(&mut self) {
+        self.get_mut().0.get_inner_mut().move_to_current_runtime()
     }
 }
 

@@ -38,6 +38,7 @@ use tokio::sync::Notify;
 use self::half_close::{HalfCloseStream, RequestState};
 use self::http2::{LocalExecutor, OutgoingBody, StreamAdmission};
 use crate::handshake::HANDSHAKE_TIMEOUT;
+use crate::io_threads::MovableStream;
 use crate::security::{Grant, read_client_grant};
 use crate::socket::{FlushTracker, OutputState, QueuedOutput};
 use crate::tls::{accept_https, get_peer_certificates};
@@ -158,7 +159,8 @@ impl Connection {
         };
         let request_state = Arc::new(RequestState::default());
         let weak_output = Arc::downgrade(&output);
-        let stream = HalfCloseStream::new(stream, request_state.clone());
+        let stream = MovableStream::new(stream, self.context.io_threads.create_placement());
+        let stream = HalfCloseStream::new(Box::new(stream), request_state.clone());
         let stream = FlushTracker::new(crate::YieldingStream::new(stream), output);
         let service = service_fn(|mut request: Request| {
             let is_http2 = request.version() == Version::HTTP_2;

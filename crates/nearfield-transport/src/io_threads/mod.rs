@@ -4,6 +4,8 @@
 //! of each turn, and moves it to the thread that its [`Placement`] names. See `journal/io-threads.md`.
 
 mod balancer;
+#[cfg(feature = "server")]
+mod movable_stream;
 mod thread;
 
 use std::sync::atomic::Ordering::Relaxed;
@@ -16,6 +18,8 @@ use nearfield_wire::Time;
 use rustix::time::{ClockId, clock_gettime};
 
 use self::balancer::{Balancer, ConnectionLoad};
+#[cfg(feature = "server")]
+pub(crate) use self::movable_stream::MovableStream;
 pub(crate) use self::thread::IoThread;
 use crate::{lock_mutex, read_clock};
 
@@ -70,7 +74,7 @@ impl IoThreads {
         Arc::new(Self {
             threads: (0..thread_count).map(|_| OnceLock::new()).collect(),
             is_random,
-            is_in_use: AtomicBool::new(false),
+            is_in_use: AtomicBool::new(is_random),
             active_placements: Mutex::default(),
             interval: Mutex::new(Interval {
                 start: read_clock(),
@@ -86,9 +90,17 @@ impl IoThreads {
             pool: self.clone(),
             state: Arc::new(PlacementState {
                 busy_nanos: AtomicU64::new(0),
-                thread_index: AtomicUsize::new(NO_THREAD),
+                thread_index: AtomicUsize::new(self.draw_thread_index().unwrap_or(NO_THREAD)),
             }),
         })
+    }
+
+    /// Returns `None`, for the protocol thread, unless the placement is random.
+    fn draw_thread_index(&self) -> Option<usize> {
+        let index = self
+            .is_random
+            .then(|| rand::random_range(0..=self.threads.len()))?;
+        index.checked_sub(1)
     }
 
     /// Updates the placements once in each interval. The protocol thread calls it after every batch.
@@ -109,7 +121,7 @@ impl IoThreads {
         let thread_count = self.threads.len();
         let is_in_use = if self.is_random {
             for connection in &mut connections {
-                connection.thread_index = rand::random_range(0..=thread_count).checked_sub(1);
+                connection.thread_index = self.draw_thread_index();
             }
             true
         } else {
@@ -119,6 +131,10 @@ impl IoThreads {
             (state.thread_index).store(connection.thread_index.unwrap_or(NO_THREAD), Relaxed);
         }
         self.is_in_use.store(is_in_use, Relaxed);
+    }
+
+    pub(crate) fn is_in_use(&self) -> bool {
+        self.is_in_use.load(Relaxed)
     }
 
     /// Assigns every connection to the protocol thread, permanently.
@@ -176,8 +192,7 @@ impl Placement {
 
     /// Returns the I/O thread that should serve the connection, or `None` for the protocol thread.
     pub fn get_thread(&self) -> Option<&Arc<IoThread>> {
-        let index =
-            (self.state.get_thread_index()).filter(|_| self.pool.is_in_use.load(Relaxed))?;
+        let index = (self.state.get_thread_index()).filter(|_| self.pool.is_in_use())?;
         let start_thread = || {
             IoThread::start(index)
                 .inspect_err(|error| tracing::warn!(index, %error, "cannot start an I/O thread"))

@@ -1,24 +1,16 @@
 //! Turns one face's bytes into the input of its endpoint, on whichever thread serves the face.
 
-use std::cell::RefCell;
-use std::pin::Pin;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use nearfield_wire::{Channel, Frame, InputHasher, Peer, Role, Time, compute_caller_id};
-use tokio::io::{AsyncRead, ReadBuf};
 
 use super::framer::{self, Framer, FramerEvent};
 use super::partial_frames::PartialFrameUsage;
 use super::slow_frames::SlowFrameDetector;
-use crate::yielding_stream::BYTES_PER_TURN;
+use crate::read_turn::poll_read_turn;
 use crate::{BoxedStream, LastArrival, lock_mutex, read_clock};
-
-thread_local! {
-    /// Shared by a thread's faces, so that it stays in the CPU's cache.
-    static READ_BUFFER: RefCell<Box<[u8]>> = RefCell::new(vec![0; BYTES_PER_TURN].into());
-}
 
 pub(super) enum Input {
     /// With the arrival of its first bytes.
@@ -78,23 +70,14 @@ impl FrameReader {
         batch: &mut InputBatch,
     ) -> Poll<bool> {
         let previous_arrival = self.last_arrival.as_ref().map(LastArrival::get_time);
-        let (outcome, has_bytes) = READ_BUFFER.with_borrow_mut(|buffer| {
-            // TLS returns one record per read. Collecting them first lets the framer borrow whole frames.
-            let mut input = ReadBuf::new(buffer);
-            let outcome = loop {
-                let byte_count = input.filled().len();
-                match Pin::new(&mut *stream).poll_read(context, &mut input) {
-                    Poll::Pending => break Poll::Pending,
-                    Poll::Ready(Ok(())) if input.remaining() == 0 => break Poll::Ready(true),
-                    Poll::Ready(Ok(())) if input.filled().len() > byte_count => {}
-                    Poll::Ready(_) => break Poll::Ready(false),
-                }
-            };
+        let mut has_bytes = false;
+        let outcome = poll_read_turn(context, stream, |bytes| {
             batch.arrival =
                 (self.last_arrival.as_ref()).map_or_else(read_clock, LastArrival::get_time);
-            self.split_frames(input.filled(), batch);
-            (outcome, !input.filled().is_empty())
+            has_bytes = !bytes.is_empty();
+            self.split_frames(bytes, batch);
         });
+        let outcome = outcome.map(|has_more| has_more.unwrap_or(false));
         // TLS returns nothing of an incomplete record.
         let is_inside_record =
             !has_bytes && previous_arrival.is_some_and(|time| time != batch.arrival);

@@ -28,9 +28,7 @@ pub(super) struct Connection {
 
 impl Connection {
     fn move_to_current_thread(&mut self, is_io_thread: bool) {
-        if let Some(socket) = self.stream.get_socket_mut() {
-            socket.move_to_current_runtime();
-        }
+        self.stream.move_to_current_runtime();
         self.reader.hashes_attachments = is_io_thread;
     }
 }

@@ -100,14 +100,15 @@ pub(super) async fn register_connection(ip: IpAddr, socket: &Socket) -> Entry {
     let evicted = {
         let mut table = TABLE.lock().expect("a panic aborts");
         (table.outputs).insert(descriptor, Arc::downgrade(&socket.output));
-        table.insert(ip, descriptor, socket.last_arrival.clone())
+        let evicted = table.insert(ip, descriptor, socket.last_arrival.clone());
+        for &descriptor in &evicted {
+            // SAFETY: a stream locks the table before it closes its descriptor.
+            let descriptor = unsafe { BorrowedFd::borrow_raw(descriptor) };
+            let _ = SockRef::from(&descriptor).shutdown(Shutdown::Both);
+        }
+        evicted
     };
     let entry = Entry { ip, descriptor };
-    for &descriptor in &evicted {
-        // SAFETY: a descriptor leaves the table when its stream is dropped, which happens on this thread.
-        let descriptor = unsafe { BorrowedFd::borrow_raw(descriptor) };
-        let _ = SockRef::from(&descriptor).shutdown(Shutdown::Both);
-    }
     if !evicted.is_empty() {
         tracing::warn!(
             count = evicted.len(),

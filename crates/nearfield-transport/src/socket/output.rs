@@ -3,7 +3,7 @@
 use std::io::{self, IoSlice};
 use std::os::fd::RawFd;
 use std::pin::Pin;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
@@ -51,7 +51,7 @@ impl QueuedOutput {
 impl Drop for QueuedOutput {
     fn drop(&mut self) {
         if let Some(state) = self.0.upgrade() {
-            state.queued_count.fetch_sub(1, Relaxed);
+            state.queued_count.fetch_sub(1, Release);
         }
     }
 }
@@ -77,8 +77,10 @@ impl PendingOutput {
         let Some(state) = self.state.upgrade() else {
             return true;
         };
+        // An I/O thread counts its write before it drops its `QueuedOutput`.
+        let is_flushed = !state.is_buffered.load(Relaxed) && state.queued_count.load(Acquire) == 0;
         let written_bytes = state.written_bytes.load(Relaxed);
-        if !state.is_buffered.load(Relaxed) && state.queued_count.load(Relaxed) == 0 {
+        if is_flushed {
             self.end_offset.get_or_insert(written_bytes);
         }
         self.end_offset.is_some_and(|end_offset| {

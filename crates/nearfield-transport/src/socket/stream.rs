@@ -31,9 +31,8 @@ pub trait Stream: AsyncRead + AsyncWrite + Unpin {
         None
     }
 
-    fn get_socket_mut(&mut self) -> Option<&mut Socket> {
-        None
-    }
+    /// Lets the calling thread's runtime wait for that socket.
+    fn move_to_current_runtime(&mut self) {}
 }
 
 pub type BoxedStream = Box<dyn Stream + Send>;
@@ -47,8 +46,8 @@ impl<S: Stream + ?Sized> Stream for Box<S> {
         (**self).get_socket()
     }
 
-    fn get_socket_mut(&mut self) -> Option<&mut Socket> {
-        (**self).get_socket_mut()
+    fn move_to_current_runtime(&mut self) {
+        (**self).move_to_current_runtime()
     }
 }
 
@@ -78,15 +77,6 @@ impl Socket {
             timestamps: TimestampConverter::new(now),
             is_write_blocked: false,
         })
-    }
-
-    /// Lets the calling thread's runtime wait for the socket. After a failure the previous runtime
-    /// still does, at the cost of a second wake-up.
-    pub(crate) fn move_to_current_runtime(&mut self) {
-        // SAFETY: as in `new`.
-        if let Ok(readiness) = unsafe { AsyncFd::register(self.stream.as_raw_fd()) } {
-            (self.readiness, self.is_write_blocked) = (readiness, false);
-        }
     }
 
     /// Returns the bytes in the kernel that the peer's TCP has not acknowledged.
@@ -148,8 +138,12 @@ impl Stream for Socket {
         Some(self)
     }
 
-    fn get_socket_mut(&mut self) -> Option<&mut Socket> {
-        Some(self)
+    /// After a failure the previous runtime still waits for the socket, at the cost of a second wake-up.
+    fn move_to_current_runtime(&mut self) {
+        // SAFETY: as in `new`.
+        if let Ok(readiness) = unsafe { AsyncFd::register(self.stream.as_raw_fd()) } {
+            (self.readiness, self.is_write_blocked) = (readiness, false);
+        }
     }
 }
 

@@ -192,7 +192,8 @@ async fn start_call(
     let deadline = arrival + lifetime;
     let body_timeout = (deadline - get_deadline_margin(lifetime) - now).max(MIN_BODY_TIMEOUT);
     let mut reservation = router.upload_budget.create_reservation(&peer.name);
-    let input = read_input(format, body, &mut reservation);
+    let is_thread_busy = router.context.local.uses_io_threads();
+    let input = read_input(format, body, &mut reservation, is_thread_busy);
     let Input { params, blobs } =
         (timeout(body_timeout, input).await).map_err(|_| create_timeout_failure())??;
     let request = LocalRequest {

@@ -56,11 +56,13 @@ pub(super) async fn read_input(
     format: BodyFormat,
     body: &mut Incoming,
     reservation: &mut Reservation<'_>,
+    is_thread_busy: bool,
 ) -> Result<Input, Failure> {
     let content = read_body(body, reservation, format.get_max_body_bytes()).await?;
     // Hashing small blobs here costs less than waking another thread and being woken by it.
     let work_bytes = match format {
         BodyFormat::Params => content.len(),
+        _ if is_thread_busy => content.len(),
         _ => content.len() / HASH_SPEEDUP,
     };
     offload_if_large(work_bytes, move || {
