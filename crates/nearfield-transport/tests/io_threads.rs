@@ -1,15 +1,19 @@
 //! A reactor whose connections move between threads at random.
 
+use std::collections::BTreeMap;
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::time::Duration;
 
 use bytes::Bytes;
 use nearfield_transport::{Dialer, IoThreads, Reactor, connect_device, create_runtime, spawn_task};
-use nearfield_wire::{Endpoint, FaceId, Frame, Outbox, Peer, Time, tlv};
+use nearfield_wire::link::{LinkMessage, Segment, TransferMessage};
+use nearfield_wire::{Endpoint, FaceId, Frame, Outbox, Packet, Peer, Time, compute_sha256, tlv};
+use sha2::Digest;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
+const TEST_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
@@ -51,32 +55,29 @@ impl Endpoint for Echo {
     }
 }
 
-/// Gives `test` the reactor, the peer's end of a connection, and its face.
+/// Returns a reactor with one connection, and the peer's end of it.
+async fn connect_reactor<E: Endpoint + 'static>(endpoint: E) -> (Reactor<E>, TcpStream) {
+    let dialer = Dialer::Device(Box::new(|_| None));
+    let reactor = Reactor::with_io_threads(endpoint, dialer, IoThreads::with_random_placement());
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let stream = connect_device(&address, None).await.unwrap();
+    let (attached, peer) = (reactor.clone(), listener.accept().unwrap().0);
+    spawn_task(async move { attached.attach(stream, &Peer::new_device("device")).await });
+    peer.set_nodelay(true).unwrap();
+    (reactor, peer)
+}
+
 fn run_with_connection(test: impl AsyncFnOnce(Reactor<Echo>, TcpStream, FaceId)) {
     create_runtime().unwrap().block_on(async {
-        let (dialer, threads) = (
-            Dialer::Device(Box::new(|_| None)),
-            IoThreads::with_random_placement(),
-        );
-        let reactor = Reactor::with_io_threads(Echo::default(), dialer, threads);
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let address = listener.local_addr().unwrap().to_string();
-        let (stream, attached) = (
-            connect_device(&address, None).await.unwrap(),
-            reactor.clone(),
-        );
-        spawn_task(async move { attached.attach(stream, &Peer::new_device("device")).await });
+        let (reactor, peer) = connect_reactor(Echo::default()).await;
         wait_until(&reactor, |echo| !echo.faces.is_empty()).await;
-        let (peer, face) = (
-            listener.accept().unwrap().0,
-            reactor.inspect(|echo| echo.faces[0]),
-        );
-        peer.set_nodelay(true).unwrap();
-        (tokio::time::timeout(Duration::from_secs(120), test(reactor, peer, face)).await).unwrap();
+        let face = reactor.inspect(|echo| echo.faces[0]);
+        (tokio::time::timeout(TEST_TIMEOUT, test(reactor, peer, face)).await).unwrap();
     });
 }
 
-async fn wait_until(reactor: &Reactor<Echo>, condition: impl Fn(&Echo) -> bool) {
+async fn wait_until<E: Endpoint + 'static>(reactor: &Reactor<E>, condition: impl Fn(&E) -> bool) {
     while !reactor.inspect(&condition) {
         sleep(POLL_INTERVAL).await;
     }
@@ -212,5 +213,80 @@ fn stalled_protocol_thread_holds_the_sender_back() {
             .count();
         assert!(frame_count < 1000, "{frame_count}");
         wait_until(&reactor, |echo| echo.events.len() >= frame_count).await;
+    });
+}
+
+/// Requires each segment to come with the hash of its transfer so far.
+#[derive(Default)]
+struct SegmentChecker {
+    contents: BTreeMap<u64, Vec<u8>>,
+    complete_count: usize,
+    is_closed: bool,
+}
+
+impl Endpoint for SegmentChecker {
+    const VERIFIES_INPUTS: bool = true;
+
+    fn handle_open(&mut self, _: Time, _: FaceId, _: &Peer, _: &mut impl Outbox) {}
+
+    fn handle_frame(&mut self, _: Time, _: FaceId, frame: &Frame, _: &mut impl Outbox) {
+        let Ok(Packet::Message(_, payload)) = Packet::parse(frame) else {
+            panic!("the frame is no message");
+        };
+        let Ok(LinkMessage::Transfer(TransferMessage::Segment(segment))) =
+            LinkMessage::decode(payload)
+        else {
+            panic!("the message is no segment");
+        };
+        let content = self.contents.entry(segment.transfer).or_default();
+        assert_eq!(segment.offset, content.len() as u64);
+        content.extend_from_slice(&segment.bytes);
+        if content.len() as u64 == segment.total_length {
+            let digest = frame.get_segment_hasher().unwrap().clone().finalize();
+            assert_eq!(digest[..], compute_sha256(content));
+            self.contents.remove(&segment.transfer);
+            self.complete_count += 1;
+        }
+    }
+
+    fn handle_close(&mut self, _: Time, _: FaceId, _: &mut impl Outbox) {
+        self.is_closed = true;
+    }
+
+    fn handle_timeout(&mut self, _: Time, _: &mut impl Outbox) {}
+
+    fn poll_timeout(&self) -> Option<Time> {
+        None
+    }
+}
+
+#[test]
+fn interleaved_transfers_keep_their_order_and_hashes_until_the_close() {
+    const SEGMENT_BYTES: u64 = 60_000;
+    const SEGMENT_COUNT: u64 = 20;
+    create_runtime().unwrap().block_on(async {
+        let (reactor, mut peer) = connect_reactor(SegmentChecker::default()).await;
+        std::thread::spawn(move || {
+            for first_transfer in (0..280).step_by(7) {
+                let mut frames = Vec::new();
+                for (index, transfer) in (0..SEGMENT_COUNT).flat_map(|index| {
+                    (first_transfer..first_transfer + 7).map(move |transfer| (index, transfer))
+                }) {
+                    let bytes = vec![(index + transfer) as u8; SEGMENT_BYTES as usize];
+                    let segment = Segment {
+                        transfer,
+                        total_length: SEGMENT_COUNT * SEGMENT_BYTES,
+                        offset: index * SEGMENT_BYTES,
+                        bytes: bytes[..].into(),
+                    };
+                    LinkMessage::Transfer(TransferMessage::Segment(segment)).encode(&mut frames);
+                }
+                std::thread::sleep(Duration::from_millis(10));
+                peer.write_all(&frames).unwrap();
+            }
+        });
+        let wait = wait_until(&reactor, |checker| checker.is_closed);
+        tokio::time::timeout(TEST_TIMEOUT, wait).await.unwrap();
+        assert_eq!(reactor.inspect(|checker| checker.complete_count), 280);
     });
 }

@@ -16,6 +16,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use nearfield_wire::Time;
 use rustix::time::{ClockId, clock_gettime};
+use tokio::runtime::{Builder, Handle};
 
 use self::balancer::{Balancer, ConnectionLoad};
 #[cfg(feature = "server")]
@@ -39,6 +40,8 @@ const NO_THREAD: usize = usize::MAX;
 pub struct IoThreads {
     /// `None` is a thread that has failed to start.
     threads: Box<[OnceLock<Option<Arc<IoThread>>>]>,
+    /// A runtime of which only the blocking pool runs.
+    hash_threads: OnceLock<Handle>,
     is_random: bool,
     is_in_use: AtomicBool,
     /// The connections that have had a turn in this interval.
@@ -73,6 +76,7 @@ impl IoThreads {
     pub(crate) fn new(thread_count: usize, is_random: bool) -> Arc<Self> {
         Arc::new(Self {
             threads: (0..thread_count).map(|_| OnceLock::new()).collect(),
+            hash_threads: OnceLock::new(),
             is_random,
             is_in_use: AtomicBool::new(is_random),
             active_placements: Mutex::default(),
@@ -199,6 +203,19 @@ impl Placement {
                 .ok()
         };
         self.pool.threads[index].get_or_init(start_thread).as_ref()
+    }
+
+    /// Returns a pool with as many blocking threads as there are I/O threads, which outlives its users.
+    pub fn get_hash_threads(&self) -> Handle {
+        let create_pool = || {
+            let runtime = Builder::new_current_thread()
+                .max_blocking_threads(self.pool.threads.len())
+                .thread_name("hash")
+                .build();
+            let runtime = runtime.expect("a runtime without drivers needs no resource");
+            Box::leak(Box::new(runtime)).handle().clone()
+        };
+        self.pool.hash_threads.get_or_init(create_pool).clone()
     }
 
     pub fn is_assigned_to(&self, thread: &Arc<IoThread>) -> bool {

@@ -4,9 +4,10 @@ use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
-use nearfield_wire::{Channel, Frame, InputHasher, Peer, Role, Time, compute_caller_id};
+use nearfield_wire::{Frame, Peer, Role, Time, compute_caller_id};
 
 use super::framer::{self, Framer, FramerEvent};
+use super::link_hasher::LinkHasher;
 use super::partial_frames::PartialFrameUsage;
 use super::slow_frames::SlowFrameDetector;
 use crate::read_turn::poll_read_turn;
@@ -36,9 +37,7 @@ pub(super) struct FrameReader {
     last_arrival: Option<LastArrival>,
     partial_frames: Arc<Mutex<PartialFrameUsage>>,
     /// Set if the endpoint verifies inputs.
-    hasher: Option<InputHasher>,
-    /// The protocol thread leaves attachments to the endpoint, which needs none of a duplicate.
-    pub hashes_attachments: bool,
+    pub hasher: Option<LinkHasher>,
 }
 
 impl FrameReader {
@@ -47,7 +46,7 @@ impl FrameReader {
         is_node: bool,
         last_arrival: Option<LastArrival>,
         partial_frames: Arc<Mutex<PartialFrameUsage>>,
-        hasher: Option<InputHasher>,
+        hasher: Option<nearfield_wire::InputHasher>,
     ) -> Self {
         Self {
             caller: matches!(peer.role, Role::Device | Role::Admin)
@@ -56,8 +55,7 @@ impl FrameReader {
             slow_frames: SlowFrameDetector::default(),
             last_arrival,
             partial_frames,
-            hasher,
-            hashes_attachments: false,
+            hasher: hasher.map(|_| LinkHasher::default()),
         }
     }
 
@@ -70,24 +68,23 @@ impl FrameReader {
         batch: &mut InputBatch,
     ) -> Poll<bool> {
         let previous_arrival = self.last_arrival.as_ref().map(LastArrival::get_time);
-        let mut has_bytes = false;
+        let (mut has_bytes, mut has_ended_frame) = (false, false);
         let outcome = poll_read_turn(context, stream, |bytes| {
             batch.arrival =
                 (self.last_arrival.as_ref()).map_or_else(read_clock, LastArrival::get_time);
             has_bytes = !bytes.is_empty();
-            self.split_frames(bytes, batch);
+            has_ended_frame = has_bytes && self.split_frames(bytes, batch);
         });
         let outcome = outcome.map(|has_more| has_more.unwrap_or(false));
+        if let Some(hasher) = &mut self.hasher {
+            hasher.has_backlog = outcome.is_ready();
+        }
         // TLS returns nothing of an incomplete record.
         let is_inside_record =
             !has_bytes && previous_arrival.is_some_and(|time| time != batch.arrival);
         let is_inside_frame = is_inside_record || self.framer.get_partial_bytes() > 0;
         if (is_inside_record || has_bytes)
-            && (self.slow_frames).record_input(
-                batch.arrival,
-                !batch.inputs.is_empty(),
-                is_inside_frame,
-            )
+            && (self.slow_frames).record_input(batch.arrival, has_ended_frame, is_inside_frame)
             && outcome != Poll::Ready(false)
         {
             batch.inputs.push(Input::SlowFrame);
@@ -95,29 +92,30 @@ impl FrameReader {
         outcome
     }
 
-    fn split_frames(&mut self, bytes: &[u8], batch: &mut InputBatch) {
-        if bytes.is_empty() {
-            return;
-        }
+    /// Returns whether `bytes` end any frame.
+    fn split_frames(&mut self, bytes: &[u8], batch: &mut InputBatch) -> bool {
+        let (arrival, mut has_ended_frame) = (batch.arrival, false);
         let handle_event = |event: FramerEvent<'_>, start: Time| {
-            batch.inputs.push(match event {
+            has_ended_frame = true;
+            batch.inputs.extend(match event {
                 FramerEvent::Frame(frame) => {
                     let bytes = Bytes::from(Box::<[u8]>::from(frame));
-                    let needs_hash = self.hashes_attachments || bytes[0] == Channel::Link as u8;
-                    match self.hasher.as_mut().filter(|_| needs_hash) {
-                        Some(hasher) => Input::Frame(hasher.hash_frame(bytes), start),
-                        None => Input::Frame(Frame::new(bytes), start),
-                    }
+                    let frame = match &mut self.hasher {
+                        Some(hasher) => hasher.hash_frame(bytes, start, arrival),
+                        None => Some(Frame::new(bytes)),
+                    };
+                    frame.map(|frame| Input::Frame(frame, start))
                 }
                 FramerEvent::Refused { head, failure } => {
-                    Input::Refusal(framer::encode_refusal(head, &failure))
+                    Some(Input::Refusal(framer::encode_refusal(head, &failure)))
                 }
             })
         };
         let old_bytes = self.framer.get_partial_bytes();
         let mut used_bytes = lock_mutex(&self.partial_frames).get_used_bytes(self.caller);
-        (self.framer).split_frames(bytes, batch.arrival, &mut used_bytes, handle_event);
+        (self.framer).split_frames(bytes, arrival, &mut used_bytes, handle_event);
         self.record_partial_bytes(old_bytes, self.framer.get_partial_bytes());
+        has_ended_frame
     }
 
     fn record_partial_bytes(&self, old_bytes: usize, new_bytes: usize) {

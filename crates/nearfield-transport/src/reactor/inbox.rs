@@ -15,6 +15,8 @@ use crate::lock_mutex;
 const MAX_TOTAL_BYTES: usize = 16 << 20;
 /// The share of one face, which bounds how long it can make the others wait.
 const MAX_FACE_BYTES: usize = 1 << 20;
+/// No face is read either while this much is being hashed on its way to the inbox.
+const MAX_RESERVED_BYTES: usize = 32 << 20;
 /// Each input counts as at least this, since a small one takes as long to handle as a large one.
 const MIN_INPUT_BYTES: usize = 2 << 10;
 
@@ -33,6 +35,7 @@ pub(super) struct Inbox(Mutex<State>);
 struct State {
     events: Vec<InboxEvent>,
     byte_count: usize,
+    reserved_bytes: usize,
     /// How often the protocol thread has taken the events.
     generation: u64,
     /// `None` while the protocol thread's task is scheduled.
@@ -60,6 +63,14 @@ impl InboxShare {
     }
 }
 
+fn count_bytes(batch: &InputBatch) -> usize {
+    let get_cost = |input: &Input| match input {
+        Input::Frame(frame, _) => frame.len().max(MIN_INPUT_BYTES),
+        _ => MIN_INPUT_BYTES,
+    };
+    batch.inputs.iter().map(get_cost).sum()
+}
+
 impl Inbox {
     /// Becomes ready when the face with `share`, whose task runs on `thread`, may read another turn.
     pub fn poll_capacity(
@@ -70,7 +81,10 @@ impl Inbox {
     ) -> Poll<()> {
         let mut state = lock_mutex(&self.0);
         share.update_generation(state.generation);
-        if state.byte_count < MAX_TOTAL_BYTES && share.byte_count < MAX_FACE_BYTES {
+        if state.byte_count < MAX_TOTAL_BYTES
+            && state.reserved_bytes < MAX_RESERVED_BYTES
+            && share.byte_count < MAX_FACE_BYTES
+        {
             return Poll::Ready(());
         }
         if !std::mem::replace(&mut share.is_waiting, true) {
@@ -80,13 +94,20 @@ impl Inbox {
     }
 
     pub fn push_input(&self, face: FaceId, batch: InputBatch, share: &mut InboxShare) {
-        let get_cost = |input: &Input| match input {
-            Input::Frame(frame, _) => frame.len().max(MIN_INPUT_BYTES),
-            _ => MIN_INPUT_BYTES,
-        };
-        let byte_count = batch.inputs.iter().map(get_cost).sum();
+        let byte_count = count_bytes(&batch);
         share.update_generation(self.push_event(InboxEvent::Input(face, batch), byte_count));
         share.byte_count += byte_count;
+    }
+
+    /// Counts a frame of `length` that [`push_reserved_input`](Self::push_reserved_input) will deliver.
+    pub fn reserve_bytes(&self, length: usize) {
+        lock_mutex(&self.0).reserved_bytes += length.max(MIN_INPUT_BYTES);
+    }
+
+    pub fn push_reserved_input(&self, face: FaceId, batch: InputBatch) {
+        let byte_count = count_bytes(&batch);
+        lock_mutex(&self.0).reserved_bytes -= byte_count;
+        self.push_event(InboxEvent::Input(face, batch), byte_count);
     }
 
     /// Returns the generation that `event` belongs to.

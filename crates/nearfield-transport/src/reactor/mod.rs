@@ -5,6 +5,7 @@ mod device;
 mod frame_reader;
 mod framer;
 mod inbox;
+mod link_hasher;
 mod links;
 #[cfg(feature = "server")]
 mod node;

@@ -26,13 +26,6 @@ pub(super) struct Connection {
     pub reader: FrameReader,
 }
 
-impl Connection {
-    fn move_to_current_thread(&mut self, is_io_thread: bool) {
-        self.stream.move_to_current_runtime();
-        self.reader.hashes_attachments = is_io_thread;
-    }
-}
-
 pub(super) struct ReturnedConnection {
     connection: Box<Connection>,
     output: OutputQueue,
@@ -129,7 +122,7 @@ impl RemoteConnection {
         output.append(&mut lock_mutex(&self.shared.requests).output);
         output.append(&mut later_output);
         let mut connection = returned.connection;
-        connection.move_to_current_thread(false);
+        connection.stream.move_to_current_runtime();
         connection
     }
 }
@@ -155,7 +148,10 @@ enum TurnEnd {
 
 impl ConnectionTask {
     async fn run(mut self, placement: Placement) {
-        self.connection.move_to_current_thread(true);
+        self.connection.stream.move_to_current_runtime();
+        if let Some(hasher) = &mut self.connection.reader.hasher {
+            hasher.start_background(self.face, self.inbox.clone(), placement.get_hash_threads());
+        }
         let is_open = loop {
             let turn =
                 poll_fn(
@@ -170,6 +166,9 @@ impl ConnectionTask {
                 TurnEnd::Return { is_open } => break is_open,
             }
         };
+        if let Some(hasher) = &mut self.connection.reader.hasher {
+            hasher.stop_background().await;
+        }
         let returned = ReturnedConnection {
             connection: self.connection,
             output: self.output,
