@@ -23,3 +23,9 @@ replied `unavailable` instead of `not-found`. A loaded controller prolongs that 
 
 Now a node without a link that the map shows as drained counts as having no job, since it makes no further claim. In the stop round, so does any silent
 node without a grant. Two tests in `redundancy.rs` and the simulator's `cancellations` suite check it.
+
+## A third cause
+
+The simulator found it in one of 4,800 seeds. A drained node exited 12 ms after it had answered a confirmed cancel. The exit discarded that reply, which was still
+in flight, so the router answered `unavailable`. The node now stays for 300 ms after such a reply. Other replies need no delay, since routers send those requests elsewhere.
+Waiting for TCP's acknowledgement would be exact, but needs a wake-up from the transport and a timeout of its own.

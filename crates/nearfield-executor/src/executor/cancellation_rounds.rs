@@ -373,6 +373,9 @@ impl<S: Storage> Executor<S> {
             };
         }
         let progress = &request.progress;
+        if progress.is_confirmed {
+            self.queries.record_cancellation_reply(now);
+        }
         let reply = match (progress.has_cancelled_work, progress.has_remaining_work) {
             (false, _) => describe_refusal(answer, request.cancellation.is_privileged()),
             (true, false) => Reply::Status(RequestState::Cancelled, None),

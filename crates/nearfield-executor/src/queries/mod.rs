@@ -39,6 +39,10 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(2500);
 const CONFIRMATION_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_CONFIRMATION_WAIT: Duration = Duration::from_secs(30);
 
+/// An exit resets the connections, which discards a reply that is still in flight. This covers one
+/// retransmission of it.
+const REPLY_DELIVERY_TIME: Duration = Duration::from_millis(300);
+
 /// Further lookups and cancellations are refused.
 const MAX_QUERY_COUNT: usize = 256;
 
@@ -81,6 +85,8 @@ pub(crate) struct Queries {
     pending: BTreeMap<u64, Query>,
     finished: Vec<Query>,
     last_id: u64,
+    /// Until then, the latest reply to a confirmed cancellation may be in flight.
+    reply_delivery_deadline: Option<Time>,
 }
 
 impl Queries {
@@ -89,9 +95,15 @@ impl Queries {
         self.pending.len() + other_count >= MAX_QUERY_COUNT
     }
 
-    /// Returns whether this node coordinates a cancellation.
+    /// Returns whether this node coordinates a cancellation, or has only just answered one.
     pub fn has_cancellation(&self) -> bool {
-        (self.pending.values()).any(|query| matches!(query.purpose, Purpose::Cancellation(..)))
+        self.reply_delivery_deadline.is_some()
+            || (self.pending.values())
+                .any(|query| matches!(query.purpose, Purpose::Cancellation(..)))
+    }
+
+    pub fn record_cancellation_reply(&mut self, now: Time) {
+        self.reply_delivery_deadline = Some(now + REPLY_DELIVERY_TIME);
     }
 
     /// Sends `query` to `replicas`, to `handoff_face` and to the nodes that have registered or
@@ -285,6 +297,8 @@ impl Queries {
     }
 
     pub fn handle_timeout(&mut self, now: Time) {
+        self.reply_delivery_deadline
+            .take_if(|deadline| *deadline <= now);
         for (_, mut query) in self
             .pending
             .extract_if(.., |_, query| query.deadline <= now)
@@ -295,7 +309,8 @@ impl Queries {
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        self.pending.values().map(|query| query.deadline).min()
+        let deadlines = self.pending.values().map(|query| query.deadline);
+        deadlines.chain(self.reply_delivery_deadline).min()
     }
 
     pub fn poll_finished_query(&mut self) -> Option<Query> {

@@ -254,7 +254,12 @@ fn draining_node_finishes_its_cancellation_and_starts_no_other() {
     cluster.end_execution(1, &identity, ExecutionResult::Cancelled);
     let expected = Reply::Status(RequestState::Cancelled, None);
     assert_eq!(cluster.get_reply(cancel), Some(expected));
-    cluster.advance_time(1200);
+    cluster.advance_time(200);
+    assert!(
+        !cluster.hosts[0].has_left,
+        "the reply may still be in flight"
+    );
+    cluster.advance_time(1000);
     assert!(cluster.hosts[0].has_left);
 }
 
