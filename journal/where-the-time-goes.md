@@ -1,0 +1,139 @@
+# Where the time goes in the frame mix
+
+The job is 3,750 first-seen requests a second on each of three compute nodes, with the
+[frame mix](../docs/internals/bench.md#the-frame-mix): 22,500 requests/s in all. The aim is a p99 within 1.5 times the floor for
+crops and 2 times for frames, with 99.99% results. One command prints every table of a run:
+
+```sh
+benchmarks/dense.py --seconds 8 --node-rates 500 1000 1875 3750 5000 [--binary OTHER_SERVERS]
+```
+
+## Before any work on dense nodes (commit b355f7fc)
+
+One quiet virtual machine with 32 AMD EPYC cores ran the three compute nodes, six edge routers, 96 workers and the generator, with
+TLS, ext4 and thin LTO. This is a fifth of the port's 60,000 requests/s by node count, and 38% by load. Each load ran three
+times for 8 s, on a new cluster with a new seed. Times are milliseconds, and a request without a result counts as infinite.
+
+| First-seen/s per node | Requests with a result, % | Crops' p50 | Crops' p99 | Frames' p99 | Floor, crops; frames | Host busy |
+|---|---|---|---|---|---|---|
+| 500 | 100, 100, 100 | 26, 25, 25 | 44, 39, 35 | 72, 67, 56 | 24; 25 | 12% to 14% |
+| 1,000 | 100, 100, 100 | 29, 26, 27 | 83, 44, 60 | 459, 81, 117 | 24 to 27; 26 to 27 | 21% to 23% |
+| 1,875 | 94.7, 95.7, 93.6 | 65, 50, 43 | Infinite | Infinite | 26; 26 to 27 | 34% to 36% |
+| **3,750** | **59, 66, 65** | Infinite, 131, 77 | Infinite | Infinite | 26 to 27; 26 to 28 | 46% to 47% |
+| 5,000 | 53, 49, 49 | Infinite | Infinite | Infinite | 25 to 26; 26 to 30 | 50% |
+
+No answer was wrong or late in these runs. The send lag's p99 was 0.8 to 1.2 ms at every load. A node completed 1,710 to 1,760
+first-seen requests a second at 1,875, and 1,780 to 2,050 at 3,750.
+
+### The limit
+
+**Latency.** The floor is sampled in each run: 20 ms of work, one upload, one SHA-256, four round trips and two syncs. Its median is 21 ms for a
+crop and 22 ms for a frame. Its p99 is 24 to 27 ms, so the aim is about 39 ms for crops and 53 ms for frames.
+
+**CPU.** On the same machine, one core hashes at 1.55 GB/s and runs AES-128-GCM at 3.02 GB/s (`openssl speed`, 16 KiB blocks), and copies 512 MiB
+at 13 GB/s. A TCP send or receive is counted as one such copy. A first-seen image has 157 kB on average. With the duplicates that
+carry their bytes, which are crops and frames of up to 256 KiB, devices send 220 kB for each. The limit has only the first copy cross to a
+compute node.
+
+| µs per first-seen request | Counted as | Limit | Measured at 1,875/s | Ratio |
+|---|---|---|---|---|
+| Compute node | Receive 12, decrypt 52, hash 101, copy to the worker 12 | 177 | 595 to 610 | 3.4 |
+| Edge router | Receive 17 and decrypt 73; encrypt 52 and send 12 | 154 | 580 to 662 | 3.9 |
+| Generator | Encrypt 73, send 17 | 90 | 537 to 546 | 6.0 |
+| Worker | Read every byte once | 12 | 106 to 115 | 9 |
+| All, and the cores that 11,250/s would need | | 433; 4.9 | About 1,850; 21 | 4.3 |
+
+The limit omits all work per request and per packet, and is generous about TCP: a bare loopback stream of 256 KiB writes cost
+this machine 0.62 s/GB to send and 0.41 to receive, against the copy's 0.077. With those costs the limit is 230 µs for
+a compute node, 313 for an edge router and 208 for the generator. So even at the limit, the target needs 0.7 to 0.9 of a
+core on the average compute node, and 0.9 to 1.1 on that of the busiest zone. One thread cannot do it with a short queue.
+
+### Phases of a request
+
+Each table is the run with the median result among its three. The last two columns are the mean of the slowest 1% of the results, and how often
+that phase was their main delay. The 20 ms of work are omitted. A device's own hashing precedes the scheduled time. By the floor's
+samples it would add 0.04 ms to a crop, and 0.3 ms to the median frame or 1.8 at the p99.
+
+| 500/s per node | Crops' p50 | p90 | p99 | Slowest 1% | Cause | Frames' p50 | p90 | p99 | Slowest 1% | Cause |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Send lag | 0.1 | 0.2 | 0.9 | 0.2 | | 0.1 | 0.2 | 0.9 | 0.2 | |
+| To the node | 0.6 | 2.6 | 12.3 | **15.0** | **98%** | 0.5 | 2.9 | 12.8 | 9.1 | 4% |
+| Upload | 0 | 0 | 0 | 0 | | 3.3 | 11.0 | 32.4 | **39.9** | **96%** |
+| Queue | 0.1 | 1.2 | 4.3 | 1.5 | | 0.1 | 1.0 | 4.0 | 0.6 | |
+| Claim | 1.0 | 2.0 | 3.7 | 1.9 | 1% | 1.1 | 2.1 | 3.9 | 1.3 | |
+| Hand-off | 0.5 | 1.3 | 3.2 | 1.5 | 1% | 0.7 | 2.1 | 4.3 | 2.3 | |
+| Store | 1.0 | 2.0 | 3.7 | 1.6 | | 0.9 | 2.0 | 3.6 | 1.0 | |
+| Reply | 0.5 | 1.6 | 3.5 | 1.4 | | 0.5 | 1.5 | 3.1 | 0.5 | |
+| Total | 24.6 | 29.7 | 38.8 | | | 28.5 | 39.3 | 66.6 | | |
+| Floor | 21.1 | 21.8 | 23.5 | | | 21.7 | 23.0 | 24.7 | | |
+
+At the target, the phases are those of the requests that got a result.
+
+| 3,750/s per node | Crops' p50 | p90 | p99 | Slowest 1% | Cause | Frames' p50 | p90 | p99 | Slowest 1% | Cause |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Send lag | 0.1 | 0.2 | 0.9 | 0.2 | | 0.1 | 0.2 | 0.8 | 0.2 | |
+| To the node | 22.3 | 36.2 | 64.2 | **82.7** | **99%** | 21.7 | 36.1 | 61.0 | 23.2 | |
+| Upload | 0 | 0 | 0 | 0 | | 699 | 1,434 | 1,707 | **1,784** | **100%** |
+| Queue | 0.8 | 3.5 | 5.4 | 1.7 | | 0.7 | 3.1 | 5.1 | 1.0 | |
+| Claim | 2.6 | 3.7 | 5.9 | 2.7 | | 2.6 | 3.6 | 5.8 | 2.6 | |
+| Hand-off | 1.2 | 2.3 | 4.7 | 1.4 | | 1.3 | 2.6 | 5.7 | 2.1 | |
+| Store | 2.9 | 3.9 | 6.1 | 2.9 | | 2.8 | 3.8 | 6.0 | 2.7 | |
+| Reply | 2.1 | 7.0 | 21.9 | 17.1 | 1% | 1.8 | 4.0 | 13.7 | 1.6 | |
+| Floor | 21.6 | 22.6 | 25.6 | | | 22.3 | 24.3 | 27.5 | | |
+
+### What the threads did
+
+These are the same two runs. The shares are those of each row's busiest thread. Kernel time includes TCP.
+
+| Load | Threads | Cores | User | Kernel | Disk | Waiting for a core | Idle |
+|---|---|---|---|---|---|---|---|
+| 500/s | Compute event loops | 1.17 | 28% | 18% | 0% | 5% | 50% |
+| | Compute sync threads | 0.33 | 1% | 10% | 12% | 18% | 59% |
+| | Edge event loops | 0.99 | 13% | 9% | 0% | 5% | 73% |
+| | Generator | 0.78 | 6% | 4% | 0% | 5% | 85% |
+| 3,750/s | Compute event loops | 2.99 | **74%** | **26%** | 0% | 0% | **0%** |
+| | Compute sync threads | 0.45 | 1% | 14% | 13% | 24% | 48% |
+| | Edge event loops | 4.85 | 53% | 36% | 0% | 0% | 11% |
+| | Generator | 4.90 | 19% | 12% | 0% | 6% | 62% |
+
+### Why the slowest were slow
+
+- **They waited for one thread.** All three compute event loops were saturated at the target, and the busiest already at 1,875/s, while
+  half of the host or more was idle. The busiest edge router followed at 89% to 92%. Queue, claim, hand-off and store each stayed under 10 ms at the p99 at
+  every load, so neither workers, replication nor disks were the limit.
+- **Crops waited before the node had read them,** in the sockets and routers that they share with frames. Even at 500/s, half of the slowest 1% fell into
+  one or two intervals of 100 ms.
+- **Frames waited for their upload.** At 500/s the slowest had 1.0 to 1.2 MiB on average, and their upload took 32 to 48 ms where the
+  floor's took about 3.
+- **They were mostly in the busiest zone.** At 1,875/s its node had 34% to 38% of the results, and 61% to 100% of the slowest 1%.
+- Not explained: a sync thread waited for a core for about a fifth of the time, even on a host that was 88% idle.
+
+### The next limit is the host's CPU
+
+To see what parallelism alone would give, the target's total load went to twelve compute nodes and eighteen edge routers
+(`--node-rates 938 --compute-nodes 12 --edge-routers 18`). The host was then 81% busy, and the event loops waited for a core
+for 21% to 33% of the time. In three runs 92.5%, 99.7% and 100% of the requests got a result, and the best p99 was 281 ms for crops and
+900 for frames. The generator waited too: its send lag's p99 was 20 to 48 ms, and two runs had 4 and 3 violations. Those that were
+printed were timeouts delivered up to 46 ms after their deadline. So on one host the target needs less CPU time per request, and not only
+more threads. Such a run's send lag shows when the host, and not a node, is the limit.
+
+## The generator
+
+It must send 2.5 GB/s beside the cluster, so the options differed in what a new image costs during the run.
+
+| Option | Cost at the target | |
+|---|---|---|
+| Generate and hash each request's bytes on a thread, ahead of its time, as `port-images` did | 2.3 cores for SHA-256 alone (derived), and an allocation for each request | Replaced |
+| One fixed body with a new suffix, continuing a saved hash state | A copy for each request | Not built: a chunked store could deduplicate such images |
+| Slices of a random pool at distinct offsets, hashed before the run | Nothing. The run starts a few seconds later. | Kept |
+
+The slices overlap, at shifted offsets. Nearfield addresses a blob by the digest of all of it and compresses no input, so it cannot gain from that. A
+design that deduplicates by content-defined chunks would need another generator. Each process has its own pool of 80 MiB, so the bytes come from memory and not
+from a cache. In a profile on a busy Intel host, the generator's own functions were a few percent of its time. Copies in the
+client library and TLS took 18%, encryption 8% and the kernel 32%.
+
+The first version's median send lag was 0.9 ms, which was the 1 ms resolution of the runtime's timer. With a `timerfd` it is 0.06 to 0.09 ms.
+
+Crops' and frames' sizes and functions depend on an image's index and not on the seed, since the most repeated image is about 6% of all repeats. The bursts
+still differ between seeds, which probably explains much of the spread at 1,000/s: with half of the slowest requests in two or three
+bursts, 8 s is a small sample of a p99.
