@@ -37,9 +37,14 @@ class Handler(SimpleHTTPRequestHandler):
         pass
 
 
+class Server(ThreadingHTTPServer):
+    # All machines connect at once.
+    request_queue_size = 1024
+
+
 def serve_directory(listen_ip: str, directory: Path) -> None:
     handler = functools.partial(Handler, directory=str(directory))
-    ThreadingHTTPServer((listen_ip, PORT), handler).serve_forever()
+    Server((listen_ip, PORT), handler).serve_forever()
 
 
 def download_file(host: str, name: str, path: Path) -> None:
@@ -58,7 +63,7 @@ def upload_bytes(connection: http.client.HTTPConnection, content: bytes) -> floa
 
 
 def measure_round_trip(host: str) -> dict[str, float]:
-    """Returns the median round trip, and the offset of the host's clock in the shortest one."""
+    """Returns the shortest round trip, and the offset of the host's clock during it."""
     connection = http.client.HTTPConnection(host, PORT, TIMEOUT_S)
     samples = []
     for _ in range(ROUND_TRIP_COUNT):
@@ -66,11 +71,8 @@ def measure_round_trip(host: str) -> dict[str, float]:
         server_time = upload_bytes(connection, b"")
         round_trip_s = time.time() - start_time
         samples.append((round_trip_s, server_time - start_time - round_trip_s / 2))
-    samples.sort()
-    return {
-        "round_trip_ms": 1000 * samples[ROUND_TRIP_COUNT // 2][0],
-        "clock_offset_ms": 1000 * abs(samples[0][1]),
-    }
+    round_trip_s, offset_s = min(samples)
+    return {"round_trip_ms": 1000 * round_trip_s, "clock_offset_ms": 1000 * abs(offset_s)}
 
 
 def measure_throughput(hosts: list[str], seconds: float) -> float:
