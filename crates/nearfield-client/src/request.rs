@@ -217,11 +217,17 @@ impl Request {
         self.deadline
     }
 
-    pub(crate) fn find_content(&self, digest: &Sha256Digest) -> Option<&[u8]> {
+    pub(crate) fn find_content(&self, digest: &Sha256Digest) -> Option<&Bytes> {
         let mut blobs = self.blobs.iter().chain([&self.params]);
         blobs
             .find(|blob| blob.sha256 == *digest)
-            .map(|blob| &blob.content[..])
+            .map(|blob| &blob.content)
+    }
+
+    /// Returns the length of the largest blob, or of the parameters.
+    pub(crate) fn get_max_input_length(&self) -> usize {
+        let lengths = self.blobs.iter().map(|blob| blob.content.len());
+        lengths.fold(self.params.content.len(), usize::max)
     }
 
     /// Lists the blobs, and the parameters if they are not inline.
@@ -240,12 +246,14 @@ impl Request {
             && self.with_wire_params(|params| identity.params == params)
     }
 
-    pub(crate) fn encode_interest(
+    /// Calls `visit` with the Interest.
+    pub(crate) fn with_interest(
         &self,
         token: u64,
         lifetime: Duration,
         attachments: Attachments<'_>,
-        buffer: &mut Vec<u8>,
+        upload_window: u32,
+        visit: impl FnOnce(&OutgoingInterest<'_>),
     ) {
         let mut flags = InterestFlags::NATIVE | InterestFlags::PROGRESS;
         flags.set(InterestFlags::CONFIRMS_CALL, self.method != Method::Lookup);
@@ -263,6 +271,7 @@ impl Request {
                     version: &self.version,
                     references: &Reference::encode_list(&self.references),
                     attachments,
+                    upload_window,
                     ..InterestOptions::default()
                 },
                 identity: IdentityRef {
@@ -273,7 +282,7 @@ impl Request {
                 digest: &self.name_digest,
                 lifetime_ms: Some(lifetime.as_millis() as u64),
             };
-            interest.encode(buffer);
+            visit(&interest);
         });
     }
 

@@ -43,7 +43,9 @@ impl Device {
         let device = nearfield_client::Device::new(DeviceConfig {
             silence_timeout: Duration::from_nanos((silence_timeout_ms * NANOS_PER_MS) as u64),
             ..DeviceConfig::new(edges)
-        });
+        })
+        // A WebSocket reports no drain, and a browser's timers fire every 4 ms.
+        .with_segment_queue_bytes(nearfield_wire::transfer::WINDOW_BYTES as usize);
         let out = HostOutbox::new(host, device.get_dial_targets().to_vec());
         Ok(Self { device, out })
     }

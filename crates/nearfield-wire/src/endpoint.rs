@@ -199,6 +199,9 @@ pub trait Endpoint {
     /// after its first ones or after the last call.
     fn handle_slow_frame(&mut self, _now: Time, _face: FaceId, _out: &mut impl Outbox) {}
 
+    /// The socket has accepted the last low-priority frame on `face`. Not every driver reports it.
+    fn handle_drain(&mut self, _now: Time, _face: FaceId, _out: &mut impl Outbox) {}
+
     /// The connection has closed. Any suffix of the frames sent on it may be lost.
     fn handle_close(&mut self, now: Time, face: FaceId, out: &mut impl Outbox);
 

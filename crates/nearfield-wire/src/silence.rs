@@ -81,6 +81,11 @@ impl SilenceDetector {
         self.silent_since
     }
 
+    /// Returns the link's shortest round trip, or `Duration::MAX` before the first reply.
+    pub fn get_min_round_trip(&self) -> Duration {
+        self.min_round_trip
+    }
+
     /// Returns by how much `round_trip` exceeds the link's shortest.
     pub fn compute_queueing_delay(&self, round_trip: Duration) -> Duration {
         round_trip.saturating_sub(self.min_round_trip)

@@ -54,6 +54,7 @@ fn options_round_trip_outside_the_name() {
         priority: Priority::Low,
         caller: u64::MAX,
         depth: 3,
+        upload_window: 3 << 20,
         version: b"v2",
         attachments: Attachments::new(&inputs).unwrap(),
     };

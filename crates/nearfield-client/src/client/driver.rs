@@ -170,6 +170,10 @@ impl Endpoint for Driver {
         self.device.handle_slow_frame(now, face, out);
     }
 
+    fn handle_drain(&mut self, now: Time, face: FaceId, out: &mut impl Outbox) {
+        self.device.handle_drain(now, face, out);
+    }
+
     fn handle_close(&mut self, now: Time, face: FaceId, out: &mut impl Outbox) {
         self.device.handle_close(now, face, out);
     }

@@ -119,6 +119,11 @@ impl Call {
                 && self.uploaded_bytes > MAX_URGENT_BYTES.max(open.backlog_bytes))
     }
 
+    /// Whether the last Interest was sent at low priority.
+    pub fn has_bulk_interest(&self) -> bool {
+        self.uploaded_bytes > MAX_URGENT_BYTES
+    }
+
     pub fn remove_edge(&mut self, edge: usize) {
         self.pending_edges &= !(1 << edge);
         self.offered_edges &= !(1 << edge);
@@ -182,15 +187,15 @@ impl Call {
             .iter()
             .any(|(digest, content)| Attachments::is_offer(digest, content));
         self.offered_edges |= u64::from(has_offer) << edge;
-        let encode = |buffer: &mut _| {
-            self.request
-                .encode_interest(id, self.deadline - now, attachments, buffer)
-        };
-        // Probes and small requests overtake uploads.
-        match attachments.count_bytes() {
-            0..=MAX_URGENT_BYTES => out.send(face, encode),
-            _ => out.send_bulk(face, encode),
-        }
+        let upload_window = connection.compute_upload_window(self.request.get_max_input_length());
+        let lifetime = self.deadline - now;
+        (self.request).with_interest(id, lifetime, attachments, upload_window, |interest| {
+            // Probes and small requests overtake uploads.
+            match attachments.count_bytes() {
+                0..=MAX_URGENT_BYTES => out.send(face, |buffer| interest.encode(buffer)),
+                _ => out.send_bulk_parts(face, interest.encode_parts()),
+            }
+        });
         self.pending_edges |= 1 << edge;
         self.sent_at = now;
         // A slow link is probed too rarely to show it.

@@ -3,11 +3,15 @@
 use std::time::Duration;
 
 use nearfield_wire::link::LinkMessage;
-use nearfield_wire::transfer::ActivityLimiter;
+use nearfield_wire::transfer::{ActivityLimiter, round_upload_window};
 use nearfield_wire::{FaceId, Outbox, SilenceDetector, SilenceEvent, Time};
 
 /// An Interest with more attached bytes is sent at low priority.
 pub(super) const MAX_URGENT_BYTES: usize = 8 << 10;
+
+/// An upload's window is the link's round trip at this rate, 10 Gbit/s. TCP finds the real rate, and
+/// bytes that it cannot carry yet wait on the device.
+const MAX_UPLOAD_BYTES_PER_SECOND: f64 = 1.25e9;
 
 /// A connection that stays silent this long is closed and dialed again, because TCP's
 /// retransmission back-off would notice a healed partition much later.
@@ -140,6 +144,14 @@ impl Connection {
         (self.is_probed
             && (self.first_probe_time).is_some_and(|time| now - time >= LONG_ROUND_TRIP))
             || (self.last_sample).is_none_or(|(_, round_trip)| round_trip >= LONG_ROUND_TRIP)
+    }
+
+    /// Returns the window for inputs of up to `input_length`, or zero if the default suffices. A link that
+    /// has not been measured counts as long.
+    pub fn compute_upload_window(&self, input_length: usize) -> u32 {
+        let round_trip = self.silence.get_min_round_trip();
+        let link_bytes = round_trip.as_secs_f64() * MAX_UPLOAD_BYTES_PER_SECOND;
+        round_upload_window((link_bytes as u32).min(input_length as u32)).unwrap_or(0)
     }
 
     /// Returns the time until which a slow transfer explains the silence.

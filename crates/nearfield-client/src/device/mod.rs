@@ -9,6 +9,7 @@ mod pool;
 mod prober;
 mod redialer;
 mod replies;
+mod segments;
 mod slow_link;
 mod uploads;
 
@@ -29,6 +30,7 @@ use self::connection::Connection;
 use self::links::Links;
 use self::pool::Routes;
 use self::replies::Source;
+use self::segments::SegmentSender;
 use self::uploads::{Uploads, is_backlogged};
 use crate::{CallResult, Edge, MAX_EDGE_COUNT, Progress, Request, RequestStatus, VersionedStatus};
 
@@ -136,6 +138,7 @@ pub struct Device {
     deadline_grace: Duration,
     fetcher: Fetcher<FaceId, u64>,
     uploads: Uploads,
+    segments: SegmentSender,
     events: VecDeque<Event>,
     /// The replies to lookups and cancellations that are neither a result nor a failure.
     statuses: VecDeque<(u64, VersionedStatus)>,
@@ -162,9 +165,18 @@ impl Device {
                 .for_offers()
                 .with_max_link_bytes(MAX_REQUESTED_BYTES),
             uploads: Uploads::default(),
+            segments: SegmentSender::new(),
             events: VecDeque::new(),
             statuses: VecDeque::new(),
         }
+    }
+
+    /// For a driver that does not call [`Endpoint::handle_drain`]: keeps up to `byte_count` bytes of
+    /// segments in a send queue, which must last for one tick of the driver's timer.
+    #[doc(hidden)]
+    pub fn with_segment_queue_bytes(mut self, byte_count: usize) -> Self {
+        self.segments.max_queued_bytes = byte_count;
+        self
     }
 
     /// Dials the preferred edge router. Call it once, before anything else.
@@ -208,6 +220,9 @@ impl Device {
             call.withhold_inputs();
         }
         call.send_interest(now, id, &self.links, &mut self.events, out);
+        if let Some(open) = (self.links.pool.get_active()).filter(|_| call.has_bulk_interest()) {
+            self.segments.interleave_segment(open.face, out);
+        }
         self.next_expiry = self.next_expiry.min(call.get_expiry());
         assert!(
             self.calls.insert(id, call).is_none(),
@@ -299,6 +314,7 @@ impl Device {
             self.finish_call(id, Err(failure), ReplyOrigin::EdgeLost, out);
         }
         self.send_uploads(now, out);
+        self.segments.send_segments(now, out);
     }
 
     /// Scans the calls once for each connection that has become suspected.
@@ -416,7 +432,13 @@ impl Endpoint for Device {
         }
     }
 
+    fn handle_drain(&mut self, now: Time, _face: FaceId, out: &mut impl Outbox) {
+        self.send_uploads(now, out);
+        self.segments.send_segments(now, out);
+    }
+
     fn handle_close(&mut self, now: Time, face: FaceId, out: &mut impl Outbox) {
+        self.segments.handle_close(face);
         let Some(edge) = self.links.pool.find_edge(face) else {
             return;
         };
@@ -448,6 +470,7 @@ impl Endpoint for Device {
             self.links.poll_timeout(has_calls),
             self.fetcher.poll_timeout(),
             self.uploads.poll_timeout(),
+            self.segments.poll_timeout(),
             has_calls.then(|| self.next_expiry - EXPIRY_MARGIN),
         ];
         timeouts.into_iter().flatten().min()

@@ -295,7 +295,15 @@ impl Device {
                     call.is_pulled = true;
                     call.request.find_content(&range.digest)
                 });
-                serve_range(source.face, &range, content, &mut send_to(out));
+                match content {
+                    Some(content) => {
+                        (self.segments).add_request(source.face, range, content.clone().into())
+                    }
+                    None => _ = serve_range(source.face, &range, None, &mut send_to(out)),
+                }
+            }
+            LinkMessage::Transfer(TransferMessage::Close { transfer, .. }) => {
+                self.segments.remove_transfer(source.face, transfer)
             }
             LinkMessage::Transfer(message) => {
                 self.fetcher

@@ -20,7 +20,7 @@ const OFFERS_AFTER_OVERLOAD: u32 = 8;
 /// After a call with attachments has timed out, inputs are left to be pulled for this long. A pull
 /// reports progress, so it also succeeds on an uplink too slow to send the inputs in 3 s.
 const PULL_PERIOD: Duration = Duration::from_secs(30);
-/// No event reports that a send queue has drained, so waiting uploads check it at this interval.
+/// Not every driver reports that a send queue has drained, so waiting uploads check it at this interval.
 const QUEUE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const UPLINK_RETRY_AFTER_MS: u32 = 250;
 
@@ -121,6 +121,14 @@ impl Device {
                     call.attachments.clear();
                 }
                 call.send_interest(now, id, &self.links, &mut self.events, out);
+                if let Some(open) = self
+                    .links
+                    .pool
+                    .get_active()
+                    .filter(|_| call.has_bulk_interest())
+                {
+                    self.segments.interleave_segment(open.face, out);
+                }
                 // The socket may accept the whole send queue when this batch ends.
                 self.uploads.next_poll = now + Duration::from_micros(100);
             } else {

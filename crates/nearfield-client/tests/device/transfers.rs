@@ -1,5 +1,7 @@
 //! Uploads of parameters and blobs, and downloads of large results.
 
+use nearfield_wire::Outbox;
+
 use crate::*;
 
 #[test]
@@ -352,5 +354,121 @@ fn repeats_its_interest_if_the_offer_of_a_result_has_expired() {
             true => serve_result(&mut harness, face, &result),
             false => assert_eq!(harness.take_reply().unwrap().0, Err(ErrorCode::Unavailable)),
         }
+    }
+}
+
+fn build_blob_request(byte: u8, length: usize) -> Request {
+    let blob = Blob::new(vec![byte; length]).unwrap();
+    build_request().with_blob(blob).unwrap()
+}
+
+/// Submits call `id` with a blob of `length` bytes, and requests all of it as transfer `id`.
+fn pull_blob(harness: &mut Harness, face: FaceId, id: u8, length: usize) {
+    harness.submit(id.into(), build_blob_request(id, length));
+    let request = RangeRequest {
+        transfer: id.into(),
+        token: id.into(),
+        digest: compute_sha256(&vec![id; length]),
+        offset: 0,
+        length: length as u32,
+    };
+    for request in request.split_windows() {
+        harness.send_message(
+            face,
+            LinkMessage::Transfer(TransferMessage::Request(request)),
+        );
+    }
+}
+
+/// Empties the send queue once, and returns the transfer, offset and length of its segments.
+fn drain_segments(harness: &mut Harness, face: FaceId) -> Vec<(u64, u64, usize)> {
+    harness.take_probes(face);
+    let mut frames = harness.out.take_frames(face);
+    frames.retain(|frame| matches!(Packet::parse(frame), Ok(Packet::Message(..))));
+    (harness.device).handle_drain(harness.now, face, &mut harness.out);
+    Vec::from_iter(frames.iter().map(|frame| match parse_transfer(frame) {
+        TransferMessage::Segment(segment) => {
+            (segment.transfer, segment.offset, segment.bytes.len())
+        }
+        message => panic!("unexpected {message:?}"),
+    }))
+}
+
+#[test]
+fn small_image_is_attached_and_waits_for_two_segments_of_several_frames() {
+    let (mut harness, face) = Harness::start();
+    (1..=3).for_each(|id| pull_blob(&mut harness, face, id, 2 << 20));
+    assert!(harness.out.get_queued_bytes(face) <= 128 << 10);
+    harness.submit(4, build_blob_request(4, 64 << 10));
+    let attached_bytes = (harness.out.frames.iter()).map(|(_, frame)| match Packet::parse(frame) {
+        Ok(Packet::Interest(interest)) => interest.options.attachments.count_bytes(),
+        _ => 0,
+    });
+    assert_eq!(attached_bytes.sum::<usize>(), 64 << 10);
+
+    let (mut received_bytes, mut max_lead_bytes) = ([0; 3], 0);
+    while received_bytes != [2 << 20; 3] {
+        let segments = drain_segments(&mut harness, face);
+        assert!(!segments.is_empty());
+        for (transfer, offset, length) in segments {
+            assert_eq!(offset, received_bytes[transfer as usize - 1]);
+            received_bytes[transfer as usize - 1] += length as u64;
+            max_lead_bytes = max_lead_bytes.max(received_bytes[0] - received_bytes[2]);
+        }
+    }
+    assert!(max_lead_bytes < 600 << 10, "{max_lead_bytes}");
+}
+
+#[test]
+fn closed_transfer_sends_only_what_is_already_queued() {
+    let (mut harness, face) = Harness::start();
+    pull_blob(&mut harness, face, 1, 2 << 20);
+    let close = TransferMessage::Close {
+        transfer: 1,
+        reason: nearfield_wire::link::CloseReason::Finished,
+    };
+    harness.send_message(face, LinkMessage::Transfer(close));
+    assert_eq!(drain_segments(&mut harness, face).len(), 2);
+    assert_eq!(drain_segments(&mut harness, face), []);
+}
+
+#[test]
+fn upload_continues_if_the_driver_reports_no_drain() {
+    let (mut harness, face) = Harness::start();
+    pull_blob(&mut harness, face, 1, 1 << 20);
+    let mut byte_count = 0;
+    for millis in 1..20 {
+        byte_count += harness.out.take_frames(face).concat().len();
+        harness.advance_to(millis);
+    }
+    assert!(byte_count > 1 << 20);
+}
+
+#[test]
+fn upload_window_covers_the_largest_input_or_else_the_round_trip() {
+    for (round_trip_ms, length, expected_range) in [
+        (0, 2 << 20, 0..1),
+        (1, 8 << 20, 1_250_000..1_500_000),
+        (20, 300 << 10, 0..1),
+        (20, 2 << 20, 2 << 20..2_400_000),
+        (20, 8 << 20, 4 << 20..4_500_000),
+    ] {
+        let (mut harness, _) = Harness::start();
+        let old_face = harness.faces.keys().next().unwrap();
+        harness.close_face(old_face);
+        let face = harness.open_face("a");
+        harness.submit(1, build_request());
+        harness.take_probes(face);
+        harness.out.take_frames(face);
+        harness.now += Duration::from_millis(round_trip_ms);
+        harness.send_message(face, LinkMessage::ProbeReply(0));
+        harness.submit(2, build_blob_request(2, length));
+        let window_bytes = parse_interest(&harness.take_interest(face))
+            .options
+            .upload_window;
+        assert!(
+            expected_range.contains(&window_bytes),
+            "{round_trip_ms} ms, {length}: {window_bytes}"
+        );
     }
 }

@@ -263,6 +263,7 @@ impl Cluster {
             token: &self.last_token.to_be_bytes(),
             flags: call.flags,
             options: InterestOptions {
+                upload_window: 0,
                 traceparent: None,
                 depth: 0,
                 method: call.method,

@@ -23,6 +23,9 @@ use crate::table::waiter::Waiter;
 /// Separates relay identifiers from those of the router's own result fetches, which count from 1.
 const RELAY_ID_FLAG: u64 = 1 << 62;
 
+/// The most by which all relays' windows exceed the default. It bounds what they add to the upstream queues.
+const MAX_EXTRA_WINDOW_BYTES: u32 = 128 << 20;
+
 #[derive(Clone, Copy, Debug)]
 struct Relay {
     entry: EntryId,
@@ -33,6 +36,8 @@ struct Relay {
     source: (FaceId, u64),
     /// Bytes requested and not yet relayed. A source cannot fill the upstream queue with more.
     credit_bytes: u32,
+    /// The limit of `credit_bytes`, which the fetcher knows.
+    window_bytes: u32,
     /// The source owes the bytes from `next_offset` to `requested_end`.
     next_offset: u64,
     requested_end: u64,
@@ -55,15 +60,16 @@ impl Relay {
         }
     }
 
-    /// Returns the request for the bytes that the source owes, if there are any.
-    fn create_owed_request(&self, transfer: u64) -> Option<RangeRequest> {
-        (self.next_offset < self.requested_end).then(|| RangeRequest {
+    /// Returns the requests for the bytes that the source owes.
+    fn list_owed_requests(&self, transfer: u64) -> impl Iterator<Item = RangeRequest> {
+        let request = RangeRequest {
             transfer,
             token: self.source.1,
             digest: self.digest,
             offset: self.next_offset,
-            length: (self.requested_end - self.next_offset) as u32,
-        })
+            length: self.requested_end.saturating_sub(self.next_offset) as u32,
+        };
+        request.split_windows()
     }
 
     fn count_stall(&self, pit: &mut Pit) {
@@ -90,6 +96,8 @@ pub struct BlobRelay {
     /// The entry of each pending sample, by its source's face and its transfer identifier.
     samples: BTreeMap<(FaceId, u64), EntryId>,
     created_count: u64,
+    /// The sum of the relays' `window_bytes` above [`WINDOW_BYTES`].
+    extra_window_bytes: u32,
 }
 
 impl BlobRelay {
@@ -101,6 +109,7 @@ impl BlobRelay {
             by_source: BTreeSet::new(),
             samples: BTreeMap::new(),
             created_count: 0,
+            extra_window_bytes: 0,
         }
     }
 
@@ -166,7 +175,10 @@ impl BlobRelay {
             return;
         }
         relay.requested_end = end;
-        relay.credit_bytes = relay.credit_bytes.saturating_add(length).min(WINDOW_BYTES);
+        relay.credit_bytes = relay
+            .credit_bytes
+            .saturating_add(length)
+            .min(relay.window_bytes);
         let request = RangeRequest {
             transfer: relay_id,
             token: relay.source.1,
@@ -202,6 +214,9 @@ impl BlobRelay {
             TransferMessage::Queued { .. } if !is_device(faces, face) => {
                 relay.report_queued(now, faces, out);
                 self.find_faster_source(now, pit, relay_id, 0, out);
+            }
+            TransferMessage::Window { window_bytes, .. } if !is_device(faces, face) => {
+                self.widen_window(relay_id, window_bytes, out);
             }
             TransferMessage::Segment(segment)
                 if segment.bytes.len().max(1) <= relay.credit_bytes as usize =>
@@ -287,7 +302,7 @@ impl BlobRelay {
         let inputs = &mut entry.ensure_extension().inputs;
         if let Some(upload) = inputs.uploads.get(&relay.digest) {
             let (face, transfer) = relay.upstream;
-            if let Some(request) = relay.create_owed_request(transfer) {
+            for request in relay.list_owed_requests(transfer) {
                 let content = upload.content.clone().into();
                 serve_shared_range(face, &request, Some(&content), &mut send_to(out));
             }
@@ -330,7 +345,10 @@ impl BlobRelay {
         let Some(&id) = self.samples.get(&(face, message.get_transfer())) else {
             return false;
         };
-        if matches!(message, TransferMessage::Queued { .. }) {
+        if matches!(
+            message,
+            TransferMessage::Queued { .. } | TransferMessage::Window { .. }
+        ) {
             return true;
         }
         let inputs = &mut pit.get_mut(id).ensure_extension().inputs;
@@ -353,7 +371,7 @@ impl BlobRelay {
                     ..relay
                 };
                 let relay_id = self.insert_relay(now, pit, relay);
-                if let Some(request) = relay.create_owed_request(relay_id) {
+                for request in relay.list_owed_requests(relay_id) {
                     send_to(out)(source.0, TransferMessage::Request(request));
                 }
             }
@@ -449,6 +467,7 @@ impl BlobRelay {
             upstream,
             source,
             credit_bytes: 0,
+            window_bytes: WINDOW_BYTES,
             next_offset: request.offset,
             requested_end: request.offset,
             reported_at: now,
@@ -456,7 +475,31 @@ impl BlobRelay {
             has_moved: false,
             is_sample: request.is_sample(),
         };
-        self.insert_relay(now, pit, relay)
+        let relay_id = self.insert_relay(now, pit, relay);
+        let waiter = (pit.get(id).iter_waiters()).find(|waiter| waiter.get_link() == Some(source));
+        if let Some(window_bytes) = waiter.and_then(Waiter::get_upload_window) {
+            self.widen_window(relay_id, window_bytes, out);
+        }
+        relay_id
+    }
+
+    /// Lets the fetcher have `window_bytes` outstanding, if the router's budget allows.
+    fn widen_window(&mut self, relay_id: u64, window_bytes: u32, out: &mut impl Outbox) {
+        let relay = (self.relays.get_mut(&relay_id)).expect("an indexed relay exists");
+        let extra_bytes = window_bytes.saturating_sub(relay.window_bytes);
+        if relay.is_sample || extra_bytes > MAX_EXTRA_WINDOW_BYTES - self.extra_window_bytes {
+            return;
+        }
+        self.extra_window_bytes += extra_bytes;
+        relay.window_bytes += extra_bytes;
+        let (face, transfer) = relay.upstream;
+        send_to(out)(
+            face,
+            TransferMessage::Window {
+                transfer,
+                window_bytes,
+            },
+        );
     }
 
     fn insert_relay(&mut self, now: Time, pit: &mut Pit, relay: Relay) -> u64 {
@@ -468,6 +511,7 @@ impl BlobRelay {
             .get_or_insert_with(|| SourceSampler::new(now, relay.source).into())
             .record_relay(now, relay.source, relay.is_sample);
         self.relays.insert(relay_id, relay);
+        self.extra_window_bytes += relay.window_bytes - WINDOW_BYTES;
         self.by_upstream.insert(relay.upstream, relay_id);
         self.by_source.insert((relay.source.0, relay_id));
         relay_id
@@ -516,6 +560,7 @@ impl BlobRelay {
             .expect("an indexed relay exists");
         self.by_upstream.remove(&relay.upstream);
         self.by_source.remove(&(relay.source.0, relay_id));
+        self.extra_window_bytes -= relay.window_bytes - WINDOW_BYTES;
         self.cache.discard_assembly(relay.upstream);
         if let Some(id) = pit.find_token(relay.entry.to_token()) {
             let inputs = &mut pit.get_mut(id).ensure_extension().inputs;

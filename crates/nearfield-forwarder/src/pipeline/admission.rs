@@ -121,6 +121,7 @@ impl<O: Observer> Forwarder<O> {
             let lifetime = Duration::from_millis(interest.lifetime_ms);
             let mut waiter = apply_options(waiter, options).with_timeout(lifetime);
             waiter.arrived_at = uploaded_at;
+            waiter.set_upload_window(interest.options.upload_window);
             IncomingRequest {
                 references: options.references,
                 ..IncomingRequest::new(now, waiter)

@@ -145,6 +145,7 @@ impl<O: Observer> Forwarder<O> {
                 attachments: entry.get_attachments(),
                 references: entry.get_references(),
                 version: &[],
+                upload_window: 0,
             },
             identity: entry.get_identity(),
             digest,

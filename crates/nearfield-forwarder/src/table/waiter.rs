@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use nearfield_wire::limits::MAX_TOKEN_BYTES;
 use nearfield_wire::link::decode_token;
+use nearfield_wire::transfer::round_upload_window;
 use nearfield_wire::{FaceId, InterestFlags, Method, Priority, Sha256Digest, Time, Traceparent};
 
 use super::entry_id::EntryId;
@@ -63,25 +64,32 @@ enum Token {
 }
 
 /// Rare fields share the allocation of a long token, so that they enlarge no other waiter.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct BoxedToken {
     bytes: [u8; MAX_TOKEN_BYTES],
     traceparent: Option<Traceparent>,
     started_at: Option<Time>,
+    upload_window: Option<u32>,
 }
 
 impl Token {
     #[cold]
-    fn new_boxed(token: &[u8], traceparent: Option<Traceparent>, started_at: Option<Time>) -> Self {
-        let bytes = pad_token(token);
-        Self::Boxed(
-            Box::new(BoxedToken {
-                bytes,
-                traceparent,
-                started_at,
-            }),
-            token.len() as u8,
-        )
+    fn new_boxed(token: &[u8]) -> Self {
+        let boxed = BoxedToken {
+            bytes: pad_token(token),
+            ..BoxedToken::default()
+        };
+        Self::Boxed(boxed.into(), token.len() as u8)
+    }
+
+    fn ensure_boxed(&mut self) -> &mut BoxedToken {
+        if let Self::Inline(bytes, length) = *self {
+            *self = Self::new_boxed(&bytes[..length.into()]);
+        }
+        match self {
+            Self::Boxed(boxed, _) => boxed,
+            Self::Inline(..) => unreachable!("the token has been boxed"),
+        }
     }
 }
 
@@ -97,7 +105,7 @@ impl Waiter {
         let token = match token.try_into() {
             Ok(token) => Token::Inline(token, 8),
             Err(_) if token.len() < 8 => Token::Inline(pad_token(token), token.len() as u8),
-            Err(_) => Token::new_boxed(token, None, None),
+            Err(_) => Token::new_boxed(token),
         };
         Self {
             requester: if face.is_device() {
@@ -199,7 +207,23 @@ impl Waiter {
     #[inline]
     pub fn set_traceparent(&mut self, traceparent: Option<Traceparent>) {
         if traceparent.is_some() {
-            self.token = Token::new_boxed(self.get_token(), traceparent, None);
+            self.token.ensure_boxed().traceparent = traceparent;
+        }
+    }
+
+    /// Takes the [`upload_window`](nearfield_wire::InterestOptions::upload_window) of a device.
+    #[inline]
+    pub fn set_upload_window(&mut self, byte_count: u32) {
+        if let Some(window_bytes) = round_upload_window(byte_count) {
+            self.token.ensure_boxed().upload_window = Some(window_bytes);
+        }
+    }
+
+    /// Returns the window for a pull from this waiter, unless the default suffices.
+    pub fn get_upload_window(&self) -> Option<u32> {
+        match &self.token {
+            Token::Inline(..) => None,
+            Token::Boxed(token, _) => token.upload_window,
         }
     }
 
@@ -214,8 +238,7 @@ impl Waiter {
     /// A call that has moved from another edge router started before it arrived.
     pub fn lower_start_time(&mut self, started_at: Time) {
         if started_at < self.get_start_time() {
-            self.token =
-                Token::new_boxed(self.get_token(), self.get_traceparent(), Some(started_at));
+            self.token.ensure_boxed().started_at = Some(started_at);
         }
     }
 

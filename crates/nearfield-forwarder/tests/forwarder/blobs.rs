@@ -330,3 +330,49 @@ fn only_device_is_asked_without_delay_although_it_has_been_silent() {
     assert!(result == Ok(blob));
     assert!((network.now - start).as_millis() < 50);
 }
+
+/// Like [`start_upload`] for devices that ask for `upload_window`, once the first has its requests.
+fn start_wide_upload(
+    device_count: usize,
+    blob: &[u8],
+    upload_window: u32,
+) -> (Network, Vec<NodeId>, Job, Download) {
+    let (mut network, zone) = create_zone(2, 1);
+    let devices = network.add_devices(&zone, device_count);
+    let mut call = Call::new(1);
+    call.options.upload_window = upload_window;
+    for &device in &devices {
+        network.send_call(device, &call);
+    }
+    let job = expect_one(network.take_jobs(&zone.computes));
+    let mut download = Download::start(&mut network, job.node, (job.face, job.token), blob);
+    assert!(download.poll_result(&mut network).is_none());
+    (network, devices, job, download)
+}
+
+#[test]
+fn device_that_asks_for_a_window_uploads_a_frame_in_one_round_trip() {
+    let blob = create_content(2 << 20);
+    let (mut network, devices, job, mut download) = start_wide_upload(3, &blob, 2 << 20);
+    assert!(network.serve_content(devices[0], Some(&blob)) >= blob.len());
+    assert!(download.poll_result(&mut network) == Some(Ok(blob)));
+    assert!(
+        devices
+            .iter()
+            .all(|&device| network.take_range_requests(device).is_empty())
+    );
+    network.send_result(&job);
+    network.assert_tables_empty();
+}
+
+#[test]
+fn window_that_a_device_asks_for_is_limited() {
+    let blob = create_content(9 << 20);
+    let (mut network, devices, job, mut download) = start_wide_upload(1, &blob, u32::MAX);
+    let result = download.wait_for_result(&mut network, |network| {
+        assert!(network.serve_content(devices[0], Some(&blob)) < 4_500_000);
+    });
+    assert!(result == Ok(blob));
+    network.send_result(&job);
+    network.assert_tables_empty();
+}

@@ -129,7 +129,11 @@ impl<E: Endpoint> Core<E> {
     pub fn end_batch(&mut self) -> Vec<(String, Option<String>)> {
         let now = read_clock();
         self.endpoint.handle_batch_end(now, &mut self.links);
-        if self.links.flush(now) {
+        self.links.flush(now);
+        while let Some(face) = self.links.drained.pop() {
+            self.endpoint.handle_drain(now, face, &mut self.links);
+        }
+        if self.links.needs_flush() {
             // The rest of a large transfer follows one poll of the sockets.
             self.timer.expire_by(now, now);
         }

@@ -32,6 +32,8 @@ pub struct Links {
     node_faces: BTreeMap<FaceId, Peer>,
     /// The faces to write at the end of this batch.
     dirty: Vec<FaceId>,
+    /// The faces whose last bulk the last flush has written.
+    pub(super) drained: Vec<FaceId>,
     /// The faces that have only lazy frames, oldest first, with their deadlines once a batch ends.
     lazy: Vec<(FaceId, Option<Time>)>,
     /// See [`Outbox::get_input_delay`].
@@ -67,6 +69,8 @@ struct Link {
     is_aborted: bool,
     is_dirty: bool,
     is_blocked: bool,
+    /// It has had bulk since the endpoint last heard of a drain.
+    has_had_bulk: bool,
     /// This end dialed another node.
     sends_keepalives: bool,
     /// Nothing was written since the last [`Links::send_keepalives`].
@@ -120,6 +124,7 @@ impl Link {
             }
             _ if self.is_aborted && !is_closed => {}
             Location::Local(connection) => {
+                self.has_had_bulk |= self.output.has_bulk();
                 let (context, stream) =
                     (&mut Context::from_waker(&self.task), &mut connection.stream);
                 let write = || self.output.poll_write(context, stream, BYTES_PER_TURN);
@@ -173,6 +178,7 @@ impl Links {
             is_aborted: false,
             is_dirty: false,
             is_blocked: false,
+            has_had_bulk: false,
             sends_keepalives: false,
             is_idle: false,
         });
@@ -278,8 +284,7 @@ impl Links {
         self.lazy.first()?.1
     }
 
-    /// Returns whether a face could write more after the next poll.
-    pub(super) fn flush(&mut self, now: Time) -> bool {
+    pub(super) fn flush(&mut self, now: Time) {
         self.lazy.retain_mut(|(face, deadline)| {
             let Some(link) = self.links.get_mut(*face) else {
                 return false;
@@ -293,8 +298,19 @@ impl Links {
             if self.links.get_mut(face).is_some_and(Link::flush_output) {
                 self.links.remove(face);
             }
+            if let Some(link) = find_open_link(&mut self.links, face)
+                && link.has_had_bulk
+                && link.get_queued_bytes() == 0
+            {
+                link.has_had_bulk = false;
+                self.drained.push(face);
+            }
             self.links.get(face).is_some_and(|link| link.is_dirty)
         });
+    }
+
+    /// Returns whether a face has output that its socket would accept.
+    pub(super) fn needs_flush(&self) -> bool {
         !self.dirty.is_empty()
     }
 

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::transfer::WINDOW_BYTES;
 use crate::{Payload, Sha256Digest};
 
 /// A step of one transfer. The fetching side chooses `transfer`, which is unique among its
@@ -36,6 +37,13 @@ pub enum TransferMessage<'a> {
         /// The transfer that has not stalled.
         transfer: u64,
     },
+    /// To the fetcher: the selected device's link needs a larger window. It is sent only to nodes.
+    Window {
+        /// The transfer that is bound to the device.
+        transfer: u64,
+        /// The bytes that may be outstanding.
+        window_bytes: u32,
+    },
 }
 
 impl TransferMessage<'_> {
@@ -47,6 +55,7 @@ impl TransferMessage<'_> {
             | Self::Close { transfer, .. }
             | Self::Missing { transfer }
             | Self::Queued { transfer }
+            | Self::Window { transfer, .. }
             | Self::Interrupted { transfer } => transfer,
         }
     }
@@ -65,6 +74,19 @@ pub struct RangeRequest {
     pub offset: u64,
     /// The number of bytes.
     pub length: u32,
+}
+
+impl RangeRequest {
+    /// Splits the request into those of at most [`WINDOW_BYTES`], which is all that a source sends for one.
+    pub fn split_windows(self) -> impl Iterator<Item = Self> {
+        (0..self.length)
+            .step_by(WINDOW_BYTES as usize)
+            .map(move |start| Self {
+                offset: self.offset + u64::from(start),
+                length: WINDOW_BYTES.min(self.length - start),
+                ..self
+            })
+    }
 }
 
 /// Consecutive bytes of the content.

@@ -79,6 +79,8 @@ pub struct InterestOptions<'a> {
     /// As [`Lineage::depth`](crate::Lineage::depth).
     pub depth: u8,
     pub traceparent: Option<Traceparent>,
+    /// From a device: the window in bytes that a pull of its inputs needs, or zero for the default.
+    pub upload_window: u32,
     /// The version that a device names, or empty for the active one. Between nodes the version is
     /// a name component.
     pub version: &'a [u8],
@@ -103,6 +105,9 @@ impl<'a> InterestOptions<'a> {
             }
             (types::CALLER, _) => self.caller = tlv::read_integer(value)?,
             (types::CALL_DEPTH, &[depth]) => self.depth = depth,
+            (types::UPLOAD_WINDOW, _) => {
+                self.upload_window = tlv::read_integer(value)?.try_into().unwrap_or(u32::MAX);
+            }
             (types::TRACEPARENT, _) => self.traceparent = Traceparent::from_bytes(value),
             (types::NAMED_VERSION, _) => self.version = value,
             (types::ATTACHMENTS, _) => self.attachments = Attachments::parse(value)?,
@@ -118,6 +123,7 @@ impl<'a> InterestOptions<'a> {
             (self.priority != Priority::Normal).then_some((types::PRIORITY, self.priority as u64)),
             (self.caller != 0).then_some((types::CALLER, self.caller)),
             (self.depth != 0).then_some((types::CALL_DEPTH, self.depth.into())),
+            (self.upload_window != 0).then_some((types::UPLOAD_WINDOW, self.upload_window.into())),
         ]
         .into_iter()
         .flatten()

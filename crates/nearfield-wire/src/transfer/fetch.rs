@@ -48,6 +48,8 @@ pub(crate) struct Transfer<L> {
     pub is_queued: bool,
     /// The outstanding bytes that count against the limit of `link`.
     pub charged_bytes: u64,
+    /// The window that its source has asked for, or zero.
+    pub window_bytes: u32,
 }
 
 #[derive(Debug)]
@@ -105,10 +107,15 @@ impl<L: Copy + Eq> Fetch<L> {
         self.is_fully_received() || self.get_credit_bytes() < REFILL_BYTES
     }
 
+    fn get_window_bytes(&self) -> u32 {
+        (self.window_bytes).max(self.transfer.map_or(0, |transfer| transfer.window_bytes))
+    }
+
     /// How many bytes may be in flight, given the segments that await their assembly.
     fn get_credit_bytes(&self) -> u32 {
         let queued_bytes = self.assembly.as_ref().map_or(0, Assembly::get_queued_bytes);
-        (MAX_UNASSEMBLED_BYTES.max(self.window_bytes) as usize).saturating_sub(queued_bytes) as u32
+        (MAX_UNASSEMBLED_BYTES.max(self.get_window_bytes()) as usize).saturating_sub(queued_bytes)
+            as u32
     }
 
     /// Refills the window. It sends a request if none is outstanding.
@@ -119,20 +126,20 @@ impl<L: Copy + Eq> Fetch<L> {
     ) {
         let window_bytes = self
             .get_credit_bytes()
-            .clamp(REFILL_BYTES, self.window_bytes);
+            .clamp(REFILL_BYTES, self.get_window_bytes());
         let length = (self.total_length).unwrap_or(self.max_length.max(WINDOW_BYTES.into()));
         if let Some(transfer) = self.transfer
             && let Some(range) =
                 (self.window).poll_range(window_bytes.into(), REFILL_BYTES.into(), length)
         {
-            for offset in range.clone().step_by(WINDOW_BYTES as usize) {
-                let request = RangeRequest {
-                    transfer: transfer.id,
-                    token: transfer.token,
-                    digest,
-                    offset,
-                    length: WINDOW_BYTES.min((range.end - offset) as u32),
-                };
+            let request = RangeRequest {
+                transfer: transfer.id,
+                token: transfer.token,
+                digest,
+                offset: range.start,
+                length: (range.end - range.start) as u32,
+            };
+            for request in request.split_windows() {
                 send(transfer.link, TransferMessage::Request(request));
             }
         }

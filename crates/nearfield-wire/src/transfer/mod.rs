@@ -49,6 +49,9 @@ pub const SEGMENT_BYTES: usize = (64 << 10) - 512;
 /// the queues of relaying routers.
 pub const WINDOW_BYTES: u32 = 512 << 10;
 
+/// The largest window that a device can ask for. It suffices for 1 Gbit/s at a round trip of 33 ms.
+pub const MAX_UPLOAD_WINDOW_BYTES: u32 = (4u32 << 20).next_multiple_of(REFILL_BYTES);
+
 /// The most bytes of one fetch that are requested and not yet assembled.
 const MAX_UNASSEMBLED_BYTES: u32 = 4 * WINDOW_BYTES;
 
@@ -67,6 +70,13 @@ const _: () = assert!(2 * STALL_TIMEOUT.as_millis() < PROGRESS_TIMEOUT.as_millis
 const _: () = assert!(IDLE_TIMEOUT.as_millis() > PROGRESS_TIMEOUT.as_millis());
 const _: () = assert!(REFILL_BYTES as usize >= SEGMENT_BYTES);
 const _: () = assert!(2 * REFILL_BYTES <= WINDOW_BYTES);
+
+/// Returns the window for a device that asks for `byte_count`, or `None` if the default suffices. A
+/// fetcher requests whole refills, so a window in between would cost the last bytes a round trip.
+pub fn round_upload_window(byte_count: u32) -> Option<u32> {
+    let window_bytes = (byte_count.min(MAX_UPLOAD_WINDOW_BYTES)).next_multiple_of(REFILL_BYTES);
+    (window_bytes > WINDOW_BYTES).then_some(window_bytes)
+}
 
 /// Returns the `send` argument of this crate's functions for an endpoint's outbox.
 pub fn send_to(out: &mut impl Outbox) -> impl FnMut(FaceId, TransferMessage<'_>) {

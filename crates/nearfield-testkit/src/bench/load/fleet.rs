@@ -155,6 +155,11 @@ impl Endpoint for Fleet {
         });
     }
 
+    fn handle_drain(&mut self, now: Time, face: FaceId, out: &mut impl Outbox) {
+        let position = self.positions_by_face[face];
+        self.update_device(now, position, |device| device.handle_drain(now, face, out));
+    }
+
     fn handle_close(&mut self, now: Time, face: FaceId, out: &mut impl Outbox) {
         if let Some(position) = self.positions_by_face.remove(face) {
             self.update_device(now, position, |device| device.handle_close(now, face, out));

@@ -12,7 +12,9 @@ use self::transfers::RequestQueue;
 use crate::limits::{MAX_BLOB_BYTES, PROGRESS_INTERVAL};
 use crate::link::{CloseReason, TransferMessage};
 use crate::transfer::fetch::{Fetch, FetchError};
-use crate::transfer::{IDLE_TIMEOUT, MemoryShares, STALL_TIMEOUT, SourceSampler, WorkSpawner};
+use crate::transfer::{
+    IDLE_TIMEOUT, MAX_UPLOAD_WINDOW_BYTES, MemoryShares, STALL_TIMEOUT, SourceSampler, WorkSpawner,
+};
 use crate::{SegmentedBytes, Sha256Digest, Time};
 
 /// How often fetches are checked for a stall.
@@ -226,6 +228,12 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
                 self.sample_source(now, &id, 0, send);
                 self.get_fetch(&id).record_activity(now);
                 self.events.push_back(FetchEvent::Advanced { key: id.0 });
+            }
+            &TransferMessage::Window { window_bytes, .. } => {
+                if let Some(transfer) = &mut self.get_fetch(&id).transfer {
+                    transfer.window_bytes = window_bytes.min(MAX_UPLOAD_WINDOW_BYTES);
+                }
+                self.request_ranges(&id, send);
             }
             TransferMessage::Missing { .. } => {
                 self.take_transfer(&id);

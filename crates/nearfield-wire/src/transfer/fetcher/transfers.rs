@@ -57,6 +57,7 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
             last_activity: now,
             is_queued: false,
             charged_bytes: 0,
+            window_bytes: 0,
         });
         fetch.window.reset_requests();
         self.record_source(now, &id.0, (link, token));
