@@ -17,8 +17,8 @@ use nearfield_transport::security::write_private_file;
 use nearfield_wire::config::NodeConfig;
 use serde::{Deserialize, Serialize};
 
+use crate::checksummed_line::{decode_checksummed_line, encode_checksummed_line};
 use crate::config::ClusterConfig;
-use crate::controller::{RestoreLog, decode_checksummed_line, encode_checksummed_line};
 
 /// `GET` returns a compute node's records, and `POST` returns once its shards have applied an array of them.
 pub(crate) const CANCELLED_JOBS_PATH: &str = "/v1/admin/cancelled-jobs";
@@ -35,7 +35,7 @@ pub struct CancelledJobs(pub(crate) Vec<CancellationRecord>);
 
 impl CancelledJobs {
     pub fn get_path(config: &ClusterConfig) -> PathBuf {
-        RestoreLog::get_path(config).with_file_name(FILE_NAME)
+        config.get_restore_directory().join(FILE_NAME)
     }
 
     pub fn count_jobs(&self) -> usize {

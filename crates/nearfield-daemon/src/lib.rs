@@ -3,6 +3,7 @@
 //! This is the only crate that parses the cluster file.
 
 pub mod cancelled_jobs;
+pub mod checksummed_line;
 pub mod config;
 pub mod controller;
 pub mod monitor;
@@ -10,4 +11,4 @@ pub mod node;
 pub mod process;
 pub mod request_arguments;
 pub mod router;
-mod topology;
+pub mod topology;

@@ -38,7 +38,7 @@ pub(crate) fn connect_upstreams(
 }
 
 /// Names a node whose own cluster file lacks a zone router that it should dial.
-pub(crate) fn find_unused_zone_router(
+pub fn find_unused_zone_router(
     responses: &[(&NodeConfig, Result<NodeStatus, AdminError>)],
 ) -> Option<String> {
     let nodes = responses.iter().map(|(node, _)| *node);

@@ -1,11 +1,7 @@
 //! The `nearfield` command line. Most subcommands live in the crate that implements them.
 
 mod allocator;
-mod backup;
-mod credentials;
-mod deploy;
 mod requests;
-mod revocations;
 
 use std::process::ExitCode;
 
@@ -21,7 +17,7 @@ enum Command {
     #[command(flatten)]
     Local(nearfield_testkit::local::Command),
     #[command(flatten)]
-    Monitor(nearfield_daemon::monitor::Command),
+    Monitor(nearfield_admin::monitor::Command),
     #[command(flatten)]
     Bench(nearfield_testkit::bench::Command),
     #[command(flatten)]
@@ -31,23 +27,23 @@ enum Command {
     #[command(flatten)]
     Controller(nearfield_daemon::controller::Command),
     #[command(flatten)]
+    Control(nearfield_admin::control::Command),
+    #[command(flatten)]
     Router(nearfield_daemon::router::Command),
     #[command(flatten)]
-    Deploy(crate::deploy::Command),
+    Deploy(nearfield_admin::deploy::Command),
     #[command(flatten)]
-    Backup(backup::Command),
+    Backup(nearfield_admin::backup::Command),
     /// Create certificates, and issue or revoke tokens
     #[command(subcommand)]
-    Credentials(credentials::Command),
+    Credentials(nearfield_admin::credentials::Command),
 }
 
 fn main() -> ExitCode {
     let command = Command::parse();
     let is_node = matches!(
         command,
-        Command::Node(_)
-            | Command::Router(_)
-            | Command::Controller(nearfield_daemon::controller::Command::Controller { .. })
+        Command::Node(_) | Command::Router(_) | Command::Controller(_)
     );
     if is_node {
         allocator::start_purge_thread();
@@ -60,6 +56,7 @@ fn main() -> ExitCode {
         Command::Node(command) => command.run(),
         Command::Function(command) => command.run(),
         Command::Controller(command) => command.run(),
+        Command::Control(command) => command.run(),
         Command::Router(command) => command.run(),
         Command::Deploy(command) => command.run(),
         Command::Backup(command) => command.run(),

@@ -69,6 +69,12 @@ impl AsRef<[NodeConfig]> for ClusterConfig {
 }
 
 impl ClusterConfig {
+    /// Returns the directory of the files that outlive a restore. A cluster without credentials is
+    /// local, and has them in its data directory.
+    pub fn get_restore_directory(&self) -> &Path {
+        self.credentials.as_ref().unwrap_or(&self.data_directory)
+    }
+
     /// Reads and validates the cluster file and its functions file, and makes their paths absolute.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let mut config = load_document(path, Self::validate)?;

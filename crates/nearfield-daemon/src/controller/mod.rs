@@ -1,12 +1,10 @@
-//! The controller process, which runs [`nearfield_membership::Controller`] on an openraft log, and the
-//! commands that administer a cluster through it.
+//! The controller process, which runs [`nearfield_membership::Controller`] on an openraft log.
 //!
 //! It may depend on the control logic, the configuration, the node runtime and the monitor, and is
 //! never on a request's path.
 
 mod activation_order;
 mod api;
-mod commands;
 mod group;
 mod process;
 mod raft;
@@ -14,8 +12,41 @@ mod replacement;
 mod rpc_server;
 mod run;
 
-pub use api::BootstrapResponse;
-pub use commands::{
-    Catalog, Command, ControllerClient, DatedDeletion, LogEntry, PackageDownloader, RestoreLog,
-    decode_checksummed_line, encode_checksummed_line,
+use std::process::ExitCode;
+
+use nearfield_wire::Role;
+
+pub use self::activation_order::{ACTIVATION_ORDER_PATH, ActivationRequest};
+pub use self::api::{
+    BOOTSTRAP_PATH, BootstrapResponse, MAP_PATH, OPERATIONS_PATH, RECOVER_PATH, VOTERS_PATH,
 };
+use crate::config::NodeArguments;
+use crate::process::run_node;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Run one controller
+    Controller {
+        #[command(flatten)]
+        arguments: NodeArguments,
+        /// Confirm that this controller's disk is not an old copy, so that it may vote although
+        /// another controller is lost permanently
+        #[arg(long)]
+        trust_disk: bool,
+    },
+}
+
+impl Command {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let Self::Controller {
+            arguments,
+            trust_disk,
+        } = self;
+        run_node(&arguments, &[Role::Controller], async |context| {
+            // The Raft library spawns its tasks through tokio.
+            tokio::task::LocalSet::new()
+                .run_until(run::run_controller(context, trust_disk))
+                .await
+        })
+    }
+}

@@ -1,9 +1,8 @@
-//! Observes a running cluster: the JSON and metrics that nodes report, the commands that print
-//! them, and the dashboard.
+//! Observes a running cluster: the JSON and metrics that nodes report, their summaries, and the
+//! dashboard.
 //!
 //! It reaches nodes only over HTTP. The nodes' modules depend on it, so it may not depend on them.
 
-mod commands;
 mod dashboard;
 mod endpoints;
 pub mod functions;
@@ -12,17 +11,16 @@ pub mod inspection;
 mod interval;
 mod latency;
 mod metrics;
-mod overview;
+pub mod overview;
 mod polling;
-pub(crate) mod redundancy;
+pub mod redundancy;
 pub mod requests;
 pub mod saved_results;
 pub mod search;
 pub mod status;
 pub mod traffic;
-mod versions;
+pub mod versions;
 
-pub use commands::{Command, format_table, parse_time};
 pub use dashboard::Dashboard;
 pub use endpoints::serve_node_endpoint;
 pub use latency::LatencyHistogram;

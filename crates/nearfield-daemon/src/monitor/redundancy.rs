@@ -5,7 +5,7 @@
 use crate::monitor::status::{ComputeStatus, NodeStatus, RedundancyStatus, RoleStatus};
 
 /// The reports of some compute nodes.
-pub(crate) struct RedundancyReports<'a> {
+pub struct RedundancyReports<'a> {
     nodes: Vec<(&'a NodeStatus, &'a ComputeStatus)>,
 }
 

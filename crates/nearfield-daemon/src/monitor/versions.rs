@@ -11,7 +11,7 @@ use crate::monitor::traffic::{FAILED_CALL_COUNT, ReplyAges};
 const FULL_SHARE_PPM: u32 = 1_000_000;
 
 #[derive(Debug, Default, Serialize)]
-pub(crate) struct VersionSummary {
+pub struct VersionSummary {
     pub function: String,
     pub version: String,
     pub is_active: bool,
@@ -99,7 +99,7 @@ impl VersionSummary {
 /// Lists the versions that some node runs, and those that get requests even if none does.
 /// `active_versions` has each function's active version. A compute node that does not answer may have
 /// had a success `downtime_ms` ago.
-pub(crate) fn summarize_versions<'a>(
+pub fn summarize_versions<'a>(
     statuses: impl Iterator<Item = &'a NodeStatus>,
     active_versions: &BTreeMap<String, String>,
     downtime_ms: Option<u64>,

@@ -8,8 +8,8 @@ use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use nearfield_admin::control::ControllerClient;
 use nearfield_daemon::config::ClusterConfig;
-use nearfield_daemon::controller::ControllerClient;
 use nearfield_daemon::process::raise_file_limit;
 use nearfield_transport::create_runtime;
 use nearfield_wire::Role;

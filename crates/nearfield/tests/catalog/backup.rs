@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
 use anyhow::Result;
-use nearfield_daemon::controller::{decode_checksummed_line, encode_checksummed_line};
+use nearfield_daemon::checksummed_line::{decode_checksummed_line, encode_checksummed_line};
 use nearfield_testkit::local::FaultAction::{Kill, Restart, RestartEmpty};
 use nearfield_testkit::local::harness::{LocalCluster, OCR_FUNCTION, build_ocr_params, wait_until};
 use serde_json::{Value, json};

@@ -6,8 +6,8 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use nearfield_admin::control::ControllerClient;
 use nearfield_daemon::config::ClusterConfig;
-use nearfield_daemon::controller::ControllerClient;
 use nearfield_daemon::monitor::status::RoleStatus;
 use nearfield_daemon::node::REFUSED_EXIT_CODE;
 use nearfield_membership::{ClusterMap, FENCING_DELAY};

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use anyhow::{Result, bail, ensure};
-use nearfield_daemon::controller::ControllerClient;
+use nearfield_admin::control::ControllerClient;
 use nearfield_membership::{ClusterMap, QUORUM};
 use nearfield_testkit::local::FaultAction::{Heal, Isolate, Kill, Pause, Restart};
 use nearfield_testkit::local::harness::{LocalCluster, wait_until};

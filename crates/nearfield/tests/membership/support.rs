@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use nearfield_daemon::controller::ControllerClient;
+use nearfield_admin::control::ControllerClient;
 use nearfield_membership::ClusterMap;
 use nearfield_testkit::local::FaultAction;
 use nearfield_testkit::local::harness::{LocalCluster, wait_until};

@@ -7,7 +7,7 @@ use std::time::UNIX_EPOCH;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use nearfield_daemon::controller::RestoreLog;
+use nearfield_admin::control::RestoreLog;
 use nearfield_testkit::local::FaultAction::{Heal, Isolate, Kill, Restart};
 use nearfield_testkit::local::harness::{
     LocalCluster, compute_params_sha256, wait_for_value, wait_until,

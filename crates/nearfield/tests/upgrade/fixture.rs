@@ -6,7 +6,7 @@ use std::process::{Command, Output};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use nearfield_daemon::controller::ControllerClient;
+use nearfield_admin::control::ControllerClient;
 use nearfield_membership::ClusterMap;
 use nearfield_membership::migration::released;
 use nearfield_testkit::local::harness::{LocalCluster, wait_for_value};

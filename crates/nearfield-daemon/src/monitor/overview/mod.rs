@@ -23,10 +23,10 @@ const MAX_RECENT_FAILURE_COUNT: usize = 100;
 const SLOW_REQUESTS_PER_FUNCTION: usize = 5;
 const SECONDS_PER_DAY: f64 = 86_400.0;
 
-pub(crate) type StatusResponse<'a> = (&'a NodeConfig, Result<NodeStatus, AdminError>);
+pub type StatusResponse<'a> = (&'a NodeConfig, Result<NodeStatus, AdminError>);
 
 #[derive(Debug, Default, Serialize)]
-pub(crate) struct Overview {
+pub struct Overview {
     pub unix_ms: i64,
     pub outages: Vec<String>,
     /// Describes each serving version whose runs or calls fail. The cluster itself may be healthy.
@@ -63,7 +63,7 @@ pub(crate) struct Overview {
 }
 
 #[derive(Debug, Serialize)]
-pub(crate) struct NodeSummary {
+pub struct NodeSummary {
     pub name: String,
     pub role: Role,
     pub zone: String,
@@ -79,7 +79,7 @@ pub(crate) struct NodeSummary {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "kebab-case")]
-pub(crate) enum NodeState {
+pub enum NodeState {
     Ready,
     NotReady,
     Unreachable,
@@ -88,7 +88,7 @@ pub(crate) enum NodeState {
 }
 
 #[derive(Debug, Serialize)]
-pub(crate) struct Execution {
+pub struct Execution {
     pub node: String,
     #[serde(flatten)]
     pub detail: RunningExecution,
@@ -96,7 +96,7 @@ pub(crate) struct Execution {
 
 /// Counters summed over nodes. Only edge routers count requests and replies, so each counts once.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
-pub(crate) struct Totals {
+pub struct Totals {
     pub requests: u64,
     pub results: u64,
     pub busy: u64,

@@ -1,0 +1,132 @@
+//! `nearfield backup`.
+
+use std::collections::HashSet;
+use std::path::Path;
+use std::time::UNIX_EPOCH;
+
+use anstream::{eprintln, println};
+use anyhow::Context;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use nearfield_daemon::cancelled_jobs::CancelledJobs;
+use nearfield_daemon::config::{ClusterArguments, ClusterConfig};
+use nearfield_membership::migration::TimeMark;
+use nearfield_membership::{ClusterMap, Deletion};
+use nearfield_transport::security::{CredentialsDirectory, merge_recorded_revocations};
+
+use super::archive::{ArchiveWriter, Files, Index, is_inside_directory};
+use crate::control::{
+    Catalog, ControllerClient, DatedDeletion, LogEntry, PackageDownloader, RestoreLog,
+};
+use crate::revocations::fetch_revocations;
+
+const CONCURRENT_DOWNLOADS: usize = 8;
+
+pub async fn create_backup(path: &Path, cluster: &ClusterArguments) -> anyhow::Result<()> {
+    let config = cluster.load_config()?;
+    let mut writer = ArchiveWriter::create(path)?;
+    let client = ControllerClient::new(config.clone())?;
+    let map = client.read_map().await?;
+    let unix_seconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    let mut log_entries = RestoreLog::read_entries(&config)?;
+    log_entries.extend(list_unlogged_deletions(&map, &log_entries, unix_seconds));
+    let mut credentials = Files::new();
+    if let Some(directory) = config.credentials.as_ref().map(CredentialsDirectory::new) {
+        credentials = directory.read_files()?;
+        log_entries.extend(list_unlogged_revocations(&config, &directory, &log_entries).await?);
+    }
+    let mut cancelled_jobs = CancelledJobs::fetch_from_nodes(&config, &map).await?;
+    // `restore` writes the file too.
+    if let Err(error) = cancelled_jobs.merge_with_file(&config) {
+        eprintln!("{error:#}");
+    }
+    let catalog = Catalog::from_map(&map);
+    let (downloader, manifests) =
+        PackageDownloader::fetch_manifests(&client, &map, &catalog).await?;
+    let config_path = std::path::absolute(cluster.get_config_path())?;
+    let index = Index {
+        unix_seconds,
+        cluster_file: read_text(&config_path)?,
+        functions_files: read_functions_file(&config, &config_path)?,
+        credentials,
+        log_entries,
+        cancelled_jobs,
+        catalog,
+        manifests,
+    };
+    writer.write_index(&index)?;
+    let mut chunks = stream::iter(index.locate_chunks(path, 0))
+        .map(|chunk| downloader.download_chunk(chunk.digest))
+        .buffered(CONCURRENT_DOWNLOADS);
+    while let Some(content) = chunks.try_next().await? {
+        writer.write_bytes(&content)?;
+    }
+    let length = writer.persist_file()?;
+    let deletions = index.log_entries.iter().filter_map(LogEntry::as_deletion);
+    let deletion_count = deletions.count();
+    println!(
+        "{} ({:.1} MB) holds {} function(s), {} package(s), {} cancelled job(s), {} revocation(s) and {deletion_count} deletion(s)",
+        path.display(),
+        length as f64 / 1e6,
+        map.get_functions().len(),
+        index.manifests.len(),
+        index.cancelled_jobs.count_jobs(),
+        index.log_entries.len() - deletion_count,
+    );
+    if !index.credentials.is_empty() {
+        println!("It contains the cluster's private keys.");
+    }
+    Ok(())
+}
+
+/// Lists the deletions that were made on another machine, or by a release without the log.
+fn list_unlogged_deletions(
+    map: &ClusterMap,
+    log_entries: &[LogEntry],
+    unix_seconds: u64,
+) -> Vec<LogEntry> {
+    let logged = log_entries.iter().filter_map(LogEntry::as_deletion);
+    (map.list_unrecorded_deletions(logged.map(|dated| &dated.record)))
+        .into_iter()
+        .filter(|record| {
+            TimeMark::from_deletion(&Deletion::new(0, record.selector.clone())).is_none()
+        })
+        .map(|record| {
+            LogEntry::Deletion(DatedDeletion {
+                record,
+                unix_seconds,
+                is_time_upper_bound: true,
+            })
+        })
+        .collect()
+}
+
+async fn list_unlogged_revocations(
+    config: &ClusterConfig,
+    directory: &CredentialsDirectory,
+    log_entries: &[LogEntry],
+) -> anyhow::Result<Vec<LogEntry>> {
+    let logged: HashSet<_> = (log_entries.iter())
+        .filter_map(|entry| Some(entry.as_revocation()?.as_str()))
+        .collect();
+    let revocations = merge_recorded_revocations(directory, &fetch_revocations(config).await?)?;
+    Ok((revocations.list_signed())
+        .filter(|signed| !logged.contains(signed))
+        .map(|signed| LogEntry::Revocation(signed.into()))
+        .collect())
+}
+
+/// `init` copies the functions file beside the cluster file, which cannot be loaded without it.
+fn read_functions_file(config: &ClusterConfig, config_path: &Path) -> anyhow::Result<Files> {
+    let mut files = Files::new();
+    if let Some((path, directory)) = config.functions_file.as_ref().zip(config_path.parent())
+        && let Ok(name) = path.strip_prefix(directory)
+        && is_inside_directory(name)
+    {
+        files.insert(name.into(), read_text(path)?);
+    }
+    Ok(files)
+}
+
+fn read_text(path: &Path) -> anyhow::Result<String> {
+    std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+}

@@ -1,0 +1,217 @@
+//! Finds the leading controller and sends it administration requests.
+
+use std::cell::{Cell, RefCell};
+use std::time::Duration;
+
+use anstream::eprintln;
+use anyhow::{bail, ensure};
+use futures_util::future::select_ok;
+use nearfield_daemon::config::ClusterConfig;
+use nearfield_daemon::controller::{ACTIVATION_ORDER_PATH, ActivationRequest};
+use nearfield_daemon::controller::{
+    BOOTSTRAP_PATH, BootstrapResponse, MAP_PATH, OPERATIONS_PATH, RECOVER_PATH, VOTERS_PATH,
+};
+use nearfield_membership::{ClusterMap, Operation, RecoveryOptions};
+use nearfield_transport::{AdminClient, AdminError};
+use nearfield_wire::config::NodeConfig;
+use nearfield_wire::{ErrorCode, Role};
+use tokio::net::TcpStream;
+use tokio::time::{Instant, sleep, timeout};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+/// Covers a restart of the controllers, their catch-up and an election.
+const LEADER_TIMEOUT: Duration = Duration::from_secs(15);
+/// Covers the start of compute nodes, which open their stores before they connect.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(20);
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Administers a cluster through its controllers.
+pub struct ControllerClient {
+    pub(super) config: ClusterConfig,
+    pub(super) admin: AdminClient,
+    /// The nodes whose machines the operator has confirmed to be off.
+    pub(super) offline_nodes: Vec<String>,
+    /// The index of the controller to ask first.
+    leader_index: Cell<usize>,
+    last_progress: RefCell<String>,
+}
+
+impl ControllerClient {
+    pub fn new(config: ClusterConfig) -> anyhow::Result<Self> {
+        ensure!(
+            config.list_nodes(Role::Controller).next().is_some(),
+            "the cluster file has no controller"
+        );
+        let admin = config.create_admin_client()?.with_timeout(REQUEST_TIMEOUT);
+        Ok(Self {
+            config,
+            admin,
+            offline_nodes: Vec::new(),
+            leader_index: Cell::new(0),
+            last_progress: RefCell::default(),
+        })
+    }
+
+    /// Exempts `offline_nodes`, whose machines are off, from confirming changes of versions.
+    pub fn with_offline_nodes(mut self, offline_nodes: &[String]) -> Self {
+        self.offline_nodes = offline_nodes.into();
+        self
+    }
+
+    /// Creates the cluster unless it exists. It waits for the controllers to start.
+    pub async fn bootstrap_cluster(&self) -> anyhow::Result<BootstrapResponse> {
+        self.query_leader(async |controller| {
+            self.admin.post_json(controller, BOOTSTRAP_PATH, &()).await
+        })
+        .await
+    }
+
+    /// Rebuilds a lost or stale map from the compute nodes, and returns the map in effect.
+    pub async fn recover_cluster(&self, options: &RecoveryOptions) -> anyhow::Result<ClusterMap> {
+        let deadline = Instant::now() + RECOVERY_TIMEOUT;
+        while let Some(progress) = self
+            .query_leader::<Option<String>>(async |controller| {
+                self.admin
+                    .post_json(controller, RECOVER_PATH, options)
+                    .await
+            })
+            .await?
+        {
+            ensure!(
+                Instant::now() < deadline,
+                "the map is not recovered after {RECOVERY_TIMEOUT:?}: {progress}\n\
+                 Start every compute node, or name those whose machines are off with --offline"
+            );
+            self.report_and_wait(progress).await;
+        }
+        self.read_map().await
+    }
+
+    /// Returns whether any controller accepts a connection.
+    pub async fn has_listening_controller(&self) -> bool {
+        let connections = (self.config.list_nodes(Role::Controller))
+            .map(|node| Box::pin(TcpStream::connect(&node.http_address)));
+        matches!(
+            timeout(REQUEST_TIMEOUT, select_ok(connections)).await,
+            Ok(Ok(_))
+        )
+    }
+
+    /// Returns the latest committed map.
+    pub async fn read_map(&self) -> anyhow::Result<ClusterMap> {
+        self.query_leader(async |controller| self.admin.get_json(controller, MAP_PATH).await)
+            .await
+    }
+
+    /// Submits `operation` until a map satisfies `has_committed`.
+    pub(super) async fn commit_operation(
+        &self,
+        operation: &Operation,
+        has_committed: impl Fn(&ClusterMap) -> bool,
+    ) -> anyhow::Result<()> {
+        while !has_committed(&self.read_map().await?) {
+            self.submit_operation(operation).await?;
+        }
+        Ok(())
+    }
+
+    /// Submits `operation` once, and leaves it time to commit.
+    pub(super) async fn submit_operation(&self, operation: &Operation) -> anyhow::Result<()> {
+        self.query_leader::<()>(async |controller| {
+            self.admin
+                .post_json(controller, OPERATIONS_PATH, operation)
+                .await
+        })
+        .await?;
+        sleep(POLL_INTERVAL).await;
+        Ok(())
+    }
+
+    /// Fails if the leader knows an activation that has started after that of `request`. Returns
+    /// whether the leader would know of one.
+    pub(super) async fn order_activation(
+        &self,
+        request: &ActivationRequest,
+    ) -> anyhow::Result<bool> {
+        let is_latest: Option<bool> = self
+            .query_leader(async |controller| {
+                (self
+                    .admin
+                    .post_json(controller, ACTIVATION_ORDER_PATH, request))
+                .await
+            })
+            .await?;
+        ensure!(
+            is_latest != Some(false),
+            "a later activation of {} has superseded this one",
+            request.function
+        );
+        Ok(is_latest.is_some())
+    }
+
+    /// Makes the cluster file's controllers the voters, and waits until the map publishes them.
+    pub async fn update_controllers(&self) -> anyhow::Result<Vec<String>> {
+        let controllers = self.config.list_nodes(Role::Controller);
+        let mut names = Vec::from_iter(controllers.map(|node| node.name.clone()));
+        names.sort_unstable();
+        self.query_leader::<()>(async |controller| {
+            self.admin
+                .clone()
+                .with_timeout(LEADER_TIMEOUT)
+                .post_json(controller, VOTERS_PATH, &names)
+                .await
+        })
+        .await?;
+        while !self
+            .read_map()
+            .await?
+            .get_controllers()
+            .addresses
+            .keys()
+            .eq(&names)
+        {
+            self.report_and_wait("waiting for the map to publish the controllers".into())
+                .await;
+        }
+        Ok(names)
+    }
+
+    /// Prints what a command is waiting for, if that has changed, and waits for the next poll.
+    pub(super) async fn report_and_wait(&self, progress: String) {
+        if *self.last_progress.borrow() != progress {
+            eprintln!("{progress}");
+            self.last_progress.replace(progress);
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+
+    async fn query_leader<T>(
+        &self,
+        send_request: impl AsyncFn(&NodeConfig) -> Result<T, AdminError>,
+    ) -> anyhow::Result<T> {
+        let controllers: Vec<_> = self.config.list_nodes(Role::Controller).collect();
+        let deadline = Instant::now() + LEADER_TIMEOUT;
+        loop {
+            let mut errors = Vec::new();
+            for _ in 0..controllers.len() {
+                match send_request(controllers[self.leader_index.get()]).await {
+                    Ok(response) => return Ok(response),
+                    Err(AdminError::Refused { failure, .. })
+                        if failure.code != ErrorCode::Unavailable =>
+                    {
+                        bail!(failure.message)
+                    }
+                    Err(error) => errors.push(error.to_string()),
+                }
+                self.leader_index
+                    .update(|index| (index + 1) % controllers.len());
+            }
+            ensure!(
+                Instant::now() < deadline,
+                "found no leading controller within {LEADER_TIMEOUT:?}:\n  {}",
+                errors.join("\n  ")
+            );
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+}

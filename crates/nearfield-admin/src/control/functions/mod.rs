@@ -1,0 +1,205 @@
+//! The `function` commands.
+
+mod activate;
+pub(super) mod bindings;
+mod catalog;
+mod deploy;
+mod development;
+mod download;
+mod list;
+pub(super) mod pending_jobs;
+mod propagation;
+mod restore_history;
+mod retention;
+mod scanning;
+mod traffic;
+mod upload;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::anyhow;
+use nearfield_daemon::config::ClusterArguments;
+use nearfield_daemon::monitor::functions::{FUNCTIONS_PATH, FunctionsStatus};
+use nearfield_daemon::monitor::poll_nodes;
+use nearfield_membership::{ClusterMap, FunctionChange, Operation};
+use nearfield_wire::config::NodeConfig;
+use nearfield_wire::{FunctionName, Role};
+
+pub use self::catalog::Catalog;
+pub use self::download::PackageDownloader;
+use super::{ControllerClient, run_with_client};
+
+/// A share of all requests, in parts per million.
+const FULL_SHARE_PPM: u32 = 1_000_000;
+
+#[derive(clap::Subcommand)]
+pub enum FunctionCommand {
+    /// Send each function's files to the nodes, and return once its workers are ready
+    #[command(
+        after_help = "A function's first version becomes active. Later ones wait for `function activate`."
+    )]
+    Deploy {
+        /// A functions file
+        file: PathBuf,
+        /// Activate the versions once their workers are ready
+        #[arg(long)]
+        activate: bool,
+        #[command(flatten)]
+        cluster: ClusterArguments,
+    },
+    /// Show each version's digest, ready workers, share, error rate, p99 runtime and saved results
+    List {
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+        #[command(flatten)]
+        cluster: ClusterArguments,
+    },
+    /// Switch to a deployed version, and return once no edge router serves another
+    Activate {
+        /// Name of the function, such as /port/ocr-container-id
+        name: FunctionName,
+        /// A version that `function list` shows
+        version: String,
+        /// Give the version only this share of the requests, such as 5%; 0% takes it back
+        #[arg(long, value_name = "PERCENT", value_parser = parse_share, default_value = "100%")]
+        share: u32,
+        /// Activate it even without enough ready workers
+        #[arg(long)]
+        force: bool,
+        #[command(flatten)]
+        cluster: ClusterArguments,
+    },
+    /// Let a version finish its work and stop its workers; its results stay saved
+    Retire {
+        /// Name of the function
+        name: FunctionName,
+        /// A version that `function list` shows
+        version: String,
+        /// End the accepted jobs that need the version, and retire even the active one, which removes
+        /// the function
+        #[arg(long)]
+        force: bool,
+        #[command(flatten)]
+        cluster: ClusterArguments,
+    },
+}
+
+/// Returns parts per million. A bare number is refused, since 0.5 could mean either 50% or 0.5%.
+fn parse_share(text: &str) -> Result<u32, String> {
+    let percent = text
+        .strip_suffix('%')
+        .and_then(|number| number.trim().parse::<f64>().ok());
+    percent
+        .filter(|percent| *percent == 0.0 || (0.0001..=100.0).contains(percent))
+        .map(|percent| (percent * f64::from(FULL_SHARE_PPM / 100)).round() as u32)
+        .ok_or_else(|| "must be 0%, or a percentage from 0.0001% to 100%, such as 5%".into())
+}
+
+fn format_share(share_ppm: u32) -> String {
+    format!(
+        "{}%",
+        f64::from(share_ppm) / f64::from(FULL_SHARE_PPM / 100)
+    )
+}
+
+impl FunctionCommand {
+    pub(super) fn run(self) -> anyhow::Result<ExitCode> {
+        match self {
+            Self::Deploy {
+                file,
+                activate,
+                cluster,
+            } => run_with_client(&cluster, async |client| {
+                client.deploy_functions(&file, activate).await
+            }),
+            Self::List { json, cluster } => {
+                run_with_client(&cluster, async |client| client.list_functions(json).await)
+            }
+            Self::Activate {
+                name,
+                version,
+                share,
+                force,
+                cluster,
+            } => run_with_client(&cluster, async |client| {
+                client
+                    .activate_function(&name, &version, share, force)
+                    .await?;
+                Ok(match share {
+                    FULL_SHARE_PPM => format!("version {version} of {name} is active"),
+                    _ => format!(
+                        "version {version} of {name} gets {} of the requests",
+                        format_share(share)
+                    ),
+                })
+            }),
+            Self::Retire {
+                name,
+                version,
+                force,
+                cluster,
+            } => run_with_client(&cluster, async |client| {
+                client
+                    .retire_function(&name, &version, force, !force)
+                    .await?;
+                Ok(format!("version {version} of {name} is retired"))
+            }),
+        }
+    }
+}
+
+impl ControllerClient {
+    /// Commits `change` to the function `name`, and returns a map that has it.
+    async fn change_function(
+        &self,
+        name: &str,
+        change: FunctionChange,
+    ) -> anyhow::Result<ClusterMap> {
+        let operation = Operation::ChangeFunction {
+            function: name.into(),
+            change: change.clone(),
+        };
+        loop {
+            let map = self.read_map().await?;
+            if change.is_applied(&map, name).map_err(anyhow::Error::msg)? {
+                return Ok(map);
+            }
+            self.submit_operation(&operation).await?;
+        }
+    }
+
+    /// Returns the status of each compute node that is active in `map` and answers.
+    async fn poll_functions(
+        &self,
+        map: &ClusterMap,
+    ) -> anyhow::Result<Vec<(&NodeConfig, FunctionsStatus)>> {
+        let nodes = (self.config.list_nodes(Role::Compute)).filter(|node| {
+            map.find_node(&node.name)
+                .is_some_and(|node| node.is_active())
+        });
+        let (mut statuses, mut last_error) = (Vec::new(), None);
+        for (node, status) in poll_nodes(&self.admin, nodes, FUNCTIONS_PATH).await {
+            match status {
+                Ok(status) => statuses.push((node, status)),
+                Err(error) => last_error = Some(error),
+            }
+        }
+        match last_error.filter(|_| statuses.is_empty()) {
+            Some(error) => Err(anyhow!("no compute node reported its functions: {error}")),
+            None => Ok(statuses),
+        }
+    }
+}
+
+#[test]
+fn a_share_is_a_percentage() {
+    assert_eq!(
+        ["5%", "0.25 %", "0%", "100%"].map(parse_share),
+        [50_000, 2_500, 0, 1_000_000].map(Ok)
+    );
+    for text in ["0.5", "5", "101%", "-1%", "NaN%", "0.00001%", "2,5%"] {
+        assert!(parse_share(text).is_err(), "{text}");
+    }
+}

@@ -1,0 +1,256 @@
+//! Waits until every router follows the map's versions of a function.
+
+use std::time::Duration;
+
+use anstream::eprintln;
+use anyhow::ensure;
+use futures_util::future::join_all;
+use nearfield_daemon::monitor::functions::{FUNCTIONS_PATH, FunctionsStatus, RESET_EPOCHS_PATH};
+use nearfield_daemon::monitor::poll_nodes;
+use nearfield_daemon::monitor::status::{NodeStatus, RoleStatus, STATUS_PATH};
+use nearfield_membership::{
+    ActivationStatus, ActivationTracker, ClusterMap, VersionReport, VersionState,
+};
+use nearfield_transport::{AdminError, read_clock};
+use nearfield_wire::link::FunctionRoute;
+use nearfield_wire::{FunctionName, Role};
+
+use super::ControllerClient;
+use crate::control::client::POLL_INTERVAL;
+
+/// How long the nodes may take to confirm a change.
+const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(30);
+/// After this time, an epoch that routers keep learning comes from a compute node that does not answer.
+const EPOCH_RESET_DURATION: Duration = Duration::from_secs(5);
+
+/// Lists the qualified active version and then the others with their shares, as text that can be
+/// compared.
+fn describe_versions(
+    active: Option<String>,
+    others: impl Iterator<Item = (String, u32)>,
+) -> String {
+    active.map_or_else(String::new, |active| {
+        format!("{active} {:?}", Vec::from_iter(others))
+    })
+}
+
+fn describe_route(route: Option<&FunctionRoute>) -> String {
+    route.map_or_else(String::new, |route| {
+        let qualify = |label| route.get_qualified_version(label).to_owned();
+        let others = route.other_versions.iter();
+        describe_versions(
+            Some(qualify(&route.version)),
+            others.map(|other| (qualify(&other.version), other.share_ppm)),
+        )
+    })
+}
+
+fn describe_map(map: &ClusterMap, name: &str) -> String {
+    let function = map.get_functions().get(name).cloned().unwrap_or_default();
+    let active = map.find_active_version(name);
+    let others = (function.versions.iter())
+        .filter(|other| other.state == VersionState::Published && Some(*other) != active)
+        .map(|other| {
+            (
+                function.qualify_version(other),
+                function.get_canary_share(&other.version),
+            )
+        });
+    describe_versions(
+        active.map(|active| function.qualify_version(active)),
+        others,
+    )
+}
+
+impl ControllerClient {
+    /// Waits until every edge router can reach the active version of each function that a compute
+    /// node runs. An edge router is ready as soon as it can reach any one.
+    pub async fn wait_for_routes(&self, timeout: Duration) -> anyhow::Result<()> {
+        let started_at = read_clock();
+        let statuses = self.poll_functions(&self.read_map().await?).await?;
+        let routes = statuses.into_iter().flat_map(|(_, status)| status.routes);
+        let expected = Vec::from_iter(routes.filter(|route| route.cost.is_some()));
+        let has_route = |routes: &[FunctionRoute], expected: &FunctionRoute| {
+            routes.iter().any(|route| {
+                route.function == expected.function
+                    && route.epoch >= expected.epoch
+                    && route.cost.is_some()
+            })
+        };
+        for edge in self.config.list_nodes(Role::Edge) {
+            while let RoleStatus::Router(status) = self
+                .admin
+                .get_json::<NodeStatus>(edge, STATUS_PATH)
+                .await?
+                .detail
+                && let Some(route) = expected
+                    .iter()
+                    .find(|route| !has_route(&status.functions, route))
+            {
+                ensure!(
+                    read_clock() - started_at < timeout,
+                    "{} has no route to {}",
+                    edge.name,
+                    route.function
+                );
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes the running routers drop the route epochs of map versions that older disks have lost.
+    /// Routers learn epochs from each other, so this repeats until none has one.
+    pub async fn reset_router_epochs(&self) -> anyhow::Result<()> {
+        let started_at = read_clock();
+        loop {
+            let map = self.read_map().await?;
+            // A node that announces its routes later uses at least the map's version.
+            let statuses = self.poll_functions(&map).await.unwrap_or_default();
+            let routes = statuses.iter().flat_map(|(_, status)| &status.routes);
+            let latest_epoch = (routes.map(|route| route.epoch).max()).unwrap_or(map.get_version());
+            let requests = (self.config.list_nodes(Role::ZoneRouter))
+                .chain(self.config.list_nodes(Role::Edge))
+                .filter(|node| !self.offline_nodes.contains(&node.name))
+                .map(|node| self.admin.post_json(node, RESET_EPOCHS_PATH, &latest_epoch));
+            let replies = join_all(requests).await;
+            if !replies.iter().any(|reply| matches!(reply, Ok(true)))
+                || read_clock() - started_at > EPOCH_RESET_DURATION
+                    && self.do_routers_follow_map(&map).await
+            {
+                let errors = replies.into_iter().filter_map(Result::err);
+                for error in
+                    errors.filter(|error| !error.is_stopped() && !error.is_unsynchronized())
+                {
+                    eprintln!(
+                        "warning: {error}; restart it if it has run since before the disks were replaced"
+                    );
+                }
+                return Ok(());
+            }
+            ensure!(
+                read_clock() - started_at < PROPAGATION_TIMEOUT,
+                "after {PROPAGATION_TIMEOUT:?}, routers still learn routes from before the disks were replaced; \
+                 restart the zone routers, and repeat the command"
+            );
+            self.report_and_wait("resetting the routers' routes".into())
+                .await;
+        }
+    }
+
+    /// Returns whether every running router has only the versions of `map`, with epochs that its next
+    /// version would supersede.
+    async fn do_routers_follow_map(&self, map: &ClusterMap) -> bool {
+        let routers = (self.config.list_nodes(Role::ZoneRouter))
+            .chain(self.config.list_nodes(Role::Edge))
+            .filter(|node| !self.offline_nodes.contains(&node.name));
+        let statuses = poll_nodes::<NodeStatus>(&self.admin, routers, STATUS_PATH).await;
+        statuses
+            .into_iter()
+            .all(|(_, status)| match status.map(|status| status.detail) {
+                Ok(RoleStatus::Router(status)) => status.functions.iter().all(|route| {
+                    route.epoch <= map.get_version()
+                        && describe_route(Some(route))
+                            == describe_map(map, &route.function.to_string())
+                }),
+                other => other.is_err_and(|error| error.is_stopped()),
+            })
+    }
+
+    pub(super) async fn wait_for_propagation(&self, function: &FunctionName) -> anyhow::Result<()> {
+        let started_at = read_clock();
+        let mut tracker = ActivationTracker::new(started_at);
+        loop {
+            // Another operator may change the function meanwhile.
+            let map = self.read_map().await?;
+            let expected = describe_map(&map, &function.to_string());
+            let reports = self
+                .poll_versions(&map, function, expected.is_empty())
+                .await;
+            let problem = match tracker.handle_reports(read_clock(), &expected, &reports) {
+                ActivationStatus::Complete => return Ok(()),
+                ActivationStatus::AwaitingVersionTtl => None,
+                ActivationStatus::StaleNode(name) => Some(format!(
+                    "{name} still has the previous versions; check its links"
+                )),
+                ActivationStatus::AwaitingLeaseExpiry(name) => Some(format!(
+                    "{name} neither answers nor is dead in the map, so a router that restarts could take the \
+                     previous versions from it; if its machine is off, run `node confirm-dead`"
+                )),
+                ActivationStatus::SilentZone(zone) => Some(format!(
+                    "no zone router of zone {zone} confirms it; if they are running behind a partition, an edge \
+                     router that restarts can take the previous versions from them"
+                )),
+                ActivationStatus::Unprovable { edge, zone_router } => Some(format!(
+                    "neither {edge} nor {zone_router} confirms it; if they are running behind a partition, \
+                     they can serve the previous version until it heals"
+                )),
+            };
+            if let Some(problem) = problem {
+                ensure!(
+                    read_clock() - started_at < PROPAGATION_TIMEOUT,
+                    "the change is in the cluster map, but after {PROPAGATION_TIMEOUT:?} {problem}"
+                );
+            }
+            let unconfirmed = reports
+                .iter()
+                .filter(|report| report.version.as_ref() != Some(&expected));
+            self.report_and_wait(format!("waiting for {} nodes", unconfirmed.count()))
+                .await;
+        }
+    }
+
+    /// A node without any route has yet to learn them, unless the function `is_removed`, which may
+    /// have been the last. Offline nodes and stopped zone routers pass on no version, and are omitted.
+    async fn poll_versions(
+        &self,
+        map: &ClusterMap,
+        function: &FunctionName,
+        is_removed: bool,
+    ) -> Vec<VersionReport<'_>> {
+        let list_nodes = |role| {
+            (self.config.list_nodes(role)).filter(|node| !self.offline_nodes.contains(&node.name))
+        };
+        let routers = list_nodes(Role::Edge).chain(list_nodes(Role::ZoneRouter));
+        let (mut routers, compute_nodes) = tokio::join!(
+            poll_nodes::<NodeStatus>(&self.admin, routers, STATUS_PATH),
+            poll_nodes::<FunctionsStatus>(&self.admin, list_nodes(Role::Compute), FUNCTIONS_PATH),
+        );
+        routers.retain(|(node, status)| {
+            node.role == Role::Edge || !status.as_ref().is_err_and(AdminError::is_stopped)
+        });
+        let routers =
+            routers
+                .into_iter()
+                .map(|(node, status)| match status.map(|status| status.detail) {
+                    Ok(RoleStatus::Router(status)) => (node, Some(status.functions), false),
+                    _ => (node, None, false),
+                });
+        let compute_nodes = (compute_nodes.into_iter()).map(|(node, status)| {
+            let may_hold_lease = status.as_ref().is_err_and(|error| !error.is_stopped())
+                && map
+                    .find_node(&node.name)
+                    .is_some_and(|node| !node.records.is_empty());
+            (
+                node,
+                status.ok().map(|status| status.routes),
+                may_hold_lease,
+            )
+        });
+        let reports = routers
+            .chain(compute_nodes)
+            .map(|(node, routes, may_hold_lease)| {
+                let routes = routes.filter(|routes| is_removed || !routes.is_empty());
+                VersionReport {
+                    name: &node.name,
+                    role: node.role,
+                    zone: &node.zone,
+                    may_hold_lease,
+                    version: routes.map(|routes| {
+                        describe_route(routes.iter().find(|route| route.function == *function))
+                    }),
+                }
+            });
+        reports.collect()
+    }
+}

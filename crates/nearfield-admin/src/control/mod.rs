@@ -1,0 +1,200 @@
+//! The `bootstrap`, `node`, `function`, `reset` and `delete` commands.
+
+mod client;
+mod delete;
+mod functions;
+mod node;
+mod pending_deletion;
+mod reset;
+mod restore_deletions;
+mod restore_log;
+mod restore_log_migration;
+
+use std::process::ExitCode;
+
+use anstream::println;
+use anyhow::Context;
+use nearfield_daemon::config::ClusterArguments;
+use nearfield_membership::RecoveryOptions;
+use nearfield_transport::create_runtime;
+
+pub use self::client::ControllerClient;
+use self::functions::FunctionCommand;
+pub use self::functions::{Catalog, PackageDownloader};
+pub use self::restore_log::{DatedDeletion, LogEntry, RestoreLog};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Create the cluster on its running controllers; a second call changes nothing
+    Bootstrap {
+        /// Rebuild a lost or outdated cluster map from the compute nodes, which must be running
+        #[arg(long)]
+        recover: bool,
+        /// With --recover, confirm that this node's machine is off (repeatable)
+        #[arg(long, value_name = "NODE", requires = "recover")]
+        offline: Vec<String>,
+        /// With --recover, proceed although forked or offline nodes hold two replicas of a shard;
+        /// results that only forked disks have are computed again
+        #[arg(long, requires = "recover")]
+        force: bool,
+        #[command(flatten)]
+        cluster: ClusterArguments,
+    },
+    /// Drain or remove a compute node, or change the controllers
+    #[command(subcommand)]
+    Node(NodeCommand),
+    /// Deploy, list, activate or retire the versions of functions
+    #[command(subcommand)]
+    Function(FunctionCommand),
+    /// Delete saved results and errors from every replica and cache
+    Delete {
+        #[command(flatten)]
+        arguments: delete::Arguments,
+        #[command(flatten)]
+        cluster: ClusterArguments,
+    },
+    /// Clear saved errors and exhausted attempts, so that their requests may run again
+    Reset {
+        #[command(flatten)]
+        arguments: reset::Arguments,
+        #[command(flatten)]
+        cluster: ClusterArguments,
+    },
+}
+
+#[derive(clap::Subcommand)]
+pub enum NodeCommand {
+    /// Make the controllers in the cluster file the voting ones; new ones must be running
+    UpdateControllers(ClusterArguments),
+    /// Let a node finish its work, move its shards and exit; it serves again when restarted
+    Drain {
+        /// Name of the compute node
+        node: String,
+        #[command(flatten)]
+        cluster: ClusterArguments,
+    },
+    /// Confirm that an evicting node's machine is off, when its witnesses were lost with it
+    ConfirmDead {
+        /// Name of the compute node
+        node: String,
+        #[command(flatten)]
+        cluster: ClusterArguments,
+    },
+    /// Keep a node with its empty or old disk and give up its previous one; results that were saved
+    /// only on lost disks are computed again
+    AcceptDisk {
+        /// Name of the compute node
+        node: String,
+        #[command(flatten)]
+        cluster: ClusterArguments,
+    },
+    /// Take a node out of the cluster permanently, draining it first if it is running
+    Remove {
+        /// Name of the compute node
+        node: String,
+        /// Confirm that the node's machine is off and give up its disk; results that were saved
+        /// only on lost disks are computed again
+        #[arg(long)]
+        force: bool,
+        #[command(flatten)]
+        cluster: ClusterArguments,
+    },
+}
+
+impl Command {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        match self {
+            Self::Bootstrap {
+                recover: true,
+                offline,
+                force,
+                cluster,
+            } => run_with_client(&cluster, async |client| {
+                let options = RecoveryOptions {
+                    offline_nodes: offline,
+                    force,
+                };
+                let map = client.recover_cluster(&options).await?;
+                client
+                    .clear_router_caches(&options.offline_nodes)
+                    .await
+                    .context("the map is recovered")?;
+                Ok(format!(
+                    "cluster {} has map version {}, and no connected node has a newer one",
+                    map.get_cluster_id(),
+                    map.get_version()
+                ))
+            }),
+            Self::Bootstrap { cluster, .. } => run_with_client(&cluster, async |client| {
+                let response = client.bootstrap_cluster().await?;
+                let state = if response.is_new {
+                    "created"
+                } else {
+                    "already exists"
+                };
+                Ok(format!("cluster {} {state}", response.cluster_id))
+            }),
+            Self::Node(NodeCommand::UpdateControllers(cluster)) => {
+                run_with_client(&cluster, async |client| {
+                    Ok(format!(
+                        "the controllers are {}",
+                        client.update_controllers().await?.join(", ")
+                    ))
+                })
+            }
+            Self::Node(NodeCommand::Drain { node, cluster }) => {
+                run_with_client(&cluster, async |client| {
+                    Ok(match client.drain_node(&node).await? {
+                        0 => format!("{node} is drained"),
+                        shard_count => format!(
+                            "{node} has stopped; {shard_count} of its shards have not moved and lack a replica"
+                        ),
+                    })
+                })
+            }
+            Self::Node(NodeCommand::ConfirmDead { node, cluster }) => {
+                run_with_client(&cluster, async |client| {
+                    let incarnation_count = client.confirm_node_dead(&node).await?;
+                    Ok(format!(
+                        "declared {incarnation_count} evicting incarnations of {node} dead"
+                    ))
+                })
+            }
+            Self::Node(NodeCommand::AcceptDisk { node, cluster }) => {
+                run_with_client(&cluster, async |client| {
+                    client.accept_disk(&node).await?;
+                    Ok(format!("no shard waits for a previous disk of {node}"))
+                })
+            }
+            Self::Node(NodeCommand::Remove {
+                node,
+                force,
+                cluster,
+            }) => run_with_client(&cluster, async |client| {
+                Ok(match client.remove_node(&node, force).await? {
+                    0 => format!("{node} is removed; its disk is no longer needed"),
+                    shard_count => format!(
+                        "{node} is removed; {shard_count} of its shards are not repaired yet (see `nearfield status`)"
+                    ),
+                })
+            }),
+            Self::Reset { arguments, cluster } => {
+                run_with_client(&cluster, async |client| arguments.run(client).await)
+            }
+            Self::Delete { arguments, cluster } => {
+                run_with_client(&cluster, async |client| arguments.run(client).await)
+            }
+            Self::Function(command) => command.run(),
+        }
+    }
+}
+
+/// Runs `command` and prints the summary that it returns.
+fn run_with_client(
+    cluster: &ClusterArguments,
+    command: impl AsyncFnOnce(&ControllerClient) -> anyhow::Result<String>,
+) -> anyhow::Result<ExitCode> {
+    let client = ControllerClient::new(cluster.load_config()?)?;
+    println!("{}", create_runtime()?.block_on(command(&client))?);
+    Ok(ExitCode::SUCCESS)
+}

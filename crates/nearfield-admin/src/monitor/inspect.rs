@@ -1,0 +1,248 @@
+//! `nearfield inspect`.
+
+use anyhow::{Context, bail};
+use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{StreamExt, stream};
+use nearfield_daemon::config::ClusterConfig;
+use nearfield_daemon::monitor::inspection::{
+    GrantSummary, INSPECT_PATH, InspectRequest, Inspection, OutcomeSummary, ReplicaRecord,
+};
+use nearfield_daemon::monitor::search::{SearchKind, TargetArguments, search_node};
+use nearfield_transport::{AdminClient, AdminError};
+use nearfield_wire::{Role, Selector};
+use serde::Serialize;
+
+use super::{CommonArguments, format_table};
+
+/// The number of compute nodes asked at once for an identity's replicas.
+const LOCATE_CONCURRENCY: usize = 64;
+
+#[derive(clap::Args)]
+#[command(group(clap::ArgGroup::new("target").required(true)))]
+pub struct Arguments {
+    #[command(flatten)]
+    target: TargetArguments,
+    /// Version of the function [default: the one that a call gets]
+    #[arg(long, value_name = "VERSION")]
+    function_version: Option<String>,
+    #[command(flatten)]
+    common: CommonArguments,
+}
+
+#[derive(Serialize)]
+struct Report {
+    function: String,
+    version: String,
+    params_sha256: String,
+    shard: u16,
+    /// The live node that has a grant on two replicas.
+    holder: Option<String>,
+    attempts: u32,
+    /// The outcome that two replicas stored under one ballot.
+    outcome: Option<OutcomeSummary>,
+    replicas: Vec<Replica>,
+}
+
+#[derive(Serialize)]
+struct Replica {
+    node: String,
+    /// Why `record` is empty, if the replica could not be read.
+    error: Option<String>,
+    #[serde(flatten)]
+    record: ReplicaRecord,
+}
+
+pub(super) async fn create_report(arguments: Arguments) -> anyhow::Result<String> {
+    let (config, client) = arguments.common.load_cluster()?;
+    let (identity, selector) = arguments.target.parse_target(arguments.function_version)?;
+    let mut request = match identity {
+        Some(identity) => InspectRequest::new(&identity, selector.version.clone()),
+        None => find_identity(&config, &client, &selector).await?,
+    };
+    let location = locate_identity(&config, &client, &request).await?;
+    request.version = Some(location.version.clone());
+    let replicas = join_all(location.replicas.into_iter().map(async |node| {
+        let record = read_replica(&config, &client, &node, &request).await;
+        Replica {
+            node,
+            error: record.as_ref().err().map(ToString::to_string),
+            record: record.unwrap_or_default(),
+        }
+    }))
+    .await;
+
+    let records = || replicas.iter().map(|replica| &replica.record);
+    let live_grants = records()
+        .flat_map(|record| &record.grants)
+        .filter(|grant| grant.holder_is_alive);
+    let report = Report {
+        function: request.function,
+        version: location.version,
+        params_sha256: selector.params_sha256.map(hex::encode).unwrap_or_default(),
+        shard: location.shard,
+        holder: find_repeated(live_grants.map(|grant| &grant.holder)).cloned(),
+        attempts: records().map(|record| record.attempts).max().unwrap_or(0),
+        outcome: find_repeated(records().filter_map(|record| record.outcome.as_ref())).cloned(),
+        replicas,
+    };
+    arguments.common.format_report(&report, format_identity)
+}
+
+/// Searches the indexed failures and then all outcomes for the parameters that have a digest.
+async fn find_identity(
+    config: &ClusterConfig,
+    client: &AdminClient,
+    selector: &Selector,
+) -> anyhow::Result<InspectRequest> {
+    let mut last_error = None;
+    for kind in [SearchKind::ListFailures, SearchKind::ListOutcomes] {
+        let searches = config.list_nodes(Role::Compute).map(async |node| {
+            let mut found = None;
+            search_node(client, node, selector, kind, |mut page| {
+                found = page.identities.pop();
+                found.is_none()
+            })
+            .await
+            .map(|()| found)
+        });
+        let mut results = FuturesUnordered::from_iter(searches);
+        while let Some(result) = results.next().await {
+            match result {
+                Ok(Some(found)) => {
+                    return Ok(InspectRequest {
+                        version: selector.version.clone(),
+                        ..found
+                    });
+                }
+                Ok(None) => {}
+                Err(error) => last_error = Some(error),
+            }
+        }
+    }
+    bail!(
+        "no node has an outcome of {} with that digest; a request that is running needs --params{}",
+        selector.function,
+        last_error.map_or(String::new(), |error| format!(" ({error})"))
+    )
+}
+
+/// Returns the first answer of any compute node, since each of them has the cluster map.
+async fn locate_identity(
+    config: &ClusterConfig,
+    client: &AdminClient,
+    request: &InspectRequest,
+) -> anyhow::Result<Inspection> {
+    let mut responses = stream::iter(config.list_nodes(Role::Compute))
+        .map(|node| client.post_json(node, INSPECT_PATH, request))
+        .buffer_unordered(LOCATE_CONCURRENCY);
+    let mut errors = Vec::new();
+    while let Some(response) = responses.next().await {
+        match response {
+            Ok(inspection) => return Ok(inspection),
+            Err(error) => errors.push(error),
+        }
+    }
+    let error = errors
+        .into_iter()
+        .min_by_key(|error| matches!(error, AdminError::Unreachable { .. }));
+    Err(error.context("the cluster has no compute node")?.into())
+}
+
+async fn read_replica(
+    config: &ClusterConfig,
+    client: &AdminClient,
+    name: &str,
+    request: &InspectRequest,
+) -> anyhow::Result<ReplicaRecord> {
+    let node = config
+        .find_node(name)
+        .context("not in this copy of the cluster file")?;
+    let inspection: Inspection = client.post_json(node, INSPECT_PATH, request).await?;
+    inspection.record.context("catching up")
+}
+
+fn find_repeated<T: PartialEq>(mut items: impl Iterator<Item = T> + Clone) -> Option<T> {
+    while let Some(item) = items.next() {
+        if items.clone().any(|other| other == item) {
+            return Some(item);
+        }
+    }
+    None
+}
+
+fn format_identity(report: &Report) -> String {
+    let Report {
+        function,
+        version,
+        params_sha256,
+        shard,
+        attempts,
+        replicas,
+        ..
+    } = report;
+    let is_partial = replicas
+        .iter()
+        .any(|replica| replica.error.is_some() || replica.record.outcome.is_some());
+    let outcome = match &report.outcome {
+        Some(outcome) => format!("saved {}", format_outcome(outcome)),
+        None if is_partial => "none confirmed by two replicas".into(),
+        None => "none".into(),
+    };
+    let retention_seconds = (report.outcome.as_ref()).and_then(|outcome| outcome.retention_seconds);
+    let retention = retention_seconds.map_or(String::new(), |seconds| {
+        let duration = humantime::format_duration(std::time::Duration::from_secs(seconds));
+        format!("Expires: {duration} after it was saved\n")
+    });
+    let rows = replicas.iter().map(
+        |Replica {
+             node,
+             error,
+             record,
+         }| {
+            let grants = Vec::from_iter(record.grants.iter().map(format_grant)).join(", ");
+            match error {
+                Some(error) => [node.clone(), "?".into(), format!("unknown: {error}")],
+                None => [
+                    node.clone(),
+                    if grants.is_empty() {
+                        "none".into()
+                    } else {
+                        grants
+                    },
+                    record
+                        .outcome
+                        .as_ref()
+                        .map_or("none".into(), format_outcome),
+                ],
+            }
+        },
+    );
+    format!(
+        "Function: {function} (version {version})\n\
+         Parameters SHA-256: {params_sha256}\n\
+         Shard: {shard}\n\
+         Holder: {}\n\
+         Attempts: {attempts}\n\
+         Outcome: {outcome}\n{retention}\n{}",
+        report.holder.as_deref().unwrap_or("none"),
+        format_table(["REPLICA", "GRANTS", "OUTCOME"], rows),
+    )
+}
+
+fn format_grant(grant: &GrantSummary) -> String {
+    let state = if grant.holder_is_alive {
+        "alive"
+    } else {
+        "dead"
+    };
+    format!("{} (attempt {}, {state})", grant.holder, grant.attempt)
+}
+
+fn format_outcome(outcome: &OutcomeSummary) -> String {
+    match &outcome.message {
+        Some(message) => format!("{} {message:?}", outcome.kind),
+        None if outcome.kind == "result" => format!("result of {} bytes", outcome.size_bytes),
+        None => outcome.kind.clone(),
+    }
+}
