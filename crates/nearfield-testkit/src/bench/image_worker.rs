@@ -2,16 +2,19 @@
 //! Like a model on a GPU, it takes [`RUNTIME`] for a batch of any size, and little CPU time.
 
 use std::fs::File;
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader, IoSliceMut, Write};
+use std::mem::MaybeUninit;
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use memmap2::Mmap;
 use nearfield_wire::canonical::canonicalize_json;
 use nearfield_wire::compute_sha256;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recv, recvmsg};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use serde_json::value::RawValue;
@@ -35,6 +38,8 @@ struct RequestHeader {
 struct BlobHeader {
     sha256: String,
     length: usize,
+    /// In the shared memory. Without it, the blob follows the request's line.
+    offset: Option<usize>,
 }
 
 #[derive(Deserialize)]
@@ -55,11 +60,35 @@ struct ImageResult {
 #[derive(Default)]
 struct Batch {
     headers: Vec<RequestHeader>,
-    /// The blobs of all requests, in order. It never shrinks, so it is zeroed only once.
+    /// The blobs that came from the socket, in order. It never shrinks, so it is zeroed only once.
     content: Vec<u8>,
+    shared_memory: Option<Mmap>,
 }
 
 impl Batch {
+    /// Maps each shared memory that the node sends meanwhile.
+    fn wait_for_request(&mut self, socket: &UnixStream) -> Result<()> {
+        loop {
+            // A blocked `read` would also wake when the node reads the last reply.
+            let mut sources = [PollFd::new(socket.as_fd(), PollFlags::POLLIN)];
+            poll(&mut sources, PollTimeout::NONE)?;
+            let mut byte = [0];
+            recv(socket, &mut byte, RecvFlags::PEEK)?;
+            if byte != *b"\n" {
+                return Ok(());
+            }
+            let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+            let mut control = RecvAncillaryBuffer::new(&mut space);
+            let mut buffers = [IoSliceMut::new(&mut byte)];
+            recvmsg(socket, &mut buffers, &mut control, RecvFlags::CMSG_CLOEXEC)?;
+            if let Some(RecvAncillaryMessage::ScmRights(mut descriptors)) = control.drain().next() {
+                let descriptor = descriptors.next().context("the node sent no descriptor")?;
+                // SAFETY: the file cannot shrink, and the node changes no blob before its reply.
+                self.shared_memory = Some(unsafe { Mmap::map(&descriptor)? });
+            }
+        }
+    }
+
     /// Replaces the batch with the next one. Returns `false` at the end of the file.
     fn read_next(&mut self, reader: &mut impl BufRead) -> Result<bool> {
         self.headers.clear();
@@ -68,7 +97,8 @@ impl Batch {
             let header: RequestHeader = serde_json::from_str(&line)?;
             line.clear();
             let start = end;
-            end += header.blobs.iter().map(|blob| blob.length).sum::<usize>();
+            let inline_blobs = header.blobs.iter().filter(|blob| blob.offset.is_none());
+            end += inline_blobs.map(|blob| blob.length).sum::<usize>();
             self.content.resize(end.max(self.content.len()), 0);
             reader.read_exact(&mut self.content[start..end])?;
             let batch_size = header.batch_size.unwrap_or(1);
@@ -106,8 +136,10 @@ impl ImageWorker {
     fn run_batch(&mut self, batch: &Batch) -> Result<Vec<u8>> {
         let (start, started_us) = (Instant::now(), get_unix_us());
         let mut content = &batch.content[..];
-        let results =
-            Vec::from_iter((batch.headers.iter()).map(|header| read_image(header, &mut content)));
+        let shared_memory = batch.shared_memory.as_deref().unwrap_or_default();
+        let results = Vec::from_iter(
+            (batch.headers.iter()).map(|header| read_image(header, &mut content, shared_memory)),
+        );
         self.log_executions(results.iter().flatten(), started_us);
         std::thread::sleep(RUNTIME.saturating_sub(start.elapsed()));
 
@@ -152,11 +184,19 @@ impl ImageWorker {
     }
 }
 
-/// Consumes the request's blobs from the start of `content`.
-fn read_image(header: &RequestHeader, content: &mut &[u8]) -> Result<ImageResult> {
-    let blobs = Vec::from_iter(
-        (header.blobs.iter()).map(|blob| (&blob.sha256, content.split_off(..blob.length))),
-    );
+/// Consumes the request's inline blobs from the start of `content`.
+fn read_image(
+    header: &RequestHeader,
+    content: &mut &[u8],
+    shared_memory: &[u8],
+) -> Result<ImageResult> {
+    let blobs = Vec::from_iter((header.blobs.iter()).map(|blob| match blob.offset {
+        Some(offset) => (
+            &blob.sha256,
+            shared_memory.get(offset..offset + blob.length),
+        ),
+        None => (&blob.sha256, content.split_off(..blob.length)),
+    }));
     let find_chunk = |digest: &&str| {
         let blob = blobs.iter().find(|(sha256, _)| sha256 == digest);
         blob.and_then(|blob| blob.1)
@@ -180,15 +220,18 @@ fn read_image(header: &RequestHeader, content: &mut &[u8]) -> Result<ImageResult
 pub fn run_worker() -> Result<()> {
     let mut worker = ImageWorker::from_environment()?;
     let mut socket = &UnixStream::from(std::io::stdin().as_fd().try_clone_to_owned()?);
+    let ready = json!({
+        "type": "ready", "protocol": 1, "pipeline": true, "batch": true, "shared_memory": true,
+    });
     socket
-        .write_all(b"{\"type\":\"ready\",\"protocol\":1,\"pipeline\":true,\"batch\":true}\n")
+        .write_all(format!("{ready}\n").as_bytes())
         .context("a compute node starts this command, with its socket as stdin")?;
     let (mut reader, mut batch) = (BufReader::new(socket), Batch::default());
-    while batch.read_next(&mut reader)? {
+    loop {
+        batch.wait_for_request(socket)?;
+        if !batch.read_next(&mut reader)? {
+            return Ok(());
+        }
         socket.write_all(&worker.run_batch(&batch)?)?;
-        // A blocked `read` would also wake when the node reads the reply.
-        let mut sources = [PollFd::new(socket.as_fd(), PollFlags::POLLIN)];
-        poll(&mut sources, PollTimeout::NONE)?;
     }
-    Ok(())
 }
