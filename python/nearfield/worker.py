@@ -21,6 +21,7 @@ from __future__ import annotations
 import array
 import errno
 import fcntl
+import gc
 import inspect
 import json
 import mmap
@@ -51,6 +52,8 @@ _PROTOCOL_VERSION = 1
 _SOCKET_DESCRIPTOR = 0
 _MAX_MESSAGE_LENGTH = 2048
 _READ_BUFFER_BYTES = 128 << 10
+# The largest block that adjusts glibc's thresholds, with a margin.
+_MALLOC_THRESHOLD_BYTES = 31 << 20
 _STEP_REPORT_INTERVAL = 0.1
 # A longer request line is decoded with progress reports.
 _MAX_SHORT_LINE_LENGTH = 64 << 10
@@ -90,6 +93,8 @@ _STICKY_CUDA_MESSAGE = re.compile(
     "misaligned address|unspecified launch failure|uncorrectable ECC error"
 )
 _SCALAR_TYPES = (str, bytes, int, bool, float, Decimal, type(None))
+_CONTAINER_TYPES = {dict, list, tuple}
+_PLAIN_TYPES = {*_CONTAINER_TYPES, *_SCALAR_TYPES}
 # A compute node sets this variable for its functions.
 _IS_ON_NODE = "NEARFIELD_FUNCTION" in os.environ
 
@@ -302,6 +307,8 @@ def _find_shared_results(results: list[object], outcomes: list[bytes | Exception
     result's nor outlives the handler's call. A reused buffer and a mutable constant look alike, and
     a generator may have computed several results before it yields the first.
     """
+    if _is_exclusive_tree(results):
+        return set()
     retained_ids = _find_retained_objects([results, outcomes])
     shared_indices: set[int] = set()
     ranges: list[tuple[int, int, int]] = []
@@ -322,6 +329,25 @@ def _find_shared_results(results: list[object], outcomes: list[bytes | Exception
         if end > highest_end:
             highest_end, highest_index = end, index
     return shared_indices
+
+
+def _is_exclusive_tree(root: list[object]) -> bool:
+    """Whether `root` has only scalars, and built-in containers that only their parent refers to.
+
+    Most results are like that, and this proves them independent in a tenth of the time.
+    """
+    containers = [root]
+    while children := gc.get_referents(*containers):
+        if not _PLAIN_TYPES.issuperset(map(type, children)):
+            return False
+        containers = [child for child in children if type(child) in _CONTAINER_TYPES]
+        del children
+        # This list has no parent, so its count is that of the measurement itself.
+        containers.append([])
+        counts = list(map(sys.getrefcount, containers))
+        if max(counts) > counts[-1] + 1:
+            return False
+    return True
 
 
 def _find_retained_objects(owners: list[list[Any]]) -> set[int]:
@@ -685,6 +711,14 @@ class _SharedMemory:
             extent.is_inherited = not extent.release()
 
 
+def _raise_malloc_thresholds() -> None:
+    """Keeps the heap pages of one batch's blobs for the next, which would fault each in again.
+
+    Once glibc has freed a mapped block, it keeps twice that size of free heap. See mallopt(3).
+    """
+    bytes(_MALLOC_THRESHOLD_BYTES)
+
+
 def _is_stdin_a_socket() -> bool:
     try:
         return stat.S_ISSOCK(os.fstat(_SOCKET_DESCRIPTOR).st_mode)
@@ -789,6 +823,7 @@ class _Connection:
         # The arena's address space would count towards a limit.
         if resource.getrlimit(resource.RLIMIT_AS)[0] == resource.RLIM_INFINITY:
             ready["shared_memory"] = True
+            _raise_malloc_thresholds()
         self._socket.sendall(_encode_line(ready))
 
     def receive_batch(self) -> list[_RequestMessage]:
