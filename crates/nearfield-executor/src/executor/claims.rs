@@ -11,6 +11,7 @@ use super::phases::create_timeout_reply;
 use crate::Action;
 use crate::job::Phase;
 use crate::reply::{Refusal, Reply};
+use crate::scheduler::GrantDeadline;
 use crate::submissions::Continuation;
 
 impl<S: Storage> Executor<S> {
@@ -189,9 +190,9 @@ impl<S: Storage> Executor<S> {
                 self.spread_rerun(now, key, out);
             }
         } else {
-            let deadline = match work.is_exempt_from_deadline(now - claim_latency) {
-                true => Time::MAX,
-                false => self.jobs.get_job(key).waiters.get_deadline(),
+            let deadline = GrantDeadline {
+                time: self.jobs.get_job(key).waiters.get_deadline(),
+                is_exempt: work.is_exempt_from_deadline(now - claim_latency),
             };
             let (index, ticket) = (work.function_index, work.get_ticket());
             let version = self.jobs.get_job(key).identity.as_ref().version;

@@ -18,6 +18,13 @@ const MAX_CLAIM_EXCESS: Duration = Duration::from_millis(15);
 /// A read that a fault delays idles a worker for at most this long.
 const MAX_SLOT_HOLD: Duration = Duration::from_millis(20);
 
+/// The latest deadline of a granted job's callers.
+pub(crate) struct GrantDeadline {
+    pub time: Time,
+    /// The job starts even if it will miss the deadline.
+    pub is_exempt: bool,
+}
+
 impl Scheduler {
     /// Selects the queued job that should claim now: by rank, and then from the function that has
     /// the fewest slots and has had the least worker time.
@@ -78,15 +85,20 @@ impl Scheduler {
         index: usize,
         key: Key,
         ticket: &Ticket,
-        deadline: Time,
+        deadline: GrantDeadline,
         batch_binding: Option<&[u8]>,
     ) {
         let remaining_time = self.predict_next_service_time(index) - self.get_claim_lead();
+        let latest_start_time = (now + MAX_GRANT_WAIT).min(deadline.time - remaining_time);
         let grant = Grant {
             key,
             precedence: ticket.get_precedence(),
             granted_at: now,
-            expires_at: (now + MAX_GRANT_WAIT).min(deadline - remaining_time),
+            latest_start_time,
+            expires_at: match deadline.is_exempt {
+                true => now + MAX_GRANT_WAIT,
+                false => latest_start_time,
+            },
             batch_binding: batch_binding.map(Into::into),
         };
         self.waiting_count += 1;

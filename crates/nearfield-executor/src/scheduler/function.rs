@@ -23,6 +23,9 @@ const EARLY_CLAIM_MARGIN: Duration = Duration::from_millis(2);
 /// A batch's runtime depends on its size, so its members claim this long before the predicted end.
 const BATCH_CLAIM_LEAD: Duration = Duration::from_millis(25);
 
+/// The longest that pacing delays a batch. It is well within a grant's lifetime.
+const MAX_PACING_INTERVAL: Duration = Duration::from_millis(25);
+
 // Otherwise a job would claim again for the same overdue run as soon as it had released its grant.
 const _: () = assert!(
     OVERDUE_MARGIN.as_millis() + BATCH_CLAIM_LEAD.as_millis() <= MAX_GRANT_WAIT.as_millis()
@@ -34,6 +37,8 @@ pub(super) struct Grant {
     pub key: Key,
     pub precedence: Precedence,
     pub granted_at: Time,
+    /// Pacing does not delay the job beyond this, since it would miss its deadline or lose its grant.
+    pub latest_start_time: Time,
     /// The job releases its claim if it has not started by then.
     pub expires_at: Time,
     /// Only jobs of one binding share a worker. A second attempt has `None`, and runs alone.
@@ -274,7 +279,26 @@ impl FunctionState {
         let awaits_members = !self.claims.is_empty()
             && self.grants.len() < self.batch_size
             && self.runs.len() + 1 == self.get_slot_limit();
-        Some(oldest.granted_at + claim_lead * u32::from(awaits_members))
+        let start_time = oldest.granted_at + claim_lead * u32::from(awaits_members);
+        Some(start_time.max(self.get_paced_start_time().unwrap_or(Time::ZERO)))
+    }
+
+    /// Spreads the starts of partial batches evenly over the part of a runtime that does not depend
+    /// on the batch's size. A burst would otherwise occupy every worker with its first few jobs, and
+    /// the rest would wait for a whole run. See `journal/paced-batches.md`.
+    fn get_paced_start_time(&self) -> Option<Time> {
+        if self.grants.len() >= self.batch_size {
+            return None;
+        }
+        let last_start_time = self.runs.iter().map(|run| run.started_at).max()?;
+        let fixed_cost = self.estimator.get_runtime()?.predict_batch(0);
+        let interval = fixed_cost.checked_div(self.get_slot_limit() as u32)?;
+        let start_time = last_start_time + interval.min(MAX_PACING_INTERVAL);
+        (self
+            .grants
+            .iter()
+            .all(|grant| start_time < grant.latest_start_time))
+        .then_some(start_time)
     }
 
     /// Lists the members of the next run: the oldest grant of the highest precedence, and its batch mates.

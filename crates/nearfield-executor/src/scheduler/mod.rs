@@ -19,6 +19,7 @@ use nearfield_membership::function::{FunctionClass, FunctionConfig};
 use nearfield_wire::{Key, Priority, Time};
 
 pub(crate) use self::admission::{Admission, SchedulingOptions};
+pub(crate) use self::dispatch::GrantDeadline;
 use self::function::FunctionState;
 use self::queue::Precedence;
 pub(crate) use self::queue::{Flow, Rank, Ticket};

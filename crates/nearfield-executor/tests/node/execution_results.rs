@@ -147,6 +147,73 @@ fn idle_worker_starts_at_once_and_a_freed_one_takes_a_full_batch() {
     assert_eq!(cluster.hosts[0].get_statistics().short_slots.used, 1);
 }
 
+/// Returns a cluster whose node 0 has two workers, of which one has just started a request. Its
+/// batches of one have taken 40 ms, and those of four `full_batch_ms`.
+fn start_run_after_measurement(full_batch_ms: u64) -> Cluster {
+    let mut cluster = Cluster::with_slots(2);
+    cluster.delivers_executor_messages = false;
+    let send_calls = |cluster: &mut Cluster, numbers: std::ops::Range<u32>| {
+        for number in numbers {
+            cluster.send_call(0, &create_batched_identity(number), Call::new());
+        }
+    };
+    let set_worker_count = |cluster: &mut Cluster, count| {
+        let function_index = cluster.hosts[0].executions[0].function_index;
+        (cluster.hosts[0].node).set_ready_workers(function_index, count, true);
+    };
+    for first in (100..140).step_by(5) {
+        send_calls(&mut cluster, first..first + 1);
+        set_worker_count(&mut cluster, 1);
+        send_calls(&mut cluster, first + 1..first + 5);
+        cluster.advance_time(40);
+        for number in first..first + 5 {
+            let identity = create_batched_identity(number);
+            // Each of these takes 10 ms.
+            cluster.end_execution(0, &identity, ExecutionResult::Result("".into()));
+            if number == first {
+                cluster.advance_time(full_batch_ms - 40);
+            }
+        }
+    }
+    set_worker_count(&mut cluster, 2);
+    send_calls(&mut cluster, 0..1);
+    assert_eq!(
+        cluster.hosts[0].batch_sizes.drain(..).as_slice(),
+        [[1, 4].repeat(8), vec![1]].concat()
+    );
+    cluster
+}
+
+#[test]
+fn partial_batch_starts_half_a_runtime_after_the_other_workers() {
+    let mut cluster = start_run_after_measurement(40);
+    for number in 1..=2 {
+        cluster.send_call(0, &create_batched_identity(number), Call::new());
+        cluster.advance_time(9);
+    }
+    assert!(cluster.hosts[0].batch_sizes.is_empty());
+    cluster.advance_time(2);
+    assert_eq!(cluster.hosts[0].batch_sizes, [2]);
+}
+
+#[test]
+fn pacing_delays_no_full_batch_no_urgent_request_and_no_batch_that_saves_nothing() {
+    for (full_batch_ms, call_count, lifetime_ms) in [(40, 4, 2000), (40, 1, 55), (160, 1, 2000)] {
+        let mut cluster = start_run_after_measurement(full_batch_ms);
+        for number in 1..=call_count {
+            let call = Call::new().with_lifetime(lifetime_ms);
+            cluster.send_call(0, &create_batched_identity(number), call);
+        }
+        cluster.advance_time(1);
+        let sizes = &cluster.hosts[0].batch_sizes;
+        assert_eq!(
+            *sizes,
+            [call_count as usize],
+            "{full_batch_ms} {lifetime_ms}"
+        );
+    }
+}
+
 #[test]
 fn input_that_crashes_a_batch_exhausts_only_itself() {
     let mut cluster = create_batching_cluster();
