@@ -9,6 +9,10 @@ use nearfield_wire::link::VERSION_TTL;
 /// at least as long again.
 pub const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(80);
 
+/// An edge router's next hop that owes a probe reply for this long gets no more attached inputs. If it resumes, it
+/// pulls those of the requests that still have time.
+pub const MAX_ATTACHING_SILENCE: Duration = Duration::from_millis(500);
+
 /// A waiting device that has sent nothing for longer is asked for a blob only after the others. It
 /// normally probes at least once per second, and two stalls of an upload take 2 s.
 pub const DEVICE_SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);

@@ -12,6 +12,9 @@ use super::sharing::{STALL_TIMEOUT, Share};
 /// A job counts as starting now if it waits no longer.
 const MAX_IMMEDIATE_WAIT: Duration = Duration::from_millis(10);
 
+/// The longest wait in a queue beyond its capacity. See `journal/transit-time-window.md`.
+const MAX_BURST_WAIT: Duration = Duration::from_millis(1500);
+
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
 
 /// What a job's waiters ask for.
@@ -53,7 +56,8 @@ impl Share<'_> {
         // A job behind an overdue run is admitted, since an idle node would take it over.
         let queued_count = position.predicted_ahead_count;
         let wait = self.predict_wait(precedence, queued_count, 1);
-        let is_full = queued_count >= self.get_queue_capacity(remote_count);
+        let is_full = queued_count >= self.get_queue_capacity(remote_count)
+            && wait.is_none_or(|wait| wait > self.compute_burst_allowance());
         // A refusal now is better than one at the deadline, so the wait gets a margin of an eighth.
         let service_time = self.predict_new_service_time();
         let finish_time = wait.map(|wait| self.now + wait + wait / 8 + service_time);
@@ -104,6 +108,17 @@ impl Share<'_> {
     fn get_queue_capacity(&self, remote_count: usize) -> usize {
         let local_count = self.function.max_slots * self.function.batch_size;
         (local_count.saturating_add(remote_count)).saturating_mul(self.get_pool().queue_per_slot)
+    }
+
+    /// Returns the wait up to which a job may exceed the queue's capacity. Workers that have been idle
+    /// will drain a burst or the backlog of a stall, whereas an overload leaves no allowance.
+    fn compute_burst_allowance(&self) -> Duration {
+        let get_load = |function: &FunctionState| function.estimator.get_load(self.now);
+        let own_load = get_load(self.function);
+        let pool_load = own_load + self.iter_other_functions().map(get_load).sum::<f64>();
+        let utilization = (own_load / self.function.get_slot_limit() as f64)
+            .max(pool_load / self.get_pool().size as f64);
+        MAX_BURST_WAIT.mul_f64((1.0 - utilization).max(0.0))
     }
 
     pub fn convert_to_retry_delay(&self, wait: Option<Duration>) -> Duration {

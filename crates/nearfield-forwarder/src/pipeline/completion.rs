@@ -14,7 +14,7 @@ use super::invalidation::{compute_cache_expiry, forbid_caching};
 use super::lookup::IncomingRequest;
 use crate::Observer;
 use crate::replier::{Reply, Request};
-use crate::shedding::{leave_window, record_busy_reply};
+use crate::shedding::record_busy_reply;
 use crate::table::content_store::ResultContent;
 use crate::table::entry::WAITER_USAGE;
 use crate::table::entry_id::EntryId;
@@ -96,6 +96,7 @@ impl<O: Observer> Forwarder<O> {
                 let advanced_at = now - Duration::from_millis(report.age_ms.into());
                 let (entry, events) = (self.pit.get_mut(id), &mut self.replier.local_events);
                 (self.progress).record_progress(now, entry, advanced_at, report.fraction, events);
+                self.shedder.release_entry(&mut self.fib, entry);
             }
         }
     }
@@ -224,9 +225,9 @@ impl<O: Observer> Forwarder<O> {
             }
             other => other,
         };
-        let entry = self.pit.remove(id);
+        let mut entry = self.pit.remove(id);
         let is_pinned = entry.is_pinned();
-        leave_window(now, &mut self.fib, &entry, reply);
+        (self.shedder).record_reply(now, &mut self.fib, &mut entry, reply);
         self.faces.release_usage(&entry.creator, entry.get_usage());
         let request = Request {
             target: &entry.target,

@@ -7,7 +7,6 @@ use nearfield_wire::{ErrorCode, FaceId, Failure, Outbox, Sha256Digest, Time};
 use super::Forwarder;
 use crate::Observer;
 use crate::replier::{Reply, Request};
-use crate::shedding::{check_overdue_entry, get_overdue_time};
 use crate::table::entry::WAITER_USAGE;
 use crate::table::entry_id::EntryId;
 use crate::table::next_hop::Locality;
@@ -25,8 +24,7 @@ impl<O: Observer> Forwarder<O> {
         let entry = self.pit.get(id);
         let time = self
             .get_progress_deadline(id)
-            .min(entry.get_earliest_deadline())
-            .min(get_overdue_time(entry));
+            .min(entry.get_earliest_deadline());
         self.pit.set_timer(now, id, time);
     }
 
@@ -36,7 +34,6 @@ impl<O: Observer> Forwarder<O> {
             let Some(id) = self.pit.pop_expired(now) else {
                 break;
             };
-            check_overdue_entry(now, &mut self.fib, &mut self.pit, id);
             let entry = self.pit.get(id);
             if self.get_progress_deadline(id) <= now {
                 stalled_ids.push(id);

@@ -1,8 +1,8 @@
 //! Sends an entry's Interests, and tries another next hop after a refusal.
 
 use nearfield_wire::{
-    ErrorCode, Failure, InterestFlags, InterestOptions, Method, Outbox, OutgoingInterest,
-    Sha256Digest, Time,
+    Attachments, ErrorCode, Failure, InterestFlags, InterestOptions, Method, Outbox,
+    OutgoingInterest, Role, Sha256Digest, Time,
 };
 
 use super::Forwarder;
@@ -13,6 +13,7 @@ use crate::table::entry::{OutRecord, Scope};
 use crate::table::entry_id::EntryId;
 use crate::table::next_hop::{HopIndex, Locality, NextHop};
 use crate::table::waiter::Waiter;
+use crate::timing::MAX_ATTACHING_SILENCE;
 
 /// No Interest is added to a longer send queue. The driver closes a link at a higher limit, which
 /// would affect all its entries.
@@ -133,6 +134,12 @@ impl<O: Observer> Forwarder<O> {
                 .iter_waiters()
                 .map(|waiter| waiter.flags & InterestFlags::ADMITTED),
         );
+        let is_silent = (hop.silence.get_unanswered_probe())
+            .is_some_and(|sent_at| now - sent_at >= MAX_ATTACHING_SILENCE);
+        let attachments = match is_silent && self.config.role == Role::Edge {
+            true => Attachments::default(),
+            false => entry.get_attachments(),
+        };
         let interest = OutgoingInterest {
             token: &id.to_token().to_be_bytes(),
             flags,
@@ -142,7 +149,7 @@ impl<O: Observer> Forwarder<O> {
                 caller: scheduling.caller,
                 depth: scheduling.depth,
                 traceparent: entry.iter_waiters().find_map(Waiter::get_traceparent),
-                attachments: entry.get_attachments(),
+                attachments,
                 references: entry.get_references(),
                 version: &[],
                 upload_window: 0,

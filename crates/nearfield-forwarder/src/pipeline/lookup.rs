@@ -15,7 +15,6 @@ use super::invalidation::compute_cached_age;
 use crate::Observer;
 use crate::blobs::Inputs;
 use crate::replier::{Reply, Request};
-use crate::shedding::{enter_window, record_admitted_offer};
 use crate::table::entry::{Entry, Scope, WAITER_USAGE, WindowState};
 use crate::table::entry_id::EntryId;
 use crate::table::face::Face;
@@ -170,7 +169,7 @@ impl<O: Observer> Forwarder<O> {
             _ => Some(Inputs::default()),
         };
         let Some(inputs) = inputs else {
-            record_admitted_offer(now, &mut self.fib, &waiter, request.target);
+            (self.shedder).record_admitted_offer(now, &mut self.fib, &waiter, request.target);
             return self.replier.request_offered_inputs(waiter, request, out);
         };
         if pending.is_none() && waiter.flags.contains(InterestFlags::SUSPECTED) {
@@ -196,7 +195,7 @@ impl<O: Observer> Forwarder<O> {
             self.store_uploads(id, &owner, uploads);
         }
         if pending.is_none() && scope != Scope::Shed {
-            enter_window(&mut self.fib, self.pit.get_mut(id));
+            (self.shedder).add_entry(&mut self.fib, self.pit.get_mut(id), new_bytes);
         }
         self.schedule_expiry(now, id);
         match pending {
@@ -247,7 +246,7 @@ impl<O: Observer> Forwarder<O> {
             params: request.params.into(),
             short_hash,
             scope,
-            window_state: WindowState::Exempt,
+            window_state: WindowState::EXEMPT,
             creator: waiter.face.clone(),
             last_progress,
             has_progress: false,

@@ -7,6 +7,7 @@ use nearfield_wire::{InterestFlags, Outbox, Time};
 
 use super::Forwarder;
 use crate::Observer;
+use crate::table::entry::Scope;
 use crate::table::entry_id::EntryId;
 use crate::table::face::Face;
 use crate::table::scheduling::SCHEDULING_FLAGS;
@@ -64,7 +65,11 @@ impl<O: Observer> Forwarder<O> {
         let flags = &mut entry.ensure_scheduling_state().current.flags;
         let is_detached = flags.contains(InterestFlags::DETACH);
         flags.set(InterestFlags::ABANDONED, is_abandoned && !is_detached);
-        self.send_update(now, id, out);
+        // A node knows the deadline, and in an overload these updates would prolong its backlog.
+        let has_expired = entry.get_scheduling_options().deadline <= now;
+        if !(entry.scope == Scope::Shed && has_expired) {
+            self.send_update(now, id, out);
+        }
     }
 
     /// Checks some entries of the faces that have closed, and schedules the rest.

@@ -8,7 +8,6 @@ use crate::Statistics;
 use crate::table::fib::Fib;
 use crate::table::next_hop::{HopIndex, Locality, NextHop};
 use crate::table::pit::Pit;
-use crate::table::window::TARGET_DELAY;
 use crate::timing::MIN_SILENCE_TIMEOUT;
 
 #[derive(Debug)]
@@ -85,10 +84,7 @@ impl LivenessMonitor {
         sent_at: Time,
         reroutes: &mut RerouteSchedule,
     ) {
-        let hop = fib.get_hop_mut(index);
-        if now - sent_at <= TARGET_DELAY {
-            hop.prompt_reply_at = now;
-        }
+        let hop = fib.get_hop(index);
         if hop.silence.get_unanswered_probe().is_some() {
             self.next_check = self.next_check.min(now + MIN_SILENCE_TIMEOUT);
             reroutes.record_alternative(now);

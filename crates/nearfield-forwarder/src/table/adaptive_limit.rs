@@ -1,102 +1,128 @@
-//! A limit that exists only while samples show an overload, and then follows them.
+//! The entries that an edge router has in flight, and a limit on them that exists only in an overload.
+//!
+//! A router has one for its backlog, and one for each function's refusals.
+//! See `journal/transit-time-window.md`.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use nearfield_wire::Time;
-use nearfield_wire::limits::PROGRESS_TIMEOUT;
+use foldhash::fast::FixedState;
+use hashbrown::HashMap;
+use nearfield_wire::{Priority, Time};
 
-/// The limit begins once the samples have shown an overload for this long.
-const MIN_OVERLOAD_DURATION: Duration = Duration::from_millis(250);
-/// It ends after this long without an overloaded sample or a rejection, or with only prompt samples.
-const MEMORY_DURATION: Duration = Duration::from_secs(1);
-/// Rejections prolong it for this long after the last sample that had waited. Long runs can fill it
-/// and yield no sample, whereas an entry in a backlog ends within this time and admits another.
-const MAX_SAMPLE_AGE: Duration = PROGRESS_TIMEOUT;
-/// An overloaded sample adds its weight to the score, and any other subtracts 1.
-const MAX_SCORE: u32 = 8;
+use super::request_counts::RequestCounts;
+
+/// A limit ends once it has neither refused a request nor been lowered for this long.
+const LIMIT_LIFETIME: Duration = Duration::from_secs(1);
 /// An edge router with 20 requests/s has about one entry pending, so more would not drain a backlog.
 const MIN_LIMIT: f32 = 2.0;
-/// A limit that has been this long at its minimum has had time to drain any backlog of its making.
-const DRAIN_DURATION: Duration = Duration::from_secs(2);
-/// The fraction by which one round of overloaded samples lowers the limit, and one without any
-/// wait raises it.
-const LARGE_STEP: f32 = 1.0 / 2.0;
-/// The same for samples that have waited.
-const SMALL_STEP: f32 = 1.0 / 16.0;
+/// A caller's own entries count this many more times against it. The callers with the most entries
+/// are therefore refused first, and leave room for the others.
+const OWN_ENTRY_WEIGHT: u32 = 2;
+/// A low-priority request gets the limit divided by this.
+const LOW_PRIORITY_WEIGHT: f32 = 4.0;
+/// A light caller gets this many times the limit. A flood's refused requests can by themselves keep
+/// results late and the limit at its minimum.
+const LIGHT_CALLER_MULTIPLIER: f32 = 32.0;
+/// No request reaches a limit of this many times the weight in flight, so a higher one does not grow.
+const MAX_LIMIT_RATIO: f32 = LOW_PRIORITY_WEIGHT * (OWN_ENTRY_WEIGHT + 2) as f32;
+const RESERVATION_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A caller and a priority, which a compute node's scheduler treats alike.
+pub type Flow = (u64, Priority);
 
 #[derive(Debug, Default)]
 pub struct AdaptiveLimit {
-    value: Option<f32>,
-    score: u32,
-    /// When `score` was last zero.
-    overloaded_since: Time,
-    /// The last overloaded sample or rejection.
-    overloaded_at: Time,
-    /// The last sample that was overloaded or had waited.
-    waited_at: Time,
-    /// When `value` was last above its minimum.
-    exhausted_since: Time,
+    /// The sum of the entries' weights.
+    total_weight: u32,
+    weight_by_caller: HashMap<u64, u32, FixedState>,
+    /// The requests since the limit began.
+    request_counts: RequestCounts,
+    /// The expiries of admitted requests whose devices have yet to send the offered inputs.
+    reservations: VecDeque<Time>,
+    value: f32,
+    expiry: Time,
 }
 
 impl AdaptiveLimit {
     #[inline]
-    pub fn get_value(&self, now: Time) -> Option<f32> {
-        self.value.filter(|_| !self.is_expired(now))
+    pub fn is_active(&self, now: Time) -> bool {
+        now < self.expiry
+    }
+
+    pub fn is_at_minimum(&self, now: Time) -> bool {
+        self.is_active(now) && self.value == MIN_LIMIT
+    }
+
+    /// Returns whether a request of `flow` may start new work.
+    #[inline]
+    pub fn admit_request(&mut self, now: Time, (caller, priority): Flow) -> bool {
+        if !self.is_active(now) {
+            return true;
+        }
+        while (self.reservations.pop_front_if(|expiry| *expiry <= now)).is_some() {}
+        let own_weight = self.weight_by_caller.get(&caller).unwrap_or(&0);
+        let is_light = self.request_counts.record_request(caller);
+        let multiplier = match priority {
+            Priority::Normal | Priority::High if is_light => LIGHT_CALLER_MULTIPLIER,
+            Priority::High => 2.0,
+            Priority::Normal => 1.0,
+            Priority::Low => 1.0 / LOW_PRIORITY_WEIGHT,
+        };
+        let is_admitted =
+            ((self.get_use() + OWN_ENTRY_WEIGHT * own_weight) as f32) < multiplier * self.value;
+        if !is_admitted {
+            self.expiry = now + LIMIT_LIFETIME;
+        }
+        is_admitted
+    }
+
+    /// Counts an admitted request until [`release_reservation`](Self::release_reservation).
+    pub fn add_reservation(&mut self, now: Time) {
+        if self.is_active(now) {
+            self.reservations.push_back(now + RESERVATION_TIMEOUT);
+        }
+    }
+
+    pub fn release_reservation(&mut self) {
+        self.reservations.pop_front();
     }
 
     #[inline]
-    pub fn is_expired(&self, now: Time) -> bool {
-        now > self.overloaded_at + MEMORY_DURATION
+    pub fn add_entry(&mut self, caller: u64, weight: u32) {
+        self.total_weight += weight;
+        *self.weight_by_caller.entry(caller).or_default() += weight;
     }
 
     #[inline]
-    pub fn is_exhausted(&self, now: Time) -> bool {
-        self.get_value(now) == Some(MIN_LIMIT) && now >= self.exhausted_since + DRAIN_DURATION
+    pub fn remove_entry(&mut self, caller: u64, weight: u32) {
+        self.total_weight -= weight;
+        let own = self.weight_by_caller.entry(caller);
+        own.and_replace_entry_with(|_, own| Some(own - weight).filter(|own| *own > 0));
     }
 
-    /// Returns whether `count` is within the limit.
-    #[inline]
-    pub fn check_count(&mut self, now: Time, count: f32) -> bool {
-        let is_within = self.get_value(now).is_none_or(|limit| count < limit);
-        if !is_within && now < self.waited_at + MAX_SAMPLE_AGE {
-            self.overloaded_at = now;
-        }
-        is_within
+    /// Sets the limit to `fraction` of the entries in flight.
+    pub fn activate(&mut self, now: Time, fraction: f32) {
+        self.reservations.clear();
+        self.request_counts = RequestCounts::default();
+        self.value = MIN_LIMIT.max(fraction * self.total_weight as f32);
+        self.expiry = now + LIMIT_LIFETIME;
     }
 
-    /// The score rises while more than one in `weight + 1` samples is overloaded.
-    pub fn record_overload(&mut self, now: Time, weight: u32, pending_count: usize) {
-        if self.is_expired(now) {
-            *self = Self::default();
+    /// Applies the sample of one entry of `weight`. If all entries in flight have the same `step`,
+    /// the limit changes by about that fraction in one round trip.
+    pub fn adjust_value(&mut self, now: Time, step: f32, weight: u32) {
+        let used = (self.get_use() + weight) as f32;
+        if step < 0.0 {
+            self.expiry = now + LIMIT_LIFETIME;
+        } else if self.value > MAX_LIMIT_RATIO * used {
+            return;
         }
-        if self.score == 0 {
-            self.overloaded_since = now;
-        }
-        self.score = MAX_SCORE.min(self.score + weight);
-        (self.overloaded_at, self.waited_at) = (now, now);
-        if self.value != Some(MIN_LIMIT) {
-            self.exhausted_since = now;
-        }
-        if self.score == MAX_SCORE && now >= self.overloaded_since + MIN_OVERLOAD_DURATION {
-            self.value.get_or_insert(pending_count as f32 / 2.0);
-        }
-        self.adjust_value(-LARGE_STEP, pending_count);
+        self.value = MIN_LIMIT.max(self.value * (1.0 + step * weight as f32 / used));
     }
 
     #[inline]
-    pub fn record_success(&mut self, now: Time, has_waited: bool, pending_count: usize) {
-        self.score = self.score.saturating_sub(1);
-        if has_waited {
-            self.waited_at = now;
-        } else if now > self.waited_at + MEMORY_DURATION {
-            self.value = None;
-        }
-        let step = if has_waited { SMALL_STEP } else { LARGE_STEP };
-        self.adjust_value(step, pending_count);
-    }
-
-    fn adjust_value(&mut self, step: f32, pending_count: usize) {
-        let factor = 1.0 + step / (pending_count + 1) as f32;
-        self.value = self.value.map(|limit| MIN_LIMIT.max(limit * factor));
+    fn get_use(&self) -> u32 {
+        self.total_weight + self.reservations.len() as u32
     }
 }

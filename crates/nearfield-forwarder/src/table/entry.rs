@@ -34,13 +34,32 @@ pub enum Scope {
     Shed,
 }
 
-/// Whether the window of the entry's function counts it.
+/// An entry's weight in an edge router's limits, negated once it no longer counts against them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum WindowState {
-    Exempt,
-    Counted,
-    /// It is counted, and its lack of progress has been checked.
-    Overdue,
+pub struct WindowState(i8);
+
+impl WindowState {
+    pub const EXEMPT: Self = Self(0);
+
+    #[inline]
+    pub fn new_in_flight(weight: usize) -> Self {
+        Self(weight.try_into().unwrap_or(i8::MAX))
+    }
+
+    #[inline]
+    pub fn is_in_flight(self) -> bool {
+        self.0 > 0
+    }
+
+    #[inline]
+    pub fn get_weight(self) -> u32 {
+        self.0.unsigned_abs().into()
+    }
+
+    #[inline]
+    pub fn release(&mut self) {
+        self.0 = -self.0.abs();
+    }
 }
 
 #[derive(Debug)]

@@ -1,6 +1,6 @@
 //! The forwarder's state. Tables send no packets.
 
-mod adaptive_limit;
+pub mod adaptive_limit;
 mod bound_targets;
 pub mod content_store;
 pub mod entry;

@@ -1,7 +1,7 @@
 //! A neighbour that Interests can be forwarded to: its announcement, load and liveness.
 
 use nearfield_wire::link::{Announcement, FunctionLoad, ZoneLoad};
-use nearfield_wire::{FaceId, Peer, SilenceDetector, Time, compute_sha256};
+use nearfield_wire::{FaceId, Peer, SilenceDetector, compute_sha256};
 
 use crate::timing::MIN_SILENCE_TIMEOUT;
 
@@ -44,8 +44,6 @@ pub struct NextHop {
     /// It has been silent for so long that its routes to withdrawn functions are ignored.
     pub(super) is_expired: bool,
     pub silence: SilenceDetector,
-    /// When it last completed a round trip too soon for a backlog.
-    pub prompt_reply_at: Time,
     /// A compute node's last report.
     pub loads: Vec<NodeLoad>,
     /// A zone router's last report.
@@ -67,8 +65,6 @@ impl NextHop {
             lacks_deletion: false,
             is_expired: false,
             silence: SilenceDetector::new(MIN_SILENCE_TIMEOUT),
-            prompt_reply_at: Time::ZERO,
-
             loads: Vec::new(),
             zone_load: None,
         }

@@ -30,11 +30,4 @@ impl RequestCounts {
         self.total_count += 1;
         LIGHT_CALLER_DIVISOR * *count * self.by_caller.len() < self.total_count
     }
-
-    #[inline]
-    pub fn clear(&mut self) {
-        if self.total_count > 0 {
-            *self = Self::default();
-        }
-    }
 }

@@ -17,7 +17,7 @@ struct Load {
     zone: Zone,
     devices: Vec<NodeId>,
     capacity: u64,
-    /// Added to every result, as by a slow disk.
+    /// Added to every result, as by a slow link.
     latency: Duration,
     /// The node refuses an Interest at once if this many are waiting.
     max_backlog: usize,
@@ -36,6 +36,8 @@ struct Outcome {
     failure_counts: Vec<u64>,
     refusal_count: u64,
     max_backlog: u64,
+    /// Counts only the Interests that carry inputs.
+    max_attached_backlog: usize,
 }
 
 impl Load {
@@ -94,6 +96,8 @@ impl Load {
                 network.send_result(&job);
             }
             outcome.max_backlog = outcome.max_backlog.max(self.backlog.len() as u64);
+            let attached = (self.backlog.iter()).filter(|job| !job.attachments.is_empty());
+            outcome.max_attached_backlog = outcome.max_attached_backlog.max(attached.count());
             network.advance_ms(1);
             self.step += 1;
         }
@@ -125,12 +129,9 @@ fn overload_keeps_the_capacity_in_use_and_the_backlog_short() {
     for rates in [&[1500][..], &[3000], &[30; 100]] {
         check_overload(1000, rates, 95);
     }
-    check_overload(14, &[2; 10], 85);
 }
 
-/// A known issue: the target delay is less than two service times, so the window idles the worker.
 #[test]
-#[should_panic(expected = "goodput is below 95% of the capacity")]
 fn overload_keeps_a_small_capacity_in_use() {
     check_overload(14, &[2; 10], 95);
 }
@@ -178,11 +179,32 @@ fn load_within_the_capacity_is_not_refused_on_a_slow_path_or_after_a_pause() {
 }
 
 #[test]
-fn path_that_becomes_slow_stops_counting_as_a_backlog() {
+fn stall_of_a_compute_node_sheds_no_request() {
+    for stall_seconds in [1, 2] {
+        let (mut load, rates) = (Load::new(10, 1000), [20; 10]);
+        load.run_seconds(1, &rates);
+        load.capacity = 0;
+        load.run_seconds(stall_seconds, &rates);
+        load.capacity = 1000;
+        load.run_seconds(2, &rates);
+        assert_eq!(load.network.get_statistics(load.zone.edges[0]).shed, 0);
+    }
+}
+
+#[test]
+fn path_that_becomes_slow_is_no_backlog() {
     let mut load = Load::new(10, 1000);
     load.run_seconds(1, &[10; 10]);
     load.latency = Duration::from_millis(400);
-    load.run_seconds(6, &[10; 10]);
+    assert_eq!(load.run_seconds(9, &[10; 10]).failure_counts, [0; 10]);
+}
+
+#[test]
+fn limit_ends_on_a_path_that_has_become_slow_during_an_overload() {
+    let mut load = Load::new(10, 1000);
+    load.run_seconds(3, &[150; 10]);
+    load.latency = Duration::from_millis(400);
+    load.run_seconds(12, &[10; 10]);
     assert_eq!(load.run_seconds(3, &[10; 10]).failure_counts, [0; 10]);
 }
 
@@ -215,8 +237,12 @@ fn waits_in_sockets_close_the_window_unless_other_frames_are_read_promptly() {
 }
 
 #[test]
-fn window_closes_while_results_stop_and_opens_afterwards() {
+fn silent_next_hops_get_few_inputs_and_no_refusal_follows() {
     let (mut load, rates) = (Load::new(10, 100), [2; 10]);
+    load.customize_call = |_, call| {
+        let blob = create_content(200);
+        call.attachments = vec![(compute_sha256(&blob), blob)];
+    };
     load.run_seconds(1, &rates);
     load.network.set_paused(load.zone.computes[0], true);
     load.network.set_paused(load.zone.routers[0], true);
@@ -224,7 +250,7 @@ fn window_closes_while_results_stop_and_opens_afterwards() {
     load.network.set_paused(load.zone.computes[0], false);
     load.network.set_paused(load.zone.routers[0], false);
     let outcome = load.run_seconds(1, &rates);
-    assert!(outcome.max_backlog <= 60 / 3, "{outcome:?}");
+    assert!(outcome.max_attached_backlog <= 60 / 3, "{outcome:?}");
     assert_eq!(load.run_seconds(2, &rates).failure_counts, [0; 10]);
 }
 
@@ -238,7 +264,7 @@ fn window_opens_after_an_overload_although_long_runs_fill_it() {
         };
         network.start_job(&zone, &call)
     }));
-    let mut last_shed_ms = None;
+    let (mut last_shed_ms, mut pending_jobs) = (None, Vec::new());
     for (id, elapsed_ms) in (0..10_000).step_by(50).enumerate() {
         network.advance_ms(50);
         let is_overloaded = (100..1000).contains(&elapsed_ms);
@@ -253,7 +279,10 @@ fn window_opens_after_an_overload_although_long_runs_fill_it() {
             last_shed_ms = Some(elapsed_ms);
             network.send_refusal(&job, ErrorCode::Busy, Some(10));
         } else {
-            network.send_result(&job);
+            pending_jobs.push(job);
+        }
+        if !is_overloaded {
+            (pending_jobs.drain(..)).for_each(|job| network.send_result(&job));
         }
     }
     assert!(matches!(last_shed_ms, Some(..5000)), "{last_shed_ms:?}");

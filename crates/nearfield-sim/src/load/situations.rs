@@ -9,12 +9,20 @@ use super::{LoadOptions, LoadRun, PhaseReport};
 use crate::function::IMAGE_BYTES;
 use crate::host::{HostId, Input};
 use crate::network::{Channel, Uplink};
+use crate::simulation::Simulation;
 
 const EVEN_ZONES: [f64; 3] = [1.0; 3];
 const WARM_UP_PERIOD: Duration = Duration::from_millis(500);
 const TRIGGER_SECONDS: u32 = 3;
 /// What is left of the CPU time or of the uplink's rate during the trigger.
 const TRIGGER_SHARE: f64 = 0.05;
+/// The share of the port's request rate during stalls.
+const LIGHT_LOAD: f64 = 0.25;
+const STALL_DURATIONS: [Duration; 3] = [
+    Duration::from_millis(300),
+    Duration::from_millis(600),
+    Duration::from_secs(1),
+];
 const SERVER_ROLES: [Role; 3] = [Role::Compute, Role::ZoneRouter, Role::Edge];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, strum::Display)]
@@ -30,6 +38,12 @@ pub enum Situation {
     BusyZone,
     /// Compute nodes and zone routers share a half-busy processor, and lose 95% of it for 3 s
     CpuShortage,
+    /// Every disk's syncs stall for 0.3, 0.6 and 1 s, at a quarter of the load
+    DiskStall,
+    /// Every disk's syncs take 200 ms longer for 4 s, at a tenth of the load
+    SlowDisks,
+    /// The compute nodes, and then all nodes, stall for 0.3, 0.6 and 1 s, at a quarter of the load
+    ProcessStall,
     /// All devices share an uplink that is 80% full, and lose 95% of it for 3 s
     SlowUplink,
     /// All nodes share a processor, and get 1.5 and 3 times the highest rate that it can serve
@@ -72,6 +86,9 @@ impl Situation {
                 run.run_phase("2x 3-6 s", 3, 3.75);
             }
             Self::CpuShortage => run.withhold_cpu(),
+            Self::DiskStall => run.stall_disks(),
+            Self::SlowDisks => run.slow_down_disks(),
+            Self::ProcessStall => run.stall_processes(),
             Self::SlowUplink => run.slow_down_uplink(),
             Self::CpuOverload => return overload_cpu(options),
             Self::SlowEdgeCpu | Self::SlowEdgeNetwork => run.slow_down_edges(self),
@@ -127,6 +144,41 @@ impl LoadRun {
         let end = self.simulation.timeline.now + Duration::from_secs(TRIGGER_SECONDS.into());
         self.simulation.network.cpu.processors[index].shortage = (end, TRIGGER_SHARE);
         self.run_recovery_phases();
+    }
+
+    fn stall_disks(&mut self) {
+        self.run_steady_phase();
+        for stall in STALL_DURATIONS {
+            // Each disk starts a sync within this period, and later syncs wait for that one.
+            set_extra_sync_delay(&mut self.simulation, stall);
+            (self.simulation).schedule_callback(Duration::from_millis(30), |simulation| {
+                set_extra_sync_delay(simulation, Duration::ZERO)
+            });
+            self.run_phase(&format!("{stall:?}"), 4, LIGHT_LOAD);
+        }
+    }
+
+    fn slow_down_disks(&mut self) {
+        self.run_steady_phase();
+        set_extra_sync_delay(&mut self.simulation, Duration::from_millis(200));
+        self.run_phase("slow 0-4 s", 4, 0.1);
+        set_extra_sync_delay(&mut self.simulation, Duration::ZERO);
+        self.run_phase("after 0-3 s", 3, 1.0);
+    }
+
+    fn stall_processes(&mut self) {
+        self.run_steady_phase();
+        for (name, roles) in [("compute", &[Role::Compute][..]), ("all", &SERVER_ROLES)] {
+            for stall in STALL_DURATIONS {
+                let simulation = &mut self.simulation;
+                for role in roles {
+                    for host in simulation.list_hosts(*role) {
+                        (simulation.network.cpu).stall_host(simulation.timeline.now, host, stall);
+                    }
+                }
+                self.run_phase(&format!("{name} {stall:?}"), 4, LIGHT_LOAD);
+            }
+        }
     }
 
     fn slow_down_uplink(&mut self) {
@@ -193,6 +245,12 @@ impl LoadRun {
             &self.phases[self.phases.len() - 1].1[1],
         );
         cpu.processors[index].speed *= last.compute_utilization(first, index);
+    }
+}
+
+fn set_extra_sync_delay(simulation: &mut Simulation, delay: Duration) {
+    for host in simulation.list_hosts(Role::Compute) {
+        simulation.hosts[host].disk.set_extra_sync_delay(delay);
     }
 }
 
