@@ -23,6 +23,29 @@ pub(crate) struct Age {
 }
 
 impl Age {
+    /// Returns a committed value that applies to the outcomes of every map version.
+    #[cfg(feature = "simulation")]
+    pub fn with_seconds(seconds: u64) -> Self {
+        let epoch = nearfield_membership::MapPosition {
+            cluster_id: Default::default(),
+            version: 0,
+            branch: Default::default(),
+        };
+        let counter = AgeCounter {
+            epoch,
+            seconds,
+            reading_seconds: seconds,
+        };
+        let map_version = u64::MAX;
+        Self {
+            committed: Some(AgeNotice {
+                counter,
+                map_version,
+            }),
+            ..Self::default()
+        }
+    }
+
     pub fn set_map(&mut self, map: &ClusterMap) {
         let Some(counter) = map.get_age() else {
             return;

@@ -13,8 +13,11 @@ mod age;
 mod ballot;
 mod claim_record;
 mod database;
+mod discard_rules;
 mod engine;
 mod event;
+#[cfg(feature = "simulation")]
+mod fixtures;
 mod job;
 mod lifetimes;
 mod limits;
@@ -32,6 +35,7 @@ mod replica;
 mod rule;
 mod settings;
 mod storage;
+mod stored_result;
 mod topology;
 
 pub use ballot::Ballot;
@@ -39,6 +43,7 @@ pub use database::{
     OpenError, is_salvaged, read_disk_label, read_left_generation, read_outcome_position,
     read_stored_map, repair_salvaged_outcomes,
 };
+pub use discard_rules::{DiscardRules, ResultFacts, ResultGroup};
 pub use engine::{
     Engine, GrantReport, KeyReport, Match, OutcomeReport, ResultSample, SearchPage, Statistics,
 };
@@ -60,7 +65,12 @@ pub use replica::read_age_report;
 pub use rule::REMOVED_RULE;
 pub use rule::Rule;
 pub use settings::Settings;
-pub use storage::{MemoryStorage, ScanVisitor, Storage, StorageError, SyncId, Table};
+pub use storage::{
+    CHUNK_BYTES, Import, ImportError, ImportFiles, ImportSummary, MemoryImporter, MemorySnapshot,
+    MemoryStorage, ResultImporter, ResultSnapshot, ScanVisitor, SliceSummary, Storage,
+    StorageError, SyncId, Table, Window,
+};
+pub use stored_result::StoredResult;
 
 /// A hash table whose entries are contiguous, and whose order does not depend on the hasher's seed.
 type KeyMap<V> = indexmap::IndexMap<nearfield_wire::Key, V, hashbrown::DefaultHashBuilder>;

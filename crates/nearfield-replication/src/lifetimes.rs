@@ -116,7 +116,11 @@ impl Lifetimes {
     }
 
     pub fn has_ended(&self, record: &OutcomeRecord) -> bool {
-        let is_due = |expires_at| self.age.is_due(expires_at, record.header.stamp.map_version);
+        self.has_ended_by(&self.age, record)
+    }
+
+    pub fn has_ended_by(&self, age: &Age, record: &OutcomeRecord) -> bool {
+        let is_due = |expires_at| age.is_due(expires_at, record.header.stamp.map_version);
         self.is_deleted(record) || self.get_expiry(record).is_some_and(is_due)
     }
 

@@ -6,10 +6,15 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use nearfield_replication::{MemoryStorage, ScanVisitor, Storage, StorageError, SyncId, Table};
+use nearfield_replication::{
+    DiscardRules, ImportFiles, MemoryImporter, MemorySnapshot, MemoryStorage, ScanVisitor, Storage,
+    StorageError, StoredResult, SyncId, Table,
+};
 use nearfield_wire::Key;
 use rand::Rng;
 use rand::rngs::SmallRng;
+
+const RULES_PER_DISCARD: u64 = 5;
 
 /// A shared handle: the host keeps one and lends a clone to each process.
 #[derive(Clone, Default)]
@@ -34,6 +39,8 @@ struct DiskState {
     backups: Vec<MemoryStorage>,
     /// The number of writes that succeed before one fails.
     writes_until_error: Option<u32>,
+    /// The number of calls of `set_discard_rules`.
+    rule_count: u64,
 }
 
 impl Disk {
@@ -166,10 +173,17 @@ impl Disk {
 }
 
 fn contains_outcome(content: &MemoryStorage, key: &Key) -> bool {
-    matches!(content.get(Table::Outcomes, &key.0), Ok(Some(_)))
+    content.has_outcome(*key)
 }
 
 impl DiskState {
+    fn record_outcome_write(&mut self, entry_key: &[u8]) {
+        let key = entry_key
+            .first_chunk()
+            .expect("it starts with an identity's key");
+        self.unsynced_outcomes.push((Key(*key), None));
+    }
+
     fn begin_write(&mut self) -> Result<&mut MemoryStorage, StorageError> {
         if let Some(count) = &mut self.writes_until_error {
             *count = count
@@ -183,6 +197,9 @@ impl DiskState {
 }
 
 impl Storage for Disk {
+    type Snapshot = MemorySnapshot;
+    type Importer = MemoryImporter;
+
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, StorageError> {
         self.0.borrow().content.get(table, key)
     }
@@ -190,11 +207,8 @@ impl Storage for Disk {
     fn put(&mut self, table: Table, key: &[u8], value: &[u8]) -> Result<(), StorageError> {
         let mut state = self.0.borrow_mut();
         state.begin_write()?.put(table, key, value)?;
-        if table == Table::Outcomes {
-            state.unsynced_outcomes.push((
-                Key(key.try_into().expect("an outcome's key has 32 bytes")),
-                None,
-            ));
+        if matches!(table, Table::Outcomes | Table::Results) {
+            state.record_outcome_write(key);
         }
         Ok(())
     }
@@ -238,5 +252,41 @@ impl Storage for Disk {
 
     fn get_free_bytes(&self) -> u64 {
         self.0.borrow().content.get_free_bytes()
+    }
+
+    fn read_results(&self, key: Key) -> Result<Vec<StoredResult>, StorageError> {
+        self.0.borrow().content.read_results(key)
+    }
+
+    fn may_have_results(&self) -> bool {
+        self.0.borrow().content.may_have_results()
+    }
+
+    /// A real store discards late, so reads must also meet ended results.
+    fn set_discard_rules(&mut self, rules: &DiscardRules) {
+        let mut state = self.0.borrow_mut();
+        state.rule_count += 1;
+        if state.rule_count.is_multiple_of(RULES_PER_DISCARD) {
+            state.content.set_discard_rules(rules);
+        }
+    }
+
+    fn get_discarded_counter(&self) -> u64 {
+        self.0.borrow().content.get_discarded_counter()
+    }
+
+    fn pin_results(&mut self) -> MemorySnapshot {
+        self.0.borrow_mut().content.pin_results()
+    }
+
+    fn create_importer(&self) -> MemoryImporter {
+        self.0.borrow().content.create_importer()
+    }
+
+    fn commit_import(&mut self, entries: ImportFiles<Self>) -> Result<(), StorageError> {
+        let mut state = self.0.borrow_mut();
+        state.begin_write()?.commit_import(entries.clone())?;
+        (entries.iter()).for_each(|(key, _)| state.record_outcome_write(key));
+        Ok(())
     }
 }

@@ -8,16 +8,22 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use nearfield_replication::{ScanVisitor, Storage, SyncId, Table};
+use nearfield_replication::{
+    DiscardRules, ScanVisitor, Storage, StorageError, StoredResult, SyncId, Table,
+};
+use nearfield_wire::Key;
 
 use crate::directory::lock_directory;
 use crate::error::Result;
 use crate::format::open_or_create_files;
 use crate::key::{encode_key, encode_range};
 use crate::log::{LogWriter, Syncer, recover_log};
-use crate::maintenance::{Maintenance, SweepPhase};
-use crate::prefetch::Prefetcher;
+use crate::maintenance::Maintenance;
+use crate::prefetch::{Prefetcher, Reader};
 use crate::record::Record;
+use crate::results::{
+    DiskImporter, DiskSnapshot, ImportedFiles, Results, encode_catalog_key, read_catalog,
+};
 use crate::threads::Threads;
 use crate::tree::Entry;
 use crate::{DiskUsage, StoreSettings};
@@ -35,10 +41,10 @@ pub struct DiskStorage {
     log: LogWriter,
     /// A copy of [`Table::Metadata`], whose readers do not prefetch.
     metadata: BTreeMap<Vec<u8>, Bytes>,
-    /// The time of the current segment's first deletion that may release disk space.
-    first_deletion_time: Option<Instant>,
-    /// It is `Ended` until the sweep's last deletion is in a sealed segment.
-    sweep_phase: SweepPhase,
+    /// The time at which the current segment ends, if it has a deletion or an import.
+    flush_deadline: Option<Instant>,
+    /// Rules that wait for the end of the event batch, whose writes must be durable before they apply.
+    new_rules: Option<Arc<DiscardRules>>,
     segment_bytes: u64,
     syncer: Arc<Syncer>,
     maintenance: Arc<Maintenance>,
@@ -61,25 +67,41 @@ impl DiskStorage {
         let directory_lock = lock_directory(directory)?;
         let (tree, files) = open_or_create_files(directory, &settings)?;
         let tree = Arc::new(tree);
-        let log = recover_log(&files, tree.read_checkpoint()?)?;
+        let checkpoint = tree.read_checkpoint()?;
+        let log = recover_log(&files, checkpoint)?;
+        let catalog = read_catalog(&tree, &log)?;
+        let results = Arc::new(Results::open(
+            directory,
+            tree.dictionaries.clone(),
+            settings.index_bytes,
+            &catalog,
+            checkpoint.next_segment,
+        )?);
         let needs_flush = log.needs_flush;
         let syncer = Arc::new(Syncer::new(log.end, Box::new(on_synced)));
         let log = LogWriter::new(log, settings.log_segment_bytes, syncer.clone());
-        let maintenance = Maintenance::new(directory, &settings, tree.clone(), syncer.clone())?;
+        let maintenance = Maintenance::new(
+            directory,
+            &settings,
+            tree.clone(),
+            results.clone(),
+            syncer.clone(),
+        )?;
         let maintenance = Arc::new(maintenance);
         if needs_flush {
             maintenance.start_flush(log.get_previous_segment());
         }
-        let has_deletions = log.buffer.sort_records().any(|(_, value)| value.is_none());
+        let has_deletions = log.buffer.sort_records().any(|(_, value)| value.is_none())
+            || catalog.values().any(|is_in_log| *is_in_log);
         let mut storage = Self {
             log,
             metadata: BTreeMap::new(),
-            first_deletion_time: has_deletions.then(Instant::now),
-            sweep_phase: SweepPhase::Idle,
+            flush_deadline: has_deletions.then(compute_flush_deadline),
+            new_rules: None,
             segment_bytes: settings.log_segment_bytes,
             syncer: syncer.clone(),
             maintenance: maintenance.clone(),
-            prefetcher: Prefetcher::new(tree, on_prefetched)?,
+            prefetcher: Prefetcher::new(Reader { tree, results }, on_prefetched)?,
             threads: Threads::default(),
             _directory_lock: directory_lock,
         };
@@ -94,9 +116,9 @@ impl DiskStorage {
         Ok(storage)
     }
 
-    /// Returns whether the filter of outcomes, which is built after the store opens, is complete.
+    /// Returns whether the filters, which are built after the store opens, are complete.
     pub fn is_fully_indexed(&self) -> bool {
-        self.maintenance.tree.filter.is_complete()
+        self.maintenance.tree.filter.is_complete() && self.maintenance.results.has_all_filters()
     }
 
     /// Returns how often a read has waited for the tree, because nothing had prefetched it.
@@ -122,19 +144,23 @@ impl DiskStorage {
             (Table::Metadata, None) => _ = self.metadata.remove(key),
             _ => {}
         }
-        let key = encode_key(table, key);
-        if self.log.would_overflow(&key, value) {
+        self.append_record(&encode_key(table, key), value);
+        if value.is_none() && table != Table::Claims {
+            self.flush_deadline
+                .get_or_insert_with(compute_flush_deadline);
+        }
+    }
+
+    fn append_record(&mut self, key: &[u8], value: Option<&[u8]>) {
+        if self.log.would_overflow(key, value) {
             self.finish_segment_unless_flushing();
         }
-        if value.is_none() && table != Table::Claims {
-            self.first_deletion_time.get_or_insert_with(Instant::now);
-        }
-        self.log.append_record(&key, value);
+        self.log.append_record(key, value);
     }
 
     fn finish_segment_unless_flushing(&mut self) {
         if !self.maintenance.is_flushing() {
-            self.first_deletion_time = None;
+            self.flush_deadline = None;
             self.maintenance.start_flush(self.log.finish_segment());
             // Prefetched entries may predate the segment that has just left the write buffers.
             self.prefetcher.clear_cache();
@@ -175,7 +201,14 @@ impl DiskStorage {
     }
 }
 
+fn compute_flush_deadline() -> Instant {
+    Instant::now() + MAX_DELETION_DELAY
+}
+
 impl Storage for DiskStorage {
+    type Snapshot = DiskSnapshot;
+    type Importer = DiskImporter;
+
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>> {
         if table == Table::Metadata {
             return Ok(self.metadata.get(key).cloned());
@@ -183,7 +216,7 @@ impl Storage for DiskStorage {
         let key = encode_key(table, key);
         match self.find_record(&key) {
             Some((_, value)) => Ok(value.map(Bytes::copy_from_slice)),
-            None => self.prefetcher.read_value(&key),
+            None => Ok(self.prefetcher.read_value(&key)?.bytes),
         }
     }
 
@@ -220,7 +253,7 @@ impl Storage for DiskStorage {
     fn prefetch(&mut self, table: Table, key: &[u8]) -> bool {
         let key = encode_key(table, key);
         table == Table::Metadata
-            || self.find_record(&key).is_some()
+            || table != Table::Results && self.find_record(&key).is_some()
             || self.prefetcher.prefetch_value(&key)
     }
 
@@ -244,17 +277,21 @@ impl Storage for DiskStorage {
     }
 
     fn write_log(&mut self) -> Result<()> {
-        let has_sweep_ended = self.sweep_phase == SweepPhase::Ended;
-        // A full store takes no new work, so it cannot wait for space.
-        let must_reclaim = (self.first_deletion_time).is_some_and(|time| {
-            has_sweep_ended || self.get_free_bytes() == 0 || time.elapsed() >= MAX_DELETION_DELAY
-        });
-        if self.log.is_segment_full() || must_reclaim {
-            self.finish_segment_unless_flushing();
+        if let Some(rules) = self.new_rules.take() {
+            if rules.can_end_results() || rules.has_unused_shards() {
+                self.log.submit_records(None);
+            }
+            self.maintenance.add_rules(self.log.get_position(), rules);
         }
-        if has_sweep_ended && self.first_deletion_time.is_none() {
-            self.sweep_phase = SweepPhase::Idle;
-            self.maintenance.set_sweep_phase(SweepPhase::Ended);
+        // A full store takes no new work, so it cannot wait for space.
+        let must_reclaim = (self.flush_deadline)
+            .is_some_and(|time| self.get_free_bytes() == 0 || time <= Instant::now());
+        let is_awaited = self
+            .maintenance
+            .results
+            .is_segment_awaited(self.log.get_position().segment);
+        if self.log.is_segment_full() || must_reclaim || is_awaited {
+            self.finish_segment_unless_flushing();
         }
         if self.log.get_segment_length() >= MAX_SEGMENT_GROWTH * self.segment_bytes {
             self.maintenance.pause_syncs_until_flushed();
@@ -273,15 +310,8 @@ impl Storage for DiskStorage {
         self.log.is_segment_full() && self.maintenance.is_flushing()
     }
 
-    fn set_sweeping(&mut self, is_sweeping: bool) {
-        match (self.sweep_phase == SweepPhase::Running, is_sweeping) {
-            (false, true) => {
-                self.sweep_phase = SweepPhase::Running;
-                self.maintenance.set_sweep_phase(SweepPhase::Running);
-            }
-            (true, false) => self.sweep_phase = SweepPhase::Ended,
-            _ => {}
-        }
+    fn flush_deletions(&mut self) {
+        self.flush_deadline = self.flush_deadline.map(|_| Instant::now());
     }
 
     fn get_free_bytes(&self) -> u64 {
@@ -294,6 +324,75 @@ impl Storage for DiskStorage {
         }
         let log_bytes = self.log.get_unused_bytes(!self.maintenance.is_flushing());
         self.maintenance.space.get_available_bytes() + log_bytes
+    }
+
+    fn read_results(&self, key: Key) -> Result<Vec<StoredResult>> {
+        let key = encode_key(Table::Results, &key.0);
+        let mut results = self.prefetcher.read_value(&key)?.results;
+        for buffer in [&self.log.buffer, &self.log.previous_buffer] {
+            for (key, value) in buffer.iter_results(&key) {
+                let result = value.and_then(|value| StoredResult::decode_entry(&key[1..], value));
+                results.push(result.ok_or_else(|| {
+                    StorageError::Corrupt("the log has an invalid result".into())
+                })?);
+            }
+        }
+        Ok(results)
+    }
+
+    fn may_have_results(&self) -> bool {
+        self.log.buffer.has_results()
+            || self.log.previous_buffer.has_results()
+            || self.maintenance.results.has_files()
+    }
+
+    fn set_discard_rules(&mut self, rules: &DiscardRules) {
+        let rules = Arc::new(rules.clone());
+        self.new_rules = Some(rules.clone());
+        if self.maintenance.results.set_rules(rules) {
+            // Memory must not show results that the previous rules have removed from the disk. No
+            // merge takes a flush's files before that flush has ended.
+            if !self.maintenance.is_flushing() {
+                self.log.clear_previous_buffer();
+            }
+            self.prefetcher.clear_cache();
+        }
+    }
+
+    fn get_discarded_counter(&self) -> u64 {
+        self.maintenance.results.get_discarded_counter()
+    }
+
+    fn has_conversion_space(&self) -> bool {
+        // The tree rewrites a value file once a quarter of it is garbage.
+        self.get_free_bytes() > self.maintenance.space.get_tree_bytes() / 4
+    }
+
+    fn pin_results(&mut self) -> DiskSnapshot {
+        let next_segment =
+            self.log.get_position().segment + u64::from(self.log.buffer.has_results());
+        DiskSnapshot::new(self.maintenance.results.clone(), next_segment)
+    }
+
+    fn create_importer(&self) -> DiskImporter {
+        DiskImporter::new(
+            self.maintenance.results.clone(),
+            self.maintenance.space.clone(),
+        )
+    }
+
+    fn commit_import(&mut self, ImportedFiles(files): ImportedFiles) -> Result<()> {
+        // The flush that has their entries must find the files.
+        self.maintenance.results.publish_files(&files);
+        self.prefetcher.clear_cache();
+        for new in &files {
+            new.file.mark_cataloged();
+            self.append_record(&encode_catalog_key(new.file.get_id()), Some(&[]));
+            // No merge takes the file until that flush.
+            self.flush_deadline
+                .get_or_insert_with(compute_flush_deadline);
+        }
+        Ok(())
     }
 }
 

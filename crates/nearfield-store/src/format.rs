@@ -1,7 +1,7 @@
 //! Creates a store's files, and checks and upgrades their format version.
 //!
-//! Format 2 adds compressed outcomes to format 1, and format 3 adds escaped values, so an upgrade
-//! changes only the version number.
+//! Format 2 adds compressed outcomes to format 1, format 3 escaped values and format 4 result files, so
+//! an upgrade changes only the version number. The replica's sweep then moves the results.
 
 use std::fs::{self, File};
 use std::io::ErrorKind;
@@ -20,7 +20,7 @@ use crate::tree::{self, Tree, TreeWriter};
 const FILE_NAME: &str = "format";
 const INCOMPLETE_FILE_NAME: &str = "incomplete";
 const PREFIX: &str = "nearfield-store ";
-const FORMAT_VERSION: u32 = 3;
+const FORMAT_VERSION: u32 = 4;
 /// Format 1 kept a tree without data here.
 const OBSOLETE_DIRECTORY_NAME: &str = "empty-tree";
 
@@ -63,7 +63,7 @@ fn create_files(directory: &Path, settings: &StoreSettings) -> Result<(Tree, Log
         next_segment: 1,
         salt: rand::random(),
     };
-    TreeWriter::new(&tree)?.flush_records(Vec::new(), checkpoint)?;
+    TreeWriter::new(&tree)?.flush_records(Vec::new(), Some(checkpoint))?;
     // An interrupted creation may have left the file unsynced.
     let format_path = directory.join(FILE_NAME);
     File::create(&format_path).with_path(&format_path)?;

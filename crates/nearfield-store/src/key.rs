@@ -1,9 +1,11 @@
-//! Stored keys. All tables share one tree, so that a flush is atomic across them.
+//! Stored keys. All tables share one log. All but `Results` share one tree, so that a flush is atomic.
 
 use arrayvec::ArrayVec;
 use nearfield_replication::Table;
 
 const MAX_STORED_KEY_BYTES: usize = 65;
+/// The first byte of the keys that name result files. It follows those of the tables.
+pub(crate) const CATALOG_PREFIX: u8 = 7;
 
 /// Returns the first byte of every stored key of `table`. It is part of the disk format.
 pub(crate) const fn get_prefix(table: Table) -> u8 {
@@ -14,6 +16,7 @@ pub(crate) const fn get_prefix(table: Table) -> u8 {
         Table::Claims => 3,
         Table::Metadata => 4,
         Table::Expiry => 5,
+        Table::Results => 6,
     }
 }
 

@@ -1,4 +1,4 @@
-//! Reads the tree on other threads, and caches the results for the event loop.
+//! Reads the tree and the result files on other threads, and caches their entries for the event loop.
 //!
 //! A cached entry shows the tree at some time since the last [`Prefetcher::clear_cache`]. The caller
 //! applies its write buffers on top, and clears the cache before it discards one of them.
@@ -10,8 +10,12 @@ use std::sync::mpsc::{self, Receiver};
 
 use bytes::Bytes;
 use hashbrown::{HashMap, HashSet};
+use nearfield_replication::{StoredResult, Table};
+use nearfield_wire::Key;
 
 use crate::error::Result;
+use crate::key::has_table;
+use crate::results::Results;
 use crate::threads::Threads;
 use crate::tree::{Batch, Entry, Tree};
 use crate::work_queue::WorkQueue;
@@ -31,8 +35,50 @@ enum Request {
 }
 
 enum Response {
-    Value(Result<Option<Bytes>>),
+    Value(Result<Value>),
     Range(Result<Batch>),
+}
+
+/// What the disk has for one stored key. In [`Table::Results`], that ends with an identity's key.
+#[derive(Clone, Default)]
+pub(crate) struct Value {
+    pub bytes: Option<Bytes>,
+    pub results: Vec<StoredResult>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Reader {
+    pub tree: Arc<Tree>,
+    pub results: Arc<Results>,
+}
+
+impl Reader {
+    fn excludes_key(&self, key: &[u8]) -> bool {
+        match find_result_key(key) {
+            Some(key) => self.results.excludes_key(key),
+            None => self.tree.filter.excludes_key(key),
+        }
+    }
+
+    fn read_value(&self, key: &[u8]) -> Result<Value> {
+        let mut value = Value::default();
+        match find_result_key(key) {
+            Some(key) => value.results = self.results.read_results(key)?,
+            None => value.bytes = self.tree.read_value(key)?,
+        }
+        Ok(value)
+    }
+
+    fn read_range(&self, start: &[u8], end: &[u8], limit: usize) -> Result<Batch> {
+        match has_table(start, Table::Results) {
+            true => self.results.read_range(start, end, limit),
+            false => self.tree.read_range(start, end, limit),
+        }
+    }
+}
+
+fn find_result_key(stored_key: &[u8]) -> Option<Key> {
+    Some(Key(*stored_key[1..].first_chunk()?)).filter(|_| has_table(stored_key, Table::Results))
 }
 
 /// All entries of the tree from `start` to `batch.end`.
@@ -48,7 +94,7 @@ impl CachedRange {
 }
 
 pub(crate) struct Prefetcher {
-    tree: Arc<Tree>,
+    reader: Reader,
     /// Counts the calls of `clear_cache`. A response to an earlier epoch is dropped.
     epoch: u64,
     /// Each request with its epoch and its entry limit. The queue's length is bounded by the number
@@ -57,7 +103,7 @@ pub(crate) struct Prefetcher {
     responses: Receiver<(u64, Request, Response)>,
     pending_requests: HashSet<Request>,
     /// The newer generation comes first.
-    values: [HashMap<Vec<u8>, Result<Option<Bytes>>>; 2],
+    values: [HashMap<Vec<u8>, Result<Value>>; 2],
     newer_value_bytes: usize,
     ranges: VecDeque<CachedRange>,
     /// After a range has failed to load, scans read the tree themselves and so return the error.
@@ -68,21 +114,21 @@ pub(crate) struct Prefetcher {
 }
 
 impl Prefetcher {
-    pub fn new(tree: Arc<Tree>, on_prefetched: impl Fn() + Send + Sync + 'static) -> Result<Self> {
+    pub fn new(reader: Reader, on_prefetched: impl Fn() + Send + Sync + 'static) -> Result<Self> {
         // Declared before the channels, so that an early return closes them before it joins.
         let mut threads = Threads::default();
         let requests = WorkQueue::<(u64, Request, usize)>::new();
         let (response_sender, responses) = mpsc::channel();
         let on_prefetched = Arc::new(on_prefetched);
         for _ in 0..READER_COUNT {
-            let (tree, on_prefetched) = (tree.clone(), on_prefetched.clone());
+            let (reader, on_prefetched) = (reader.clone(), on_prefetched.clone());
             let (requests, responses) = (requests.create_consumer(), response_sender.clone());
             threads.spawn("store-read", move || {
                 for (epoch, request, limit) in requests {
                     let response = match &request {
-                        Request::Value(key) => Response::Value(tree.read_value(key)),
+                        Request::Value(key) => Response::Value(reader.read_value(key)),
                         Request::Range { start, end } => {
-                            Response::Range(tree.read_range(start, end, limit))
+                            Response::Range(reader.read_range(start, end, limit))
                         }
                     };
                     if responses.send((epoch, request, response)).is_err() {
@@ -93,7 +139,7 @@ impl Prefetcher {
             })?;
         }
         Ok(Self {
-            tree,
+            reader,
             epoch: 0,
             requests,
             responses,
@@ -120,10 +166,10 @@ impl Prefetcher {
     }
 
     /// Returns the tree's value of `key`. It waits for the disk unless the key was prefetched.
-    pub fn read_value(&self, key: &[u8]) -> Result<Option<Bytes>> {
+    pub fn read_value(&self, key: &[u8]) -> Result<Value> {
         self.find_value(key).unwrap_or_else(|| {
             self.blocking_read_count.update(|count| count + 1);
-            self.tree.read_value(key)
+            self.reader.read_value(key)
         })
     }
 
@@ -139,7 +185,7 @@ impl Prefetcher {
         let batches = std::iter::from_fn(move || {
             let start = next_start.take().filter(|start| **start < *end)?;
             self.blocking_read_count.update(|count| count + 1);
-            let batch = self.tree.read_range(&start, end, batch_size);
+            let batch = self.reader.read_range(&start, end, batch_size);
             batch_size = MAX_BATCH_SIZE.min(2 * batch_size);
             Some(batch.map(|batch| {
                 next_start = Some(batch.end);
@@ -151,7 +197,7 @@ impl Prefetcher {
 
     /// Returns whether `key` is in memory. If not, a reader thread loads it.
     pub fn prefetch_value(&mut self, key: &[u8]) -> bool {
-        if self.tree.filter.excludes_key(key) {
+        if self.reader.excludes_key(key) {
             return true;
         }
         self.collect_reads();
@@ -217,9 +263,9 @@ impl Prefetcher {
         }
     }
 
-    fn find_value(&self, key: &[u8]) -> Option<Result<Option<Bytes>>> {
-        if self.tree.filter.excludes_key(key) {
-            return Some(Ok(None));
+    fn find_value(&self, key: &[u8]) -> Option<Result<Value>> {
+        if self.reader.excludes_key(key) {
+            return Some(Ok(Value::default()));
         }
         self.values
             .iter()
@@ -233,13 +279,19 @@ impl Prefetcher {
         }
     }
 
-    fn insert_value(&mut self, key: Vec<u8>, value: Result<Option<Bytes>>) {
+    fn insert_value(&mut self, key: Vec<u8>, value: Result<Value>) {
         if self.newer_value_bytes >= GENERATION_BYTES {
             self.values.reverse();
             self.values[0].clear();
             self.newer_value_bytes = 0;
         }
-        let length = value.iter().flatten().map(Bytes::len).sum::<usize>();
+        let length = value.as_ref().map_or(0, |Value { bytes, results }| {
+            bytes.as_ref().map_or(0, Bytes::len)
+                + results
+                    .iter()
+                    .map(StoredResult::estimate_size)
+                    .sum::<usize>()
+        });
         self.newer_value_bytes += VALUE_OVERHEAD_BYTES + length;
         self.values[0].insert(key, value);
     }
@@ -271,7 +323,15 @@ mod tests {
     fn a_pending_range_is_not_requested_again_with_another_limit() {
         let directory = tempfile::TempDir::new().unwrap();
         let tree = Tree::open(directory.path(), &StoreSettings::default()).unwrap();
-        let mut prefetcher = Prefetcher::new(Arc::new(tree), || {}).unwrap();
+        let results = Results::open(
+            directory.path(),
+            tree.dictionaries.clone(),
+            0,
+            &HashMap::new(),
+            0,
+        );
+        let (tree, results) = (Arc::new(tree), Arc::new(results.unwrap()));
+        let mut prefetcher = Prefetcher::new(Reader { tree, results }, || {}).unwrap();
         prefetcher.extend_range(&[0], &[1], 1024);
         prefetcher.extend_range(&[0], &[1], 512);
         assert_eq!(prefetcher.pending_requests.len(), 1);

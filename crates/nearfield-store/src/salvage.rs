@@ -16,10 +16,11 @@ use crate::error::{PathContext, Result};
 use crate::key::{get_prefix, has_table};
 use crate::log::read_intact_payloads;
 use crate::record::decode_record;
+use crate::results::salvage_result_files;
 use crate::tree::{DamagedTree, iter_intact_records};
 use crate::{DiskStorage, StoreSettings};
 
-const SALVAGED_TABLES: [Table; 2] = [Table::Outcomes, Table::Segments];
+const SALVAGED_TABLES: [Table; 3] = [Table::Outcomes, Table::Segments, Table::Results];
 /// Starts the extension of a store's directory until it has been salvaged.
 const PENDING_PREFIX: &str = "salvage-";
 /// Starts that extension afterwards.
@@ -41,9 +42,13 @@ pub fn salvage_stores(directory: &Path, settings: &StoreSettings) -> Result<()> 
         tracing::warn!(path = %source.display(), "copying the readable outcomes of a corrupt store");
         let mut target = SalvageTarget::open(directory, settings)?;
         target.copy_store(&source, settings)?;
-        let outcome_count = repair_salvaged_outcomes(&mut target.storage, |storage| {
+        let result_count = salvage_result_files(&source, &mut target.storage, |storage| {
             sync_storage(storage, &target.syncs)
         })?;
+        let outcome_count = result_count
+            + repair_salvaged_outcomes(&mut target.storage, |storage| {
+                sync_storage(storage, &target.syncs)
+            })?;
         let remains = directory.with_extension(format!("{SALVAGED_PREFIX}{unix_ms}"));
         fs::rename(&source, &remains).with_path(&source)?;
         resync_directory(&directory.join(".."))?;

@@ -15,7 +15,7 @@ pub struct StoreSettings {
     pub max_bytes: Option<u64>,
     /// The capacity of the cache of tree blocks and values.
     pub cache_bytes: u64,
-    /// The limit of the in-memory filter of outcomes, which needs 1.6 bytes for each.
+    /// The limit of the in-memory filters of results, which need 1.6 bytes for each.
     pub index_bytes: u64,
     /// The size of each of the two log files, which also sets the size of a write buffer.
     pub log_segment_bytes: u64,

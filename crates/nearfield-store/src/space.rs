@@ -9,6 +9,7 @@ use crate::StoreSettings;
 use crate::directory::sum_file_lengths;
 use crate::error::{PathContext, Result};
 use crate::log::FILE_COUNT;
+use crate::results::Results;
 use crate::tree::TreeStatistics;
 
 /// A store's disk space, measured about once a second.
@@ -17,7 +18,7 @@ pub struct DiskUsage {
     pub used_bytes: u64,
     /// What may be written before the store reaches its free-space floor or its `max_bytes`.
     pub free_bytes: u64,
-    /// The free space that the store needs above its floor, for a copy of its tables.
+    /// The free space that the store needs above its floor, for a copy of its tables and its index.
     pub table_bytes: u64,
 }
 
@@ -25,6 +26,8 @@ pub struct DiskUsage {
 pub(crate) enum Job {
     Flush,
     Compaction,
+    Merge,
+    IndexMerge,
 }
 
 pub(crate) struct SpaceMonitor {
@@ -34,9 +37,10 @@ pub(crate) struct SpaceMonitor {
     free_bytes: AtomicU64,
     available_bytes: AtomicU64,
     table_bytes: AtomicU64,
+    tree_bytes: AtomicU64,
     /// `statvfs` shows neither a user's quota nor a lack of space that has ended since.
     /// Indexed by [`Job`].
-    has_failed_write: [AtomicBool; 2],
+    has_failed_write: [AtomicBool; 4],
 }
 
 impl SpaceMonitor {
@@ -48,6 +52,7 @@ impl SpaceMonitor {
             free_bytes: AtomicU64::new(0),
             available_bytes: AtomicU64::new(0),
             table_bytes: AtomicU64::new(0),
+            tree_bytes: AtomicU64::new(0),
             has_failed_write: Default::default(),
         }
     }
@@ -78,20 +83,29 @@ impl SpaceMonitor {
         self.available_bytes.load(Ordering::Relaxed)
     }
 
+    /// Returns the length of the tree's files.
+    pub fn get_tree_bytes(&self) -> u64 {
+        self.tree_bytes.load(Ordering::Relaxed)
+    }
+
     /// Updates the usage, and returns the new value of [`Self::get_available_bytes`].
-    pub fn measure_usage(&self, tree: &TreeStatistics) -> Result<u64> {
+    pub fn measure_usage(&self, tree: &TreeStatistics, results: &Results) -> Result<u64> {
+        let (result_bytes, index_bytes) = results.measure_bytes();
+        let table_bytes = tree.table_bytes + index_bytes;
         let statistics = statvfs(&self.directory).with_path(&self.directory)?;
         let available_bytes = statistics.blocks_available() * statistics.fragment_size();
         // A full store needs room for a copy of its tables, to compact its deletions.
         let mut free_bytes = available_bytes
             .saturating_sub(self.settings.free_space_floor_bytes)
-            .saturating_sub(tree.table_bytes);
-        let mut used_bytes = tree.used_bytes + FILE_COUNT * self.settings.log_segment_bytes;
+            .saturating_sub(table_bytes);
+        let mut used_bytes =
+            tree.used_bytes + result_bytes + FILE_COUNT * self.settings.log_segment_bytes;
         if let Some(max_bytes) = self.settings.max_bytes {
             used_bytes = sum_file_lengths(&self.directory);
             free_bytes = free_bytes.min(max_bytes.saturating_sub(used_bytes));
         }
-        self.table_bytes.store(tree.table_bytes, Ordering::Relaxed);
+        self.table_bytes.store(table_bytes, Ordering::Relaxed);
+        self.tree_bytes.store(tree.used_bytes, Ordering::Relaxed);
         self.used_bytes.store(used_bytes, Ordering::Relaxed);
         self.free_bytes.store(free_bytes, Ordering::Relaxed);
         self.available_bytes

@@ -109,6 +109,7 @@ impl<S: Storage> Database<S> {
             recent_writes: RecentWrites::default(),
             map_positions: MapPositions::new(map.get_position()),
             pending_jobs: Default::default(),
+            discard_rules: Default::default(),
             job_events: Vec::new(),
             buffer: Vec::new(),
             has_uncovered_writes: false,

@@ -8,6 +8,7 @@ mod migration;
 mod outcome_position;
 mod outcomes;
 mod recent_writes;
+mod results;
 mod salvage;
 mod segments;
 mod stored_map;
@@ -26,7 +27,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 pub use stored_map::read_stored_map;
 
-use crate::{JobEvent, KeyMap, Storage, StorageError, SyncId, Table};
+use crate::{DiscardRules, JobEvent, KeyMap, Storage, StorageError, SyncId, Table};
 
 pub(crate) type StorageResult<T = ()> = Result<T, StorageError>;
 
@@ -74,6 +75,8 @@ pub(crate) struct Database<S> {
     next_sequence: u64,
     pub recent_writes: RecentWrites,
     pub map_positions: MapPositions,
+    /// Reads ignore the results that have ended under these rules.
+    pub discard_rules: DiscardRules,
     /// A copy of the index of pending jobs, by the keys of their registers.
     pending_jobs: KeyMap<Option<RetainedOutcome>>,
     /// The changes of the pending jobs that the engine has yet to report.

@@ -1,9 +1,8 @@
-//! Outcome records.
+//! Writes outcome records, and reads those in [`Table::Outcomes`].
 
 use nearfield_wire::{Key, Shard};
 
 use super::{Database, StorageResult};
-use crate::listing::Listing;
 use crate::outcome::{OutcomeHeader, OutcomeRecord};
 use crate::{Storage, Table};
 
@@ -36,36 +35,17 @@ fn encode_replaced_reset_key(key: Key) -> [u8; 33] {
 }
 
 impl<S: Storage> Database<S> {
-    /// Like each `prefetch_` method, returns whether the matching read needs no disk. If it does,
-    /// the store starts to load the data.
-    pub fn prefetch_outcome(&mut self, key: Key) -> bool {
-        self.storage.prefetch(Table::Outcomes, &key.0)
-    }
-
-    /// Starts at most `max_read_count` reads.
-    pub fn prefetch_outcomes(
+    pub fn prefetch_mutable_outcomes(
         &mut self,
-        keys: impl Iterator<Item = Key>,
-        max_read_count: usize,
+        start: Key,
+        end_shard: Shard,
+        limit: usize,
     ) -> bool {
-        let missing_keys = keys.filter(|key| !self.prefetch_outcome(*key));
-        missing_keys.take(max_read_count).count() == 0
+        let end = get_first_key(end_shard);
+        (self.storage).prefetch_range(Table::Outcomes, &start.0, &end.0, limit)
     }
 
-    pub fn prefetch_outcome_range(&mut self, start: Key, end_shard: Shard, limit: usize) -> bool {
-        (self.storage).prefetch_range(
-            Table::Outcomes,
-            &start.0,
-            &get_first_key(end_shard).0,
-            limit,
-        )
-    }
-
-    pub fn read_outcome(&self, key: Key) -> StorageResult<Option<OutcomeRecord>> {
-        self.read(Table::Outcomes, &key.0)
-    }
-
-    pub fn read_outcome_header(&self, key: Key) -> StorageResult<Option<OutcomeHeader>> {
+    pub fn read_mutable_outcome(&self, key: Key) -> StorageResult<Option<OutcomeRecord>> {
         self.read(Table::Outcomes, &key.0)
     }
 
@@ -77,14 +57,34 @@ impl<S: Storage> Database<S> {
         previous: Option<&OutcomeRecord>,
     ) -> StorageResult {
         self.record_outcome_position(record.header.stamp.map_version)?;
+        // Peers need not copy a commit or the end of a job's error, and no reply waits for its sync.
+        let is_repeated =
+            previous.is_some_and(|previous| previous.header.ballot == record.header.ballot);
+        if !is_repeated {
+            self.append_change(key, record.header.ballot)?;
+        }
+        // Such a result may be in either table, and may hide a mutable outcome.
+        let mutable;
+        let previous = match previous {
+            Some(previous) if previous.is_plain_result() => {
+                mutable = self.read_mutable_outcome(key)?;
+                mutable.as_ref()
+            }
+            previous => previous,
+        };
+        if record.is_plain_result() {
+            let is_mutable =
+                previous.is_some_and(|previous| previous.header.ballot == record.header.ballot);
+            let result_key = record.encode_result_key(key, is_repeated && !is_mutable);
+            self.write(Table::Results, &result_key, record)?;
+            return previous.map_or(Ok(()), |previous| {
+                self.remove_mutable_outcome(key, previous)
+            });
+        }
         let replaced_body = (previous.and_then(OutcomeRecord::get_segmented_body))
             .filter(|body| Some(*body) != record.get_segmented_body());
         if let Some(body) = replaced_body {
             self.mark_body(key, body)?;
-        }
-        // Peers need not copy a commit or the end of a job's error, and no reply waits for its sync.
-        if previous.is_none_or(|previous| previous.header.ballot != record.header.ballot) {
-            self.append_change(key, record.header.ballot)?;
         }
         if record.header.is_failure() {
             self.add_failure(key, None)?;
@@ -120,46 +120,36 @@ impl<S: Storage> Database<S> {
 
     /// Returns whether the outcome had segments, whose deletion is enough work for one batch.
     pub fn delete_outcome(&mut self, key: Key, record: &OutcomeRecord) -> StorageResult<bool> {
+        self.recent_writes.mark_deleted(key);
+        self.remove_mutable_outcome(key, record)?;
+        Ok(record.get_segmented_body().is_some())
+    }
+
+    /// Moves a result that a release up to 0.6.0 wrote to [`Table::Results`].
+    pub fn convert_result(&mut self, key: Key, record: &OutcomeRecord) -> StorageResult {
+        self.write(
+            Table::Results,
+            &record.encode_result_key(key, false),
+            record,
+        )?;
+        self.remove_mutable_outcome(key, record)
+    }
+
+    fn remove_mutable_outcome(&mut self, key: Key, record: &OutcomeRecord) -> StorageResult {
         let body = record.get_segmented_body();
         if let Some(body) = body {
             self.mark_body(key, body)?;
         }
         self.delete(Table::Outcomes, &key.0)?;
         self.complete_job_write(key, None, Some(record))?;
-        self.recent_writes.mark_deleted(key);
         if record.header.is_failure() {
             self.remove_failure(key)?;
         }
-        body.map_or(Ok(false), |body| {
-            self.collect_body(key, body).map(|()| true)
-        })
+        body.map_or(Ok(()), |body| self.collect_body(key, body))
     }
 
-    /// Lists up to `limit` outcomes from `start` up to the first key of `end_shard`.
-    pub fn list_outcomes(
-        &self,
-        start: Key,
-        end_shard: Shard,
-        limit: usize,
-    ) -> StorageResult<Listing> {
-        let headers = self.read_range::<32, OutcomeHeader>(
-            Table::Outcomes,
-            &start.0,
-            &get_first_key(end_shard).0,
-            limit,
-        )?;
-        Ok(Listing {
-            is_complete: headers.len() < limit,
-            entries: headers
-                .into_iter()
-                .map(|(key, header)| (Key(key), header.ballot))
-                .collect(),
-            position: self.get_log_end(),
-        })
-    }
-
-    /// Reads up to `limit` outcomes from `start` up to the first key of `end_shard`.
-    pub fn read_outcomes(
+    /// Reads up to `limit` mutable outcomes from `start` up to the first key of `end_shard`.
+    pub fn read_mutable_outcomes(
         &self,
         start: Key,
         end_shard: Shard,

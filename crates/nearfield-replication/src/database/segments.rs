@@ -73,7 +73,7 @@ impl<S: Storage> Database<S> {
     /// Returns whether the stored outcome of `key` has `body`, and so all of its segments.
     pub fn has_body(&self, key: Key, body: SegmentedBody) -> StorageResult<bool> {
         Ok(self
-            .read_outcome(key)?
+            .read_mutable_outcome(key)?
             .is_some_and(|record| record.get_segmented_body() == Some(body)))
     }
 

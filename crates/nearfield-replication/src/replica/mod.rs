@@ -2,6 +2,7 @@
 
 mod jobs;
 mod removal;
+mod results;
 mod stored_age;
 mod sweep;
 mod voting;
@@ -250,7 +251,7 @@ impl<S: Storage> Replica<S> {
         let mut entry = match self.entries.get(&key) {
             Some(entry) => entry.clone(),
             None => Entry {
-                outcome: self.database.read_outcome(key)?.map(Arc::new),
+                outcome: self.load_outcome(key)?,
                 ..Entry::default()
             },
         };
@@ -258,9 +259,15 @@ impl<S: Storage> Replica<S> {
             .outcome
             .take_if(|outcome| self.lifetimes.has_ended(outcome))
         {
-            self.delete_ended_outcome(key, &ended)?;
+            self.expired_counter = self.expired_counter.max(ended.header.ballot.counter);
+            self.database.recent_writes.mark_deleted(key);
+            if let Some(mutable) = self.database.read_mutable_outcome(key)?
+                && self.lifetimes.has_ended(&mutable)
+            {
+                self.delete_ended_outcome(key, &mutable)?;
+            }
             // A tombstone may have replaced it.
-            entry.outcome = self.database.read_outcome(key)?.map(Arc::new);
+            entry.outcome = self.load_outcome(key)?;
         }
         let previous = entry.clone();
         self.apply_outcome_removal(key, &mut entry)?;
@@ -278,7 +285,11 @@ impl<S: Storage> Replica<S> {
             .as_deref()
             .filter(|outcome| Some(outcome.header) != previous_header)
         {
-            if outcome.header.ballot != previous.get_outcome_ballot() {
+            if !outcome.is_plain_result()
+                && (previous.outcome.as_ref()).is_none_or(|previous| {
+                    previous.header.ballot != outcome.header.ballot || previous.is_plain_result()
+                })
+            {
                 self.index_expiry(key, outcome)?;
             }
             self.database

@@ -22,6 +22,7 @@ impl<S: Storage> Replica<S> {
 
     /// Deletes one batch of expired outcomes, and returns whether more remain.
     pub fn expire_outcomes(&mut self) -> StorageResult<bool> {
+        self.discard_ended_results()?;
         let Some(now) = self.lifetimes.age.get_seconds() else {
             return Ok(false);
         };
@@ -36,7 +37,7 @@ impl<S: Storage> Replica<S> {
             return Ok(true);
         }
         for &(expires_at, key) in &entries {
-            let record = self.database.read_outcome(key)?;
+            let record = self.database.read_mutable_outcome(key)?;
             let had_segments = match record.filter(|record| self.lifetimes.has_ended(record)) {
                 Some(record) => self.delete_ended_outcome(key, &record)?,
                 None => false,
@@ -60,13 +61,14 @@ impl<S: Storage> Replica<S> {
         shards: &Range<Shard>,
         start: Key,
     ) -> StorageResult<Option<Key>> {
-        if !(self.database).prefetch_outcome_range(start, shards.end, DELETE_BATCH_SIZE) {
+        if !(self.database).prefetch_mutable_outcomes(start, shards.end, DELETE_BATCH_SIZE) {
             return Ok(Some(start));
         }
         self.update_records(shards, |record| *record = ClaimRecord::default())?;
+        self.discard_shards(shards);
         let records = self
             .database
-            .read_outcomes(start, shards.end, DELETE_BATCH_SIZE)?;
+            .read_mutable_outcomes(start, shards.end, DELETE_BATCH_SIZE)?;
         for (key, record) in &records {
             if self.database.delete_outcome(*key, record)? {
                 return Ok(Some(*key));
@@ -83,7 +85,7 @@ impl<S: Storage> Replica<S> {
         self.database.add_expiry(expires_at, key)
     }
 
-    /// Returns whether the outcome had segments, whose deletion is enough work for one batch.
+    /// `record` must be the mutable outcome. Returns whether it had segments, whose deletion is enough work for one batch.
     pub(super) fn delete_ended_outcome(
         &mut self,
         key: Key,
@@ -92,7 +94,9 @@ impl<S: Storage> Replica<S> {
         self.store_committed_age()?;
         self.expired_counter = self.expired_counter.max(record.header.ballot.counter);
         let tombstone = self.create_tombstone(key, record)?.map(Arc::new);
-        if let Some(entry) = self.entries.get_mut(&key) {
+        if let Some(entry) = self.entries.get_mut(&key)
+            && entry.get_outcome_ballot() == record.header.ballot
+        {
             entry.outcome.clone_from(&tombstone);
         }
         match tombstone {

@@ -46,6 +46,7 @@ impl StoredAge {
 impl<S: Storage> Replica<S> {
     /// Stores the reading of `lifetimes`. It must precede every use of a new value.
     pub fn store_age(&mut self) -> StorageResult {
+        self.database.discard_rules.age = self.lifetimes.age;
         let counter = self.lifetimes.age.get_notice().map(|notice| notice.counter);
         let Some(counter) = counter.filter(|counter| Some(*counter) != self.stored_age.counter)
         else {

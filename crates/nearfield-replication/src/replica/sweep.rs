@@ -1,7 +1,8 @@
-//! A background pass over the outcomes, after a deletion or a change of retention.
+//! A background pass over the mutable outcomes, after a deletion or a change of retention.
 //!
 //! Reads apply the map's rules by themselves, so a sweep only frees space and updates the indexes.
-//! The first one builds those indexes for a disk that is salvaged or from release 0.3.0.
+//! The first one builds those indexes for a disk that is salvaged or from release 0.3.0. A sweep also
+//! converts the results of releases up to 0.6.0, which are mutable outcomes until then.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -20,6 +21,8 @@ use crate::{Storage, Table};
 const RELEASED_RULES_KEY: [u8; 2] = [MetadataTag::Sweep as u8, 0];
 const PROGRESS_KEY: [u8; 2] = [MetadataTag::Sweep as u8, 1];
 const RULES_KEY: [u8; 2] = [MetadataTag::Sweep as u8, 2];
+/// Present if the sweeps so far, with the one in progress, convert every result.
+const CONVERSION_KEY: [u8; 2] = [MetadataTag::Sweep as u8, 3];
 const ALL_SHARDS: Range<Shard> = 0..SHARD_COUNT as Shard;
 
 /// The rules that the sweeps so far, with the one in progress, apply.
@@ -39,6 +42,7 @@ struct Progress {
 impl<S: Storage> Replica<S> {
     /// Starts or extends a sweep if `lifetimes` has rules that the disk has not seen.
     pub fn plan_sweep(&mut self) -> StorageResult {
+        self.reset_discard_rules();
         let previous = match self.database.read(Table::Metadata, &RULES_KEY)? {
             None => self.migrate_rules()?,
             stored => stored,
@@ -117,24 +121,48 @@ impl<S: Storage> Replica<S> {
 
     /// Sweeps one batch of outcomes, and returns whether more remain.
     pub fn sweep_outcomes(&mut self) -> StorageResult<bool> {
+        let has_conversion_space = self.database.storage.has_conversion_space();
         let Some(progress) = self.read_progress()? else {
-            return Ok(false);
+            if !has_conversion_space
+                || self
+                    .database
+                    .read::<()>(Table::Metadata, &CONVERSION_KEY)?
+                    .is_some()
+            {
+                return Ok(false);
+            }
+            self.start_full_sweep()?;
+            self.database.write(Table::Metadata, &CONVERSION_KEY, &())?;
+            return Ok(true);
         };
-        if !(self.database).prefetch_outcome_range(
+        if self.database.storage.is_write_backlogged() && has_conversion_space
+            || !(self.database).prefetch_mutable_outcomes(
+                progress.next_key,
+                progress.end_shard,
+                SCAN_BATCH_SIZE,
+            )
+        {
+            return Ok(true);
+        }
+        let records = self.database.read_mutable_outcomes(
             progress.next_key,
             progress.end_shard,
             SCAN_BATCH_SIZE,
-        ) {
-            return Ok(true);
-        }
-        let records =
-            self.database
-                .read_outcomes(progress.next_key, progress.end_shard, SCAN_BATCH_SIZE)?;
+        )?;
         let mut next_key = records
             .get(SCAN_BATCH_SIZE - 1)
             .map(|(key, _)| get_next_key(*key));
+        if !has_conversion_space && records.iter().any(|(_, record)| record.is_plain_result()) {
+            self.database.delete(Table::Metadata, &CONVERSION_KEY)?;
+        }
         for (key, record) in records {
-            if !self.lifetimes.has_ended(&record) {
+            let has_ended = self.lifetimes.has_ended(&record);
+            if !has_ended && has_conversion_space && record.is_plain_result() {
+                self.database.convert_result(key, &record)?;
+                if let Some(expires_at) = self.lifetimes.get_expiry(&record) {
+                    self.database.remove_expiry(expires_at, key)?;
+                }
+            } else if !has_ended {
                 self.index_expiry(key, &record)?;
                 if progress.is_first && record.header.is_failure() {
                     self.database.add_failure(key, None)?;
@@ -159,15 +187,14 @@ impl<S: Storage> Replica<S> {
             None => self.database.delete(Table::Metadata, &PROGRESS_KEY)?,
         }
         if let Some(start) = next_key {
-            (self.database).prefetch_outcome_range(
+            (self.database).prefetch_mutable_outcomes(
                 start,
                 progress.end_shard,
                 SWEEP_READ_AHEAD_COUNT,
             );
         }
-        // The deletion of one identity sweeps one shard, and must not cost a major compaction.
-        if next_key.is_none() || progress.end_shard > progress.next_key.get_shard() + 1 {
-            self.database.storage.set_sweeping(next_key.is_some());
+        if next_key.is_none() {
+            self.database.storage.flush_deletions();
         }
         Ok(next_key.is_some())
     }
@@ -203,94 +230,9 @@ mod tests {
     use crate::database::Database;
     use crate::model::create_initial_map;
     use crate::outcome::{OutcomeHeader, OutcomeRecord, Stamp};
-    use crate::{Ballot, MemoryStorage, OutcomeKind, ScanVisitor, SyncId};
+    use crate::{Ballot, MemoryStorage, OutcomeKind, SyncId};
 
-    const BATCH_COUNT: usize = 4;
-
-    /// A storage that has loaded a range by the second time that it is prefetched.
-    #[derive(Default)]
-    struct PrefetchingStorage {
-        memory: MemoryStorage,
-        prefetched_start: Vec<u8>,
-        is_sweeping: bool,
-    }
-
-    impl Storage for PrefetchingStorage {
-        fn get(&self, table: Table, key: &[u8]) -> StorageResult<Option<Bytes>> {
-            self.memory.get(table, key)
-        }
-
-        fn put(&mut self, table: Table, key: &[u8], value: &[u8]) -> StorageResult {
-            self.memory.put(table, key, value)
-        }
-
-        fn delete(&mut self, table: Table, key: &[u8]) -> StorageResult {
-            self.memory.delete(table, key)
-        }
-
-        fn scan(
-            &self,
-            table: Table,
-            start: &[u8],
-            end: &[u8],
-            visit: &mut ScanVisitor<'_>,
-        ) -> StorageResult {
-            self.memory.scan(table, start, end, visit)
-        }
-
-        fn prefetch_range(&mut self, _: Table, start: &[u8], _: &[u8], _: usize) -> bool {
-            std::mem::replace(&mut self.prefetched_start, start.to_vec()) == start
-        }
-
-        fn write_log(&mut self) -> StorageResult {
-            Ok(())
-        }
-
-        fn request_sync(&mut self, _: SyncId) {}
-
-        fn get_free_bytes(&self) -> u64 {
-            u64::MAX
-        }
-
-        fn set_sweeping(&mut self, is_sweeping: bool) {
-            self.is_sweeping = is_sweeping;
-        }
-    }
-
-    /// Sweeps `0..end_shard` of a replica with `BATCH_COUNT` batches in shard 0. Returns the
-    /// storage's `is_sweeping` after each call of `sweep_outcomes`.
-    fn run_sweep(end_shard: Shard) -> Vec<bool> {
-        let (storage, incarnation) = (
-            PrefetchingStorage::default(),
-            Incarnation::new(NodeId(0), 1),
-        );
-        let mut database = Database::open(storage, &create_initial_map(), incarnation).unwrap();
-        let header = OutcomeHeader::new(Ballot::ZERO, OutcomeKind::Result, 1, Stamp::default());
-        let identity = IdentityRef {
-            function: b"\x08\x01f",
-            version: b"1",
-            params: b"",
-        };
-        let record = OutcomeRecord::new(header, identity.to_identity(), &Bytes::new());
-        let mut key = get_first_key(0);
-        let progress = Progress {
-            next_key: key,
-            end_shard,
-            is_first: false,
-        };
-        for _ in 1..BATCH_COUNT * SCAN_BATCH_SIZE {
-            database.write(Table::Outcomes, &key.0, &record).unwrap();
-            key = get_next_key(key);
-        }
-        (database.write(Table::Metadata, &PROGRESS_KEY, &progress)).unwrap();
-        let mut replica = Replica::load(database).unwrap();
-        let (mut states, mut has_more) = (Vec::new(), true);
-        while has_more {
-            has_more = replica.sweep_outcomes().unwrap();
-            states.push(replica.database.storage.is_sweeping);
-        }
-        states
-    }
+    const RESULT_COUNT: usize = SCAN_BATCH_SIZE + 2;
 
     #[test]
     fn upgrade_sweeps_nothing_for_the_default_retention_of_errors() {
@@ -318,13 +260,51 @@ mod tests {
     }
 
     #[test]
-    fn only_the_first_batch_waits_for_its_prefetch() {
-        assert_eq!(run_sweep(ALL_SHARDS.end).len(), 1 + BATCH_COUNT);
-    }
+    fn results_are_converted_once_there_is_space_and_survive_a_power_loss_at_any_write() {
+        let (map, incarnation) = (create_initial_map(), Incarnation::new(NodeId(0), 1));
+        let mut database = Database::open(MemoryStorage::new(), &map, incarnation).unwrap();
+        let stamp = Stamp {
+            saved_at: Some(1),
+            ..Stamp::default()
+        };
+        let identity = IdentityRef {
+            function: b"\x08\x01f",
+            version: b"1",
+            params: b"",
+        };
+        let header = OutcomeHeader::new(Ballot::ZERO, OutcomeKind::Result, 1, stamp);
+        let record = OutcomeRecord::new(header, identity.to_identity(), &Bytes::new());
+        let keys = Vec::from_iter((0..RESULT_COUNT as Shard).map(get_first_key));
+        for key in &keys {
+            database.write(Table::Outcomes, &key.0, &record).unwrap();
+        }
+        let mut replica = Replica::load(database).unwrap();
+        let run_sweeps = |replica: &mut Replica<MemoryStorage>| {
+            replica.plan_sweep().unwrap();
+            while replica.sweep_outcomes().unwrap() {}
+            [Table::Outcomes, Table::Results]
+                .map(|table| replica.database.storage.get_entry_count(table))
+        };
+        replica.database.storage.set_full(true);
+        assert_eq!(run_sweeps(&mut replica), [RESULT_COUNT, 0]);
 
-    #[test]
-    fn a_sweep_is_reported_to_the_storage_unless_it_has_one_shard() {
-        assert!(run_sweep(ALL_SHARDS.end).ends_with(&[true, false]));
-        assert!(!run_sweep(1).contains(&true));
+        replica.database.storage.set_full(false);
+        replica.database.storage.request_sync(SyncId(1));
+        replica.database.storage.complete_sync(SyncId(1));
+        assert_eq!(run_sweeps(&mut replica), [0, RESULT_COUNT]);
+        for surviving_count in 0..replica.database.storage.get_unsynced_count() {
+            let mut restarted = replica.clone();
+            restarted.database.storage.lose_power(surviving_count);
+            let outcomes = restarted
+                .database
+                .read_outcomes(keys[0], ALL_SHARDS.end, usize::MAX);
+            assert!(
+                outcomes
+                    .unwrap()
+                    .into_iter()
+                    .eq(keys.iter().map(|key| (*key, record.clone())))
+            );
+            assert_eq!(run_sweeps(&mut restarted), [0, RESULT_COUNT]);
+        }
     }
 }

@@ -1,11 +1,15 @@
 //! An in-memory [`Storage`] that models lost writes, for tests, simulation and model checking.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
+use std::sync::Arc;
 
 use bytes::Bytes;
+use nearfield_wire::limits::SHARD_COUNT;
+use nearfield_wire::{Key, Shard};
 
-use super::{ScanVisitor, Storage, StorageError, SyncId, Table};
+use super::{MemoryImporter, MemorySnapshot, ScanVisitor, Storage, StorageError, SyncId, Table};
+use crate::{DiscardRules, StoredResult};
 
 /// Restores the value that one unsynced write replaced.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -27,6 +31,7 @@ pub struct MemoryStorage {
     reserve_bytes: Option<u64>,
     is_backlogged: bool,
     are_reads_pending: bool,
+    discarded_counter: u64,
 }
 
 impl MemoryStorage {
@@ -71,6 +76,20 @@ impl MemoryStorage {
         self.tables[table as usize].len()
     }
 
+    /// Returns the number of identities with an entry in `Outcomes` or `Results`.
+    pub fn count_outcomes(&self) -> usize {
+        let keys = [Table::Outcomes, Table::Results]
+            .into_iter()
+            .flat_map(|table| self.tables[table as usize].keys());
+        BTreeSet::from_iter(keys.map(|key| key.first_chunk::<32>())).len()
+    }
+
+    /// Returns whether `key` has an entry in `Outcomes` or `Results`.
+    pub fn has_outcome(&self, key: Key) -> bool {
+        self.tables[Table::Outcomes as usize].contains_key(&key.0[..])
+            || self.iter_results(&key.0).next().is_some()
+    }
+
     /// Sets whether the disk reports that it has reached its free-space floor.
     pub fn set_full(&mut self, is_full: bool) {
         self.is_full = is_full;
@@ -91,6 +110,12 @@ impl MemoryStorage {
         self.are_reads_pending = are_reads_pending;
     }
 
+    fn iter_results(&self, key: &[u8]) -> impl Iterator<Item = (&Bytes, &Bytes)> {
+        self.tables[Table::Results as usize]
+            .range::<[u8], _>((Bound::Included(key), Bound::Unbounded))
+            .take_while(move |(entry_key, _)| entry_key.starts_with(key))
+    }
+
     fn truncate_unsynced_writes(&mut self, surviving_count: usize) {
         for record in self.undo_log.drain(surviving_count..).rev() {
             let table = &mut self.tables[record.table as usize];
@@ -100,6 +125,7 @@ impl MemoryStorage {
             };
         }
         self.pending_syncs.clear();
+        self.discarded_counter = 0;
     }
 
     fn write_entry(&mut self, table: Table, key: &[u8], value: Option<&[u8]>) {
@@ -118,6 +144,9 @@ impl MemoryStorage {
 }
 
 impl Storage for MemoryStorage {
+    type Snapshot = MemorySnapshot;
+    type Importer = MemoryImporter;
+
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, StorageError> {
         Ok(self.tables[table as usize].get(key).cloned())
     }
@@ -147,7 +176,11 @@ impl Storage for MemoryStorage {
     }
 
     fn prefetch(&mut self, table: Table, key: &[u8]) -> bool {
-        !self.are_reads_pending || !self.tables[table as usize].contains_key(key)
+        !self.are_reads_pending
+            || match table {
+                Table::Results => self.iter_results(key).next().is_none(),
+                _ => !self.tables[table as usize].contains_key(key),
+            }
     }
 
     fn prefetch_range(&mut self, _: Table, _: &[u8], _: &[u8], _: usize) -> bool {
@@ -172,5 +205,62 @@ impl Storage for MemoryStorage {
 
     fn get_reserve_bytes(&self) -> u64 {
         self.reserve_bytes.unwrap_or(u64::MAX)
+    }
+
+    fn read_results(&self, key: Key) -> Result<Vec<StoredResult>, StorageError> {
+        let build_error = || StorageError::Corrupt("a value in Results does not decode".into());
+        (self.iter_results(&key.0))
+            .map(|(key, value)| StoredResult::decode_entry(key, value).ok_or_else(build_error))
+            .collect()
+    }
+
+    fn may_have_results(&self) -> bool {
+        self.get_entry_count(Table::Results) > 0
+    }
+
+    fn set_discard_rules(&mut self, rules: &DiscardRules) {
+        let shards = match rules.can_end_results() {
+            true => Vec::from_iter(Some(0..SHARD_COUNT as Shard)),
+            false => Vec::from_iter(rules.unused_shards.iter().cloned()),
+        };
+        let entries = shards.into_iter().flat_map(|shards| {
+            let [start, end] =
+                [shards.start, shards.end].map(|shard| Bytes::from(shard.to_be_bytes().to_vec()));
+            self.tables[Table::Results as usize].range(start..end)
+        });
+        let results: Vec<_> = entries
+            .filter_map(|(key, value)| StoredResult::decode_entry(key, value))
+            .filter(|result| rules.is_discarded(result))
+            .collect();
+        for result in results {
+            let counter = result.record.header.ballot.counter;
+            self.discarded_counter = self.discarded_counter.max(counter);
+            self.write_entry(Table::Results, &result.encode_entry_key(), None);
+        }
+    }
+
+    fn get_discarded_counter(&self) -> u64 {
+        self.discarded_counter
+    }
+
+    fn pin_results(&mut self) -> MemorySnapshot {
+        MemorySnapshot(Arc::new(self.tables[Table::Results as usize].clone()))
+    }
+
+    fn create_importer(&self) -> MemoryImporter {
+        MemoryImporter::default()
+    }
+
+    fn commit_import(&mut self, entries: Vec<(Bytes, Bytes)>) -> Result<(), StorageError> {
+        for (key, value) in entries {
+            let is_original = |(key, value): (&Bytes, &Bytes)| {
+                StoredResult::decode_entry(key, value).is_some_and(|result| !result.is_repeated)
+            };
+            // The last byte of a key only distinguishes the copies with one ballot.
+            if !self.iter_results(&key[..key.len() - 1]).any(is_original) {
+                self.write_entry(Table::Results, &key, Some(&value));
+            }
+        }
+        Ok(())
     }
 }

@@ -1,23 +1,32 @@
 //! The interface between a replica and its disk.
 
+mod bulk;
 mod memory;
+mod memory_bulk;
 
 use std::ops::ControlFlow;
 
+pub use bulk::{
+    CHUNK_BYTES, Import, ImportError, ImportSummary, ResultImporter, ResultSnapshot, SliceSummary,
+    Window,
+};
 use bytes::Bytes;
 pub use memory::MemoryStorage;
+pub use memory_bulk::{MemoryImporter, MemorySnapshot};
+use nearfield_wire::Key;
+
+use crate::{DiscardRules, StoredResult};
 
 /// An independent ordered key space. Keys are 1 to 64 bytes long.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Table {
-    /// One entry per identity, under a random key. It is by far the largest table. Each new request
-    /// reads one absent key and writes it once. Most values are a few hundred bytes, and none
-    /// exceeds 128 KiB.
+    /// The outcomes that do not belong in `Results`, at most one per identity, under a random key.
+    /// Each new request reads one absent key. No value exceeds 128 KiB.
     Outcomes,
     /// Large results and submitted requests, in values of about 64 KiB under consecutive keys,
     /// and the headers of replaced resets.
     Segments,
-    /// The order in which `Outcomes` was written, for catch-up. Keys ascend within each shard. It is
+    /// The order in which outcomes were written, for catch-up. Keys ascend within each shard. It is
     /// only scanned.
     Changes,
     /// Claims in progress: small values, most of which are deleted within a second. It is never read
@@ -25,20 +34,25 @@ pub enum Table {
     Claims,
     /// A few thousand small entries at most, rarely written.
     Metadata,
-    /// Outcomes that have a retention period, ordered by expiry time, and then those that are failures.
+    /// The entries of `Outcomes` that have a retention period, ordered by expiry time, and then those that are failures.
     /// It is only scanned.
     Expiry,
+    /// Small results, as [`StoredResult`] describes them. It is by far the largest table. An entry is
+    /// never overwritten or deleted: only [`DiscardRules`] remove it. It is read by
+    /// [`Storage::read_results`] and scanned, and `prefetch` takes an identity's key.
+    Results,
 }
 
 impl Table {
     /// Every table, in the order of `table as usize`.
-    pub const ALL: [Table; 6] = [
+    pub const ALL: [Table; 7] = [
         Table::Outcomes,
         Table::Segments,
         Table::Changes,
         Table::Claims,
         Table::Metadata,
         Table::Expiry,
+        Table::Results,
     ];
 }
 
@@ -69,6 +83,9 @@ pub type ScanVisitor<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
 ///
 /// No call waits for a disk, except a `get` or `scan` of entries that were not prefetched.
 pub trait Storage {
+    type Snapshot: ResultSnapshot;
+    type Importer: ResultImporter;
+
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, StorageError>;
 
     fn put(&mut self, table: Table, key: &[u8], value: &[u8]) -> Result<(), StorageError>;
@@ -129,7 +146,36 @@ pub trait Storage {
         false
     }
 
-    /// Reports whether a sweep of all outcomes is in progress. The store may defer reclaiming space
-    /// until it ends, and should then start at once.
-    fn set_sweeping(&mut self, _is_sweeping: bool) {}
+    /// Asks the store to return the space of earlier deletions now.
+    fn flush_deletions(&mut self) {}
+
+    /// Returns the entries of `key` in [`Table::Results`], in any order and possibly with duplicates.
+    fn read_results(&self, key: Key) -> Result<Vec<StoredResult>, StorageError>;
+
+    /// Returns false only if [`Table::Results`] is empty. It reads only memory.
+    fn may_have_results(&self) -> bool;
+
+    /// Lets the store discard the results that `rules` select, once all earlier writes are durable.
+    /// It may keep them for any time. Earlier rules no longer apply when this returns.
+    fn set_discard_rules(&mut self, rules: &DiscardRules);
+
+    /// Returns at least the highest ballot counter of the results that this process has discarded.
+    fn get_discarded_counter(&self) -> u64;
+
+    /// Returns whether the store has space to move results from `Outcomes` to `Results`. Their
+    /// earlier copies return their space only later.
+    fn has_conversion_space(&self) -> bool {
+        self.get_free_bytes() > 0
+    }
+
+    /// Returns a snapshot with every result that the store has now, unless the rules discard it. It
+    /// may also have later ones. It costs nothing until its first use, and then keeps their files.
+    fn pin_results(&mut self) -> Self::Snapshot;
+
+    fn create_importer(&self) -> Self::Importer;
+
+    /// Adds the results in `files`. That counts as one write, or as several consecutive ones.
+    fn commit_import(&mut self, files: ImportFiles<Self>) -> Result<(), StorageError>;
 }
+
+pub type ImportFiles<S> = <<S as Storage>::Importer as ResultImporter>::Files;

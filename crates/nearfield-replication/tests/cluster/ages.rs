@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nearfield_membership::{ClusterMap, FunctionChange, Operation};
-use nearfield_replication::{Event, FailureReason, Storage, Table};
+use nearfield_replication::{Event, FailureReason};
 use nearfield_wire::Selector;
 
 use crate::harness::{Call, Cluster};
@@ -297,8 +297,10 @@ pub fn replica_that_has_missed_a_longer_retention_ignores_a_later_counter() {
     cluster.nodes[1].is_paused = false;
     cluster.nodes[2].is_isolated = false;
     let storage = cluster.get_engine(2).get_storage();
-    let outcome = storage.get(Table::Outcomes, &compute_key(1).0).unwrap();
-    assert!(outcome.is_some(), "the result has expired early");
+    assert!(
+        storage.has_outcome(compute_key(1)),
+        "the result has expired early"
+    );
     run_for_seconds(&mut cluster, 2);
     cluster.expect_outcome(Call::Lookup, 2, 1);
 }

@@ -12,10 +12,7 @@ use crate::harness::{Call, Cluster};
 use crate::node::{compute_key, create_descriptor, create_identity};
 
 fn count_outcomes(cluster: &mut Cluster, node: usize) -> usize {
-    cluster
-        .get_engine(node)
-        .get_storage()
-        .get_entry_count(Table::Outcomes)
+    cluster.get_engine(node).get_storage().count_outcomes()
 }
 
 #[test]

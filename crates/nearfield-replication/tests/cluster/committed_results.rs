@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nearfield_membership::SHARD_COUNT;
-use nearfield_replication::{Event, FailureReason, MemoryStorage, Table};
+use nearfield_replication::{Event, FailureReason, MemoryStorage};
 use nearfield_wire::Selector;
 
 use crate::deletion::delete_outcomes;
@@ -84,7 +84,7 @@ fn expect_withheld_result(cluster: &mut Cluster) {
         cluster.expect_failure(node, 1, FailureReason::Unavailable);
     }
     let storage = cluster.get_engine(0).get_storage();
-    assert_eq!(storage.get_entry_count(Table::Outcomes), 2);
+    assert_eq!(storage.count_outcomes(), 2);
 }
 
 #[test]

@@ -38,6 +38,13 @@ fn expect_absent(cluster: &mut Cluster, node: usize, requests: Range<u32>) {
 }
 
 #[track_caller]
+fn wait_for_outcome_count(cluster: &mut Cluster, expected: usize) {
+    cluster.wait_until(5, |cluster| {
+        (0..3).all(|node| cluster.get_engine(node).get_storage().count_outcomes() == expected)
+    });
+}
+
+#[track_caller]
 fn wait_for_entry_count(cluster: &mut Cluster, table: Table, expected: usize) {
     cluster.wait_until(5, |cluster| {
         (0..3).all(|node| {
@@ -76,7 +83,7 @@ fn deleted_results_never_return_from_a_replica_that_was_down() {
     cluster.wait_until_replicated();
     cluster.expect_outcomes(Call::Lookup, 2, 0..5);
     expect_absent(&mut cluster, 2, 5..50);
-    wait_for_entry_count(&mut cluster, Table::Outcomes, 5);
+    wait_for_outcome_count(&mut cluster, 5);
     wait_for_entry_count(&mut cluster, Table::Segments, 0);
 }
 
@@ -114,7 +121,7 @@ fn deletion_by_digest_or_age_spares_the_other_results() {
             ..select_all()
         },
     );
-    wait_for_entry_count(&mut cluster, Table::Outcomes, 19);
+    wait_for_outcome_count(&mut cluster, 19);
     delete_outcomes(
         &mut cluster,
         Selector {
@@ -139,7 +146,7 @@ fn changed_retention_applies_to_saved_results() {
     cluster.set_retention(Some(Duration::from_secs(15)));
     cluster.run_for_millis(3000);
     cluster.expect_outcomes(Call::Lookup, 1, 0..600);
-    wait_for_entry_count(&mut cluster, Table::Outcomes, 0);
+    wait_for_outcome_count(&mut cluster, 0);
     wait_for_entry_count(&mut cluster, Table::Expiry, 0);
 }
 

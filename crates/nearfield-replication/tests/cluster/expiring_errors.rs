@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nearfield_membership::FunctionChange;
-use nearfield_replication::{Event, FailureReason, MAX_ATTEMPTS, Outcome, Settings, Table};
+use nearfield_replication::{Event, FailureReason, MAX_ATTEMPTS, Outcome, Settings};
 use rand::Rng;
 
 use crate::harness::{Call, Cluster};
@@ -47,7 +47,7 @@ fn error_is_repeated_until_it_expires_and_leaves_nothing() {
     cluster.run_for_millis(MAX_EXPIRY_DELAY.as_millis() as u64);
     for node in 0..3 {
         let storage = cluster.get_engine(node).get_storage();
-        assert_eq!(storage.get_entry_count(Table::Outcomes), 0);
+        assert_eq!(storage.count_outcomes(), 0);
     }
     cluster.history.allow_rerun(0);
     assert_ne!(cluster.expect_outcome(Call::Claim, 1, 0), error);

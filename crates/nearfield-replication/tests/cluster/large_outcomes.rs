@@ -84,8 +84,11 @@ fn only_outcomes_with_a_retention_expire() {
     for node in 0..3 {
         let storage = cluster.get_engine(node).get_storage();
         assert_eq!(
-            [Table::Outcomes, Table::Segments, Table::Expiry]
-                .map(|table| storage.get_entry_count(table)),
+            [
+                storage.count_outcomes(),
+                storage.get_entry_count(Table::Segments),
+                storage.get_entry_count(Table::Expiry)
+            ],
             [1, 0, 0]
         );
     }

@@ -1,7 +1,7 @@
 //! The loss of one, two or all three replicas of a shard.
 
 use nearfield_membership::Operation;
-use nearfield_replication::{Event, FailureReason, MemoryStorage, Table};
+use nearfield_replication::{Event, FailureReason, MemoryStorage};
 
 use crate::harness::{Call, Cluster};
 use crate::node::compute_key;
@@ -63,10 +63,7 @@ fn shards_of_a_dead_node_move_to_the_others() {
     cluster.wait_until_replicated();
     for node in 1..4 {
         assert_eq!(
-            cluster
-                .get_engine(node)
-                .get_storage()
-                .get_entry_count(Table::Outcomes),
+            cluster.get_engine(node).get_storage().count_outcomes(),
             1000
         );
     }

@@ -57,8 +57,7 @@ fn replicas_that_have_missed_a_longer_retention_keep_a_newer_result() {
 
 pub fn has_copy(cluster: &mut Cluster, node: usize) -> bool {
     let storage = cluster.get_engine(node).get_storage();
-    let value = storage.get(Table::Outcomes, &compute_key(0).0);
-    value.unwrap().is_some()
+    storage.has_outcome(compute_key(0))
 }
 
 /// Leaves the survivor cut off for longer than the only retention that it knows. The others keep
@@ -124,7 +123,11 @@ fn disk_of_an_earlier_release_refetches_its_missing_outcomes() {
     cluster.run_for_millis(3000);
     cluster.kill_node(0);
     let disk = &mut cluster.nodes[0].disk;
-    disk.delete(Table::Outcomes, &compute_key(0).0).unwrap();
+    for result in disk.read_results(compute_key(0)).unwrap() {
+        disk.delete(Table::Results, &result.encode_entry_key())
+            .unwrap();
+    }
+    assert!(!disk.has_outcome(compute_key(0)));
     disk.delete(Table::Metadata, &EXPIRY_TRACKING_KEY).unwrap();
     disk.write_log().unwrap();
     cluster.start_node(0);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nearfield_membership::FunctionChange;
-use nearfield_replication::{Event, FailureReason, MemoryStorage, Table};
+use nearfield_replication::{Event, FailureReason, MemoryStorage};
 
 use crate::harness::{Call, Cluster};
 use crate::node::compute_key;
@@ -23,7 +23,7 @@ fn start_cluster(error_retention: Duration) -> Cluster {
 
 fn count_outcomes(cluster: &mut Cluster, node: usize) -> usize {
     let storage = cluster.get_engine(node).get_storage();
-    storage.get_entry_count(Table::Outcomes)
+    storage.count_outcomes()
 }
 
 /// Starts node 0 once request 0 has expired, and expects the next run to be a first attempt.

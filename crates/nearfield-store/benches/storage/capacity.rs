@@ -7,24 +7,28 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use nearfield_replication::{Storage, SyncId, Table};
+use nearfield_membership::Deletion;
+use nearfield_replication::{DiscardRules, ResultImporter, ResultSnapshot, Storage, SyncId, Table};
 use nearfield_store::DiskStorage;
+use nearfield_wire::limits::SHARD_COUNT;
+use nearfield_wire::{Selector, Shard};
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use nix::sys::resource::{UsageWho, getrusage};
 use rand::seq::IndexedRandom;
 use walkdir::WalkDir;
 
 use crate::measurement::{ResourceSample, format_latencies};
-use crate::workload::{Completions, Request, open_store};
+use crate::workload::{FUNCTION, RESULTS_PER_SECOND, Request, open_store};
 
 const RESULTS_PER_SYNC: u64 = 1000;
-const SCANNED_RESULT_COUNT: usize = 500_000;
-/// An outcome with its key and header, as a value file holds it.
-const RECORD_BYTES: usize = 330;
+const SCANNED_RESULT_COUNT: usize = 20_000;
+const MAX_COPIED_BYTES: usize = 1 << 30;
+/// An outcome with its key and header, as a result file holds it.
+const RECORD_BYTES: usize = 300;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Each takes about 430 bytes of disk
+    /// Each takes about 350 bytes of disk
     #[arg(long, default_value_t = 10_000_000)]
     results: u64,
     /// The lookups of each kind in each round
@@ -45,7 +49,7 @@ impl Arguments {
         }
         evict_page_cache(directory)?;
         let start_time = Instant::now();
-        let (storage, completions) = open_store(directory)?;
+        let (mut storage, _completions) = open_store(directory)?;
         println!("open after {:.2?}", start_time.elapsed());
         let is_indexing = || !storage.is_fully_indexed();
         let random_indexes = std::iter::repeat_with(|| rand::random_range(1..=self.results));
@@ -65,26 +69,24 @@ impl Arguments {
         measure_scan(&storage)?;
         print_peak_memory()?;
         if self.store.is_none() {
-            self.measure_reclamation(storage, &completions)?;
+            evict_page_cache(directory)?;
+            measure_copy(&mut storage, &directory.with_extension("copy"))?;
+            self.measure_deletion(storage)?;
         }
         Ok(())
     }
 
-    /// Deletes the oldest tenth of the results, and waits until half of their space has returned.
-    fn measure_reclamation(
-        &self,
-        mut storage: DiskStorage,
-        completions: &Completions,
-    ) -> Result<()> {
-        let target_bytes = storage.get_usage().used_bytes / 20 * 19;
-        for index in 1..=self.results / 10 {
-            storage.delete(Table::Outcomes, &Request::new(index).key)?;
-            if index % RESULTS_PER_SYNC == 0 {
-                storage.write_log()?;
-                storage.request_sync(SyncId(index));
-                completions.recv()??;
-            }
-        }
+    /// Deletes the older half of the results, and waits until nine tenths of their space have returned.
+    fn measure_deletion(&self, mut storage: DiskStorage) -> Result<()> {
+        let usage = storage.get_usage();
+        let target_bytes = usage.used_bytes - self.results * RECORD_BYTES as u64 / 20 * 9;
+        let selector = Selector {
+            saved_before: Some(self.results / RESULTS_PER_SECOND / 2),
+            ..Selector::new(FUNCTION.clone())
+        };
+        let mut rules = DiscardRules::default();
+        rules.set_map(&[], &[Deletion::new(1, selector)]);
+        storage.set_discard_rules(&rules);
         let start_time = Instant::now();
         while storage.get_usage().used_bytes > target_bytes {
             storage.write_log()?;
@@ -132,7 +134,7 @@ impl Arguments {
             stored_request.verify_outcome(storage)?;
             stored_latencies.push(start_time.elapsed());
             let start_time = Instant::now();
-            ensure!(storage.get(Table::Outcomes, &absent_request.key)?.is_none());
+            absent_request.expect_absence(storage)?;
             absent_latencies.push(start_time.elapsed());
         }
         println!("  stored key: {}", format_latencies(stored_latencies));
@@ -140,10 +142,10 @@ impl Arguments {
         Ok(())
     }
 
-    /// The limit under any lookup: one read at a random offset of an open value file.
+    /// The limit under any lookup: one read at a random offset of an open file.
     fn measure_bare_reads(&self, directory: &Path) -> Result<()> {
         let mut files = Vec::new();
-        for entry in std::fs::read_dir(directory.join("tree/blobs"))? {
+        for entry in std::fs::read_dir(directory.join("results"))? {
             let file = File::open(entry?.path())?;
             posix_fadvise(&file, 0, 0, PosixFadviseAdvice::POSIX_FADV_RANDOM)?;
             files.push((file.metadata()?.len(), file));
@@ -161,11 +163,40 @@ impl Arguments {
     }
 }
 
-/// Repair, `nearfield delete` and a change of retention read the outcomes in this order.
+/// Exports and imports the first windows on one thread.
+fn measure_copy(source: &mut DiskStorage, directory: &Path) -> Result<()> {
+    let (target, _completions) = open_store(directory)?;
+    let (snapshot, mut importer) = (source.pin_results(), target.create_importer());
+    std::thread::scope(|scope| {
+        // A snapshot waits for a flush, which only an event batch starts.
+        let thread = scope.spawn(|| snapshot.list_windows());
+        while !thread.is_finished() && source.write_log().is_ok() {}
+    });
+    let (start_sample, mut byte_count) = (ResourceSample::read_counters()?, 0);
+    let windows = snapshot.list_windows()?.into_iter();
+    for chunk in windows.flat_map(|window| snapshot.export_chunks(0..SHARD_COUNT as Shard, window))
+    {
+        let chunk = chunk?;
+        importer.add_chunk(&chunk)?;
+        byte_count += chunk.len();
+        if byte_count >= MAX_COPIED_BYTES {
+            break;
+        }
+    }
+    let result_count = importer.finish()?.summary.result_count;
+    println!(
+        "copy of {} MB: {}",
+        byte_count / 1_000_000,
+        start_sample.format_cost(result_count as usize)?
+    );
+    Ok(std::fs::remove_dir_all(directory)?)
+}
+
+/// A search reads the results in the order of their keys.
 fn measure_scan(storage: &DiskStorage) -> Result<()> {
     let start_sample = ResourceSample::read_counters()?;
     let mut count = 0;
-    storage.scan(Table::Outcomes, &[], &[u8::MAX], &mut |_, _| {
+    storage.scan(Table::Results, &[], &[u8::MAX], &mut |_, _| {
         count += 1;
         if count < SCANNED_RESULT_COUNT {
             ControlFlow::Continue(())

@@ -1,12 +1,14 @@
 //! The writes of a replica, and a store that can wait for its syncs.
 
 use std::path::Path;
+use std::sync::LazyLock;
 use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use nearfield_replication::{Storage, StorageError, SyncId, Table};
+use nearfield_replication::{Storage, StorageError, StoredResult, SyncId, Table};
 use nearfield_store::{DiskStorage, StoreSettings};
+use nearfield_wire::{FunctionName, Key};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -15,8 +17,11 @@ mod ocr_outcome;
 
 const GRANT_BYTES: usize = 48;
 const CHANGE_LOG_CAPACITY: u64 = 1 << 22;
-/// The shards of one node among 150, with 4,096 shards of three replicas.
-const SHARD_COUNT: u8 = 82;
+/// The results that a dense node saves in a second.
+pub const RESULTS_PER_SECOND: u64 = 5600;
+
+pub static FUNCTION: LazyLock<FunctionName> =
+    LazyLock::new(|| ocr_outcome::FUNCTION.parse().expect("the name is valid"));
 
 pub type Completions = Receiver<Result<SyncId, StorageError>>;
 
@@ -37,43 +42,68 @@ pub fn sample_interval(rate: f64) -> Duration {
 /// An OCR request whose key and outcome follow from its index.
 pub struct Request {
     index: u64,
-    pub key: [u8; 32],
-    pub outcome: Vec<u8>,
+    pub key: Key,
+    result: StoredResult,
 }
 
 impl Request {
     pub fn new(index: u64) -> Self {
         let mut random = SmallRng::seed_from_u64(index);
-        let mut key: [u8; 32] = random.random();
-        key[..2].fill(random.random_range(0..SHARD_COUNT));
+        let mut key = Key(random.random());
+        let shard = key.get_shard();
+        key.0[..2].copy_from_slice(&shard.to_be_bytes());
+        let (params, content) = ocr_outcome::build_params_and_result(&mut random);
+        let result = StoredResult::create(
+            key,
+            &FUNCTION,
+            &params,
+            index / RESULTS_PER_SECOND,
+            &content.into(),
+        );
         Self {
             index,
             key,
-            outcome: ocr_outcome::build_outcome(&mut random),
+            result: result.with_counter(index),
         }
     }
 
-    pub fn write_grant(&self, storage: &mut impl Storage) -> Result<()> {
+    pub fn expect_absence(&self, storage: &impl Storage) -> Result<()> {
         ensure!(
-            storage.get(Table::Outcomes, &self.key)?.is_none(),
+            storage.get(Table::Outcomes, &self.key.0)?.is_none()
+                && storage.read_results(self.key)?.is_empty(),
             "request {} already has an outcome",
             self.index
         );
-        Ok(storage.put(Table::Claims, &self.key, &self.outcome[..GRANT_BYTES])?)
+        Ok(())
+    }
+
+    pub fn write_grant(&self, storage: &mut impl Storage) -> Result<()> {
+        self.expect_absence(storage)?;
+        Ok(storage.put(
+            Table::Claims,
+            &self.key.0,
+            &self.result.encode_entry_key()[..GRANT_BYTES],
+        )?)
     }
 
     pub fn write_outcome(&self, storage: &mut impl Storage) -> Result<()> {
         let change_key = (self.index % CHANGE_LOG_CAPACITY).to_be_bytes();
         let change = postcard::to_stdvec(&(self.index, self.key, 1, self.index, 77, 1))?;
         storage.put(Table::Changes, &change_key, &change)?;
-        storage.put(Table::Outcomes, &self.key, &self.outcome)?;
-        Ok(storage.delete(Table::Claims, &self.key)?)
+        storage.put(
+            Table::Results,
+            &self.result.encode_entry_key(),
+            &self.result.encode_value(),
+        )?;
+        Ok(storage.delete(Table::Claims, &self.key.0)?)
     }
 
     pub fn verify_outcome(&self, storage: &impl Storage) -> Result<()> {
-        let outcome = storage.get(Table::Outcomes, &self.key)?;
+        let results = storage.read_results(self.key)?;
         ensure!(
-            outcome.as_deref() == Some(&self.outcome[..]),
+            !results.is_empty()
+                && (results.iter())
+                    .all(|result| result.encode_value() == self.result.encode_value()),
             "request {} has the wrong outcome",
             self.index
         );

@@ -41,6 +41,11 @@ impl LogWriter {
         }
     }
 
+    /// Returns the end of the frames that the sync thread has received.
+    pub fn get_position(&self) -> LogPosition {
+        self.position
+    }
+
     pub fn get_segment_length(&self) -> u64 {
         self.buffer.segment.len() as u64
     }
@@ -115,6 +120,13 @@ impl LogWriter {
                 salt: self.salt,
             },
         }
+    }
+
+    /// The previous segment must be in the tree.
+    pub fn clear_previous_buffer(&mut self) {
+        (Arc::get_mut(&mut self.previous_buffer)
+            .expect("a finished flush has released its buffer"))
+        .clear();
     }
 
     fn submit_frames(&self, start: LogPosition, sync: Option<SyncId>) {

@@ -1,21 +1,24 @@
-//! The two background threads that flush write buffers and compact the tree.
+//! The background threads that flush write buffers, compact the tree, and merge results and their index.
 //!
-//! They are separate because a compaction of a large tree takes minutes, and syncs wait if flushes do.
+//! They are separate because a compaction or a merge can take minutes, and syncs wait if flushes do.
 
 mod compactor;
 mod flusher;
+mod merger;
 mod reclamation;
 
+use std::collections::VecDeque;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use nearfield_replication::StorageError;
+use nearfield_replication::{DiscardRules, StorageError};
 
 use crate::StoreSettings;
 use crate::error::{JobError, JobResult, Result};
-use crate::log::{SealedSegment, Syncer};
+use crate::log::{LogPosition, SealedSegment, Syncer};
+use crate::results::Results;
 use crate::space::{Job, SpaceMonitor};
 use crate::threads::{NO_PANIC, Threads};
 use crate::tree::Tree;
@@ -26,18 +29,10 @@ const RETRY_DELAY_FACTOR: u32 = 20;
 /// Added to each thread's nice value, so that it does not take a core from a request.
 const NICE_INCREMENT: i32 = 10;
 
-/// See [`Storage::set_sweeping`](nearfield_replication::Storage::set_sweeping).
-#[derive(Clone, Copy, Default, PartialEq)]
-pub(crate) enum SweepPhase {
-    #[default]
-    Idle,
-    Running,
-    Ended,
-}
-
 #[derive(Default)]
 struct State {
-    sweep_phase: SweepPhase,
+    /// The oldest and the newest rules that no merge has taken, each with the end of the writes before it.
+    pending_rules: VecDeque<(LogPosition, Arc<DiscardRules>)>,
     sealed_segment: Option<SealedSegment>,
     /// Counts the changes that may give a waiting thread work.
     change_count: u64,
@@ -46,7 +41,8 @@ struct State {
 
 pub(crate) struct Maintenance {
     pub tree: Arc<Tree>,
-    pub space: SpaceMonitor,
+    pub results: Arc<Results>,
+    pub space: Arc<SpaceMonitor>,
     syncer: Arc<Syncer>,
     /// Whether `state` has a sealed segment.
     is_flushing: AtomicBool,
@@ -61,12 +57,14 @@ impl Maintenance {
         directory: &Path,
         settings: &StoreSettings,
         tree: Arc<Tree>,
+        results: Arc<Results>,
         syncer: Arc<Syncer>,
     ) -> Result<Self> {
-        let space = SpaceMonitor::new(directory, settings.clone());
-        space.measure_usage(&tree.get_statistics()?)?;
+        let space = Arc::new(SpaceMonitor::new(directory, settings.clone()));
+        space.measure_usage(&tree.get_statistics()?, &results)?;
         Ok(Self {
             tree,
+            results,
             space,
             syncer,
             is_flushing: AtomicBool::new(false),
@@ -78,12 +76,15 @@ impl Maintenance {
 
     /// The threads work until [`stop`](Self::stop), or until a failure, which the sync callback receives.
     pub fn spawn_threads(self: Arc<Self>, threads: &mut Threads) -> Result<()> {
-        let maintenance = self.clone();
-        threads.spawn("store-flush", move || {
-            maintenance.run_thread(flusher::run_flushes)
-        })?;
-        threads.spawn("store-compact", move || {
-            self.run_thread(compactor::run_compactions)
+        let bodies: [(_, fn(&Self) -> _); 4] = [
+            ("store-flush", flusher::run_flushes),
+            ("store-compact", compactor::run_compactions),
+            ("store-merge", merger::run_merges),
+            ("store-index", merger::run_index_merges),
+        ];
+        bodies.into_iter().try_for_each(|(name, body)| {
+            let maintenance = self.clone();
+            threads.spawn(name, move || maintenance.run_thread(body))
         })
     }
 
@@ -108,23 +109,24 @@ impl Maintenance {
         }
     }
 
-    pub fn set_sweep_phase(&self, phase: SweepPhase) {
-        self.update_state(|state| state.sweep_phase = phase);
+    /// Lets merges apply `rules` once the log is synced up to `position`.
+    pub fn add_rules(&self, position: LogPosition, rules: Arc<DiscardRules>) {
+        let pending_rules = &mut self.lock_state().pending_rules;
+        pending_rules.truncate(1);
+        pending_rules.push_back((position, rules));
     }
 
     pub fn stop(&self) {
         self.tree.control.interrupt();
+        self.results.stop();
         self.update_state(|state| state.is_stopped = true);
     }
 
-    /// Returns `Ended` once for each sweep, and only after its deletions have been flushed.
-    fn take_sweep_phase(&self) -> SweepPhase {
-        let mut state = self.lock_state();
-        match state.sweep_phase {
-            SweepPhase::Ended if state.sealed_segment.is_some() => SweepPhase::Running,
-            SweepPhase::Ended => std::mem::take(&mut state.sweep_phase),
-            phase => phase,
-        }
+    fn take_synced_rules(&self) -> Option<Arc<DiscardRules>> {
+        let (synced_position, mut state) = (self.syncer.get_synced_position(), self.lock_state());
+        let take_rules =
+            || (state.pending_rules).pop_front_if(|(position, _)| *position <= synced_position);
+        Some(std::iter::from_fn(take_rules).last()?.1)
     }
 
     fn finish_flush(&self) {
@@ -171,6 +173,7 @@ impl Maintenance {
 
     fn recover_from_full_disk(&self, job: Job, error: &StorageError) -> Result<()> {
         self.report_full_disk(job, error);
+        self.retry_while_full(job, || self.results.delete_unused_files())?;
         let duration = self.reopen_engine(job, None)?;
         self.wait_while(
             SPACE_CHECK_INTERVAL.max(RETRY_DELAY_FACTOR * duration),

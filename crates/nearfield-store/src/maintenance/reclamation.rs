@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use nix::sys::resource::{Resource, getrlimit};
 
-use super::{Maintenance, SweepPhase};
+use super::Maintenance;
 use crate::error::JobResult;
 use crate::space::Job;
 use crate::tree::TreeStatistics;
@@ -15,8 +15,7 @@ use crate::tree::TreeStatistics;
 const MIN_GARBAGE_BYTES: u64 = 1 << 20;
 const SEGMENT_BYTES: u64 = 64 << 10;
 /// Each reclamation adds this many times its duration, and at least `MIN_PAUSE`, to a debt that
-/// passing time repays. A full disk, garbage of half the size of the tables, or the end of a sweep
-/// ignores the debt.
+/// passing time repays. A full disk, or garbage of half the size of the tables, ignores the debt.
 const PAUSE_FACTOR: u32 = 50;
 const MIN_PAUSE: Duration = Duration::from_secs(20);
 /// The debt of this many reclamations delays nothing, so the end of a long deletion does not wait.
@@ -32,8 +31,6 @@ pub(super) struct Reclamation {
     start_time: Option<Instant>,
     repayment_time: Instant,
     next_start_time: Instant,
-    /// A sweep deletes in key order, so every value file keeps live values until its end.
-    is_sweeping: bool,
     /// Stale bytes that the last reclamation left, because their files are mostly live.
     residual_bytes: u64,
 }
@@ -44,7 +41,6 @@ impl Reclamation {
             start_time: None,
             repayment_time: Instant::now(),
             next_start_time: Instant::now(),
-            is_sweeping: false,
             residual_bytes: 0,
         }
     }
@@ -57,13 +53,11 @@ impl Reclamation {
     ) -> JobResult<bool> {
         let Maintenance {
             tree,
+            results,
             space,
             deleted_segment_count,
             ..
         } = maintenance;
-        if self.start_time.is_none() {
-            self.record_sweep_phase(maintenance.take_sweep_phase());
-        }
         let before = tree.get_statistics()?;
         let segment_count = deleted_segment_count.load(Ordering::Relaxed);
         let is_full = space.get_usage().free_bytes == 0;
@@ -78,19 +72,12 @@ impl Reclamation {
         tree.run_major_compaction(level_0_run_count)?;
         deleted_segment_count.fetch_sub(segment_count, Ordering::Relaxed);
         let after = tree.get_statistics()?;
-        space.measure_usage(&after)?;
+        space.measure_usage(&after, results)?;
         let [old_bytes, new_bytes] = [before, after].map(|tree| tree.stale_value_bytes);
         if self.record_compaction(old_bytes, new_bytes, is_first_compaction) {
             self.finish_reclamation(start_time.elapsed());
         }
         Ok(true)
-    }
-
-    fn record_sweep_phase(&mut self, phase: SweepPhase) {
-        self.is_sweeping = phase == SweepPhase::Running;
-        if phase == SweepPhase::Ended {
-            self.next_start_time = Instant::now();
-        }
     }
 
     /// Takes the stale bytes before and after a compaction, and returns whether it was the last.
@@ -124,7 +111,7 @@ impl Reclamation {
             + deleted_segment_count * SEGMENT_BYTES;
         let min_garbage_bytes = if is_full {
             1
-        } else if !self.is_sweeping && Instant::now() >= self.next_start_time {
+        } else if Instant::now() >= self.next_start_time {
             MIN_GARBAGE_BYTES
         } else {
             MIN_GARBAGE_BYTES.max(statistics.table_bytes / 2)
@@ -186,25 +173,6 @@ mod tests {
         assert!(reclamation.record_compaction(9 * MEBIBYTE, 9 * MEBIBYTE, false));
         reclamation.finish_reclamation(Duration::from_secs(40));
         assert!(!is_due_with_stale_bytes(&reclamation, 9 * MEBIBYTE));
-    }
-
-    #[test]
-    fn a_sweep_defers_reclamation_until_there_is_much_garbage() {
-        let mut reclamation = Reclamation::new();
-        reclamation.record_sweep_phase(SweepPhase::Running);
-        assert!(!is_due_with_stale_bytes(&reclamation, 200 * MEBIBYTE));
-        assert!(is_due_with_stale_bytes(&reclamation, 300 * MEBIBYTE));
-    }
-
-    #[test]
-    fn the_end_of_a_sweep_allows_one_reclamation_beyond_the_budget() {
-        let mut reclamation = Reclamation::new();
-        (0..=UNDELAYED_COUNT).for_each(|_| reclamation.finish_reclamation(Duration::from_secs(40)));
-        reclamation.record_sweep_phase(SweepPhase::Ended);
-        reclamation.record_sweep_phase(SweepPhase::Idle);
-        assert!(is_due_with_stale_bytes(&reclamation, 200 * MEBIBYTE));
-        reclamation.finish_reclamation(Duration::from_secs(40));
-        assert!(!is_due_with_stale_bytes(&reclamation, 200 * MEBIBYTE));
     }
 
     #[test]

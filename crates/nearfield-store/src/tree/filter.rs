@@ -4,61 +4,38 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use nearfield_replication::Table;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Tree;
+use crate::bloom::BloomFilter;
 use crate::error::Result;
 use crate::key::{get_prefix, has_table};
 use crate::threads::NO_PANIC;
 
 /// At 12.8 bits per key, about 1% of absent keys pass a full filter.
-const KEYS_PER_WORD: u64 = 5;
-const BITS_SET_PER_KEY: u32 = 5;
+const BITS_PER_10_KEYS: u64 = 128;
 const MIN_CAPACITY: u64 = 1 << 20;
 const KEYS_PER_BUILD_STEP: usize = 1 << 16;
 
-/// Answers from one word, so a lookup has one cache miss. Any thread may insert at any time.
-struct BloomFilter {
-    seed: u64,
-    words: Box<[AtomicU64]>,
+struct CountingFilter {
+    bits: BloomFilter,
+    capacity: u64,
     insertion_count: AtomicU64,
 }
 
-impl BloomFilter {
-    fn new(word_count: u64) -> Self {
-        Self {
-            seed: rand::random(),
-            words: (0..word_count.max(1)).map(|_| AtomicU64::new(0)).collect(),
-            insertion_count: AtomicU64::new(0),
-        }
-    }
-
+impl CountingFilter {
     fn insert_key(&self, key: &[u8]) {
-        let (word, mask) = self.locate_bits(key);
-        word.fetch_or(mask, Ordering::Relaxed);
+        self.bits.insert_key(key);
         self.insertion_count.fetch_add(1, Ordering::Relaxed);
-    }
-
-    fn may_contain(&self, key: &[u8]) -> bool {
-        let (word, mask) = self.locate_bits(key);
-        word.load(Ordering::Relaxed) & mask == mask
-    }
-
-    fn locate_bits(&self, key: &[u8]) -> (&AtomicU64, u64) {
-        let hash = xxh3_64_with_seed(key, self.seed);
-        let index = (u128::from(hash) * self.words.len() as u128) >> u64::BITS;
-        let mask = (0..BITS_SET_PER_KEY).fold(0, |mask, bit| mask | 1 << (hash >> (6 * bit) & 63));
-        (&self.words[index as usize], mask)
     }
 }
 
 #[derive(Default)]
 struct Filters {
-    complete: Option<Arc<BloomFilter>>,
+    complete: Option<Arc<CountingFilter>>,
     /// The insertion count at which `complete` is replaced.
     rebuild_count: u64,
     /// Receives flushed keys while a [`FilterBuild`] adds the older ones.
-    partial: Option<Arc<BloomFilter>>,
+    partial: Option<Arc<CountingFilter>>,
 }
 
 pub(crate) struct OutcomeFilter {
@@ -83,7 +60,7 @@ impl OutcomeFilter {
     pub fn excludes_key(&self, key: &[u8]) -> bool {
         has_table(key, Table::Outcomes)
             && (self.lock_filters().complete.as_ref())
-                .is_some_and(|filter| !filter.may_contain(key))
+                .is_some_and(|filter| !filter.bits.may_contain(key))
     }
 
     /// `keys` must be in the tree already, so that a build that starts later finds them there.
@@ -106,7 +83,7 @@ impl OutcomeFilter {
 
 /// A scan of the tree's outcomes into a new filter.
 pub(crate) struct FilterBuild {
-    filter: Arc<BloomFilter>,
+    filter: Arc<CountingFilter>,
     next_key: Vec<u8>,
 }
 
@@ -120,11 +97,13 @@ impl FilterBuild {
             return Ok(None);
         }
         drop(filters);
-        let capacity = MIN_CAPACITY.max(2 * tree.get_statistics()?.entry_count);
-        let max_word_count = tree.filter.max_bytes / size_of::<u64>() as u64;
-        let filter = Arc::new(BloomFilter::new(
-            max_word_count.min(capacity / KEYS_PER_WORD),
-        ));
+        let key_count = MIN_CAPACITY.max(2 * tree.get_statistics()?.entry_count);
+        let byte_count = (key_count * BITS_PER_10_KEYS / 80).min(tree.filter.max_bytes);
+        let filter = Arc::new(CountingFilter {
+            bits: BloomFilter::new(byte_count, key_count / 2),
+            capacity: byte_count * 80 / BITS_PER_10_KEYS,
+            insertion_count: 0.into(),
+        });
         tree.filter.lock_filters().partial = Some(filter.clone());
         Ok(Some(Self {
             filter,
@@ -142,9 +121,8 @@ impl FilterBuild {
         }
         // A filter at its size limit still sheds deleted keys, each time its insertions double.
         let key_count = filter.insertion_count.load(Ordering::Relaxed);
-        let capacity = filter.words.len() as u64 * KEYS_PER_WORD;
         let filters = Filters {
-            rebuild_count: capacity.max(2 * key_count).max(MIN_CAPACITY),
+            rebuild_count: filter.capacity.max(2 * key_count).max(MIN_CAPACITY),
             complete: Some(filter),
             partial: None,
         };
@@ -152,19 +130,5 @@ impl FilterBuild {
         // This unmaps memory, so it happens outside the lock.
         drop(previous_filters);
         Ok(None)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_full_filter_contains_its_keys_and_few_others() {
-        let filter = BloomFilter::new(100_000 / KEYS_PER_WORD);
-        (0..100_000_u32).for_each(|index| filter.insert_key(&index.to_le_bytes()));
-        let passes = |index: &u32| filter.may_contain(&index.to_le_bytes());
-        assert_eq!((0..100_000).filter(passes).count(), 100_000);
-        assert!((100_000..200_000).filter(passes).count() < 1200);
     }
 }

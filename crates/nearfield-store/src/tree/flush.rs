@@ -5,9 +5,10 @@ use std::collections::BTreeSet;
 use lsm_tree::AbstractTree;
 use nearfield_replication::Table;
 
-use super::compression::Compressor;
+use super::values::encode_value;
 use super::{CHECKPOINT_KEY, JobKind, NEWEST, Tree};
 use crate::checkpoint::Checkpoint;
+use crate::compression::Compressor;
 use crate::error::{JobResult, Result};
 use crate::key::{get_prefix, has_table};
 use crate::record::Record;
@@ -15,7 +16,7 @@ use crate::record::Record;
 /// The state that one flush leaves for the next.
 pub(crate) struct TreeWriter<'a> {
     tree: &'a Tree,
-    compressor: Compressor,
+    pub compressor: Compressor,
     /// The claims in the tree. Most others are deleted before their flush, and need no tombstone.
     claim_keys: BTreeSet<Vec<u8>>,
 }
@@ -39,35 +40,32 @@ impl<'a> TreeWriter<'a> {
     pub fn flush_records(
         &mut self,
         mut records: Vec<Record<'_>>,
-        checkpoint: Checkpoint,
+        checkpoint: Option<Checkpoint>,
     ) -> JobResult<()> {
         records.retain(|(key, value)| {
             value.is_some() || !has_table(key, Table::Claims) || self.claim_keys.contains(*key)
         });
-        let outcomes: Vec<_> = (records.iter())
-            .filter(|(key, _)| has_table(key, Table::Outcomes))
-            .filter_map(|(key, value)| Some((*key, (*value)?)))
-            .collect();
-        let values: Vec<_> = outcomes.iter().map(|(_, value)| *value).collect();
-        self.compressor
-            .update_dictionary(&values, &self.tree.decompressor)?;
         self.tree.run_job(JobKind::Short, |engine| {
             let (tree, sequence) = (&engine.tree, engine.sequence.next());
             for &(key, value) in &records {
                 match value {
-                    Some(value) => {
-                        tree.insert(key, &*self.compressor.encode_value(key, value), sequence)
-                    }
+                    Some(value) => tree.insert(
+                        key,
+                        &*encode_value(&mut self.compressor, key, value),
+                        sequence,
+                    ),
                     None => tree.remove(key, sequence),
                 };
             }
-            tree.insert(CHECKPOINT_KEY, checkpoint.encode(), sequence);
+            if let Some(checkpoint) = checkpoint {
+                tree.insert(CHECKPOINT_KEY, checkpoint.encode(), sequence);
+            }
             tree.rotate_memtable();
             tree.flush(&tree.get_flush_lock(), NEWEST)
         })?;
-        self.tree
-            .filter
-            .insert_keys(outcomes.iter().map(|(key, _)| *key));
+        let outcomes = (records.iter())
+            .filter(|(key, value)| value.is_some() && has_table(key, Table::Outcomes));
+        self.tree.filter.insert_keys(outcomes.map(|(key, _)| *key));
         // Only now, because the retry of a failed flush must write the same tombstones.
         for (key, value) in records
             .iter()

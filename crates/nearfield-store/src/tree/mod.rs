@@ -1,7 +1,5 @@
 //! The LSM tree that holds flushed entries. Every call may wait for the disk.
 
-mod compression;
-mod dictionaries;
 mod engine;
 mod escaping;
 mod filter;
@@ -9,14 +7,13 @@ mod flush;
 mod job_control;
 mod salvage;
 mod value_file;
+mod values;
 mod writeback;
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, RwLock, RwLockWriteGuard};
 
 use bytes::Bytes;
-use compression::Decompressor;
-use dictionaries::DictionaryFiles;
 use engine::{Engine, TABLE_DIRECTORY_NAME, VALUE_DIRECTORY_NAME};
 pub(crate) use filter::FilterBuild;
 use filter::OutcomeFilter;
@@ -26,9 +23,11 @@ use lsm_tree::compaction::Leveled;
 use lsm_tree::{AbstractTree, AnyTree, Guard, SeqNo, Slice};
 pub(crate) use salvage::DamagedTree;
 pub(crate) use value_file::iter_intact_records;
+use values::decode_value;
 
 use crate::StoreSettings;
 use crate::checkpoint::Checkpoint;
+use crate::compression::{Dictionaries, DictionaryFiles};
 use crate::directory::{
     DirectorySize, read_with_diagnosis, resync_directory, try_resync_directory,
 };
@@ -41,7 +40,7 @@ const CHECKPOINT_KEY: &[u8] = &[u8::MAX];
 /// The engine divides this into as many tables as level 0 has runs.
 const LEVEL_1_BYTES: u64 = 128 << 20;
 /// A batch ends once its values reach this length.
-const MAX_BATCH_BYTES: usize = 4 << 20;
+pub(crate) const MAX_BATCH_BYTES: usize = 4 << 20;
 /// No reader uses an old sequence number, so only the newest value of a key is read or kept.
 const NEWEST: SeqNo = SeqNo::MAX;
 
@@ -57,6 +56,14 @@ pub(crate) struct Batch {
 }
 
 impl Batch {
+    pub fn new(entries: Vec<Entry>, end: Vec<u8>) -> Self {
+        Self {
+            byte_count: entries.iter().map(get_entry_bytes).sum(),
+            entries,
+            end,
+        }
+    }
+
     pub fn discard_entries_before(&mut self, start: &[u8]) {
         let count = self.entries.partition_point(|(key, _)| **key < *start);
         self.byte_count -= self
@@ -98,7 +105,7 @@ pub(crate) struct Tree {
     engine: RwLock<Option<Engine>>,
     pub control: Arc<JobControl>,
     pub filter: OutcomeFilter,
-    decompressor: Decompressor,
+    pub dictionaries: Arc<Dictionaries>,
     table_files: DirectorySize,
     value_files: DirectorySize,
 }
@@ -141,7 +148,7 @@ impl Tree {
             settings: settings.clone(),
             control,
             filter: OutcomeFilter::new(settings.index_bytes),
-            decompressor: Decompressor::open(directory),
+            dictionaries: Arc::new(Dictionaries::open(directory)),
         })
     }
 
@@ -171,7 +178,7 @@ impl Tree {
     pub fn read_value(&self, key: &[u8]) -> Result<Option<Bytes>> {
         let value = self.read_engine(|tree| tree.get(key, NEWEST))?;
         value
-            .map(|value| self.decompressor.decode_value(key, value))
+            .map(|value| decode_value(&self.dictionaries, key, value))
             .transpose()
     }
 
@@ -189,17 +196,14 @@ impl Tree {
             }
             Ok((entries, end.to_vec()))
         })?;
-        let mut batch = Batch {
-            end: batch_end,
-            ..Batch::default()
+        let decode_entry = |(key, value): (Slice, _)| {
+            decode_value(&self.dictionaries, &key, value).map(|value| (key, value))
         };
-        for (key, value) in entries {
-            let value = self.decompressor.decode_value(&key, value)?;
-            let entry = (key, value);
-            batch.byte_count += get_entry_bytes(&entry);
-            batch.entries.push(entry);
-        }
-        Ok(batch)
+        let entries = entries
+            .into_iter()
+            .map(decode_entry)
+            .collect::<Result<_>>()?;
+        Ok(Batch::new(entries, batch_end))
     }
 
     /// Visits up to `limit` keys with `start <= key < end`, some possibly twice, and reads no

@@ -16,14 +16,15 @@ use lsm_tree::{
 };
 use nearfield_replication::StorageError;
 
-use super::compression::Decompressor;
 use super::engine::{
     SEPARATED_VALUE_LENGTH, TABLE_DIRECTORY_NAME, VALUE_DIRECTORY_NAME, build_config,
     verify_manifest,
 };
+use super::values::decode_value;
 use super::{CHECKPOINT_KEY, DIRECTORY_NAME, NEWEST};
 use crate::StoreSettings;
 use crate::checkpoint::Checkpoint;
+use crate::compression::Dictionaries;
 use crate::directory::read_with_diagnosis;
 use crate::error::{Result, convert_engine_error};
 
@@ -34,7 +35,7 @@ type KeyPrefix = u32;
 pub(crate) struct DamagedTree {
     path: PathBuf,
     engine: Option<AnyTree>,
-    decompressor: Decompressor,
+    dictionaries: Dictionaries,
 }
 
 impl DamagedTree {
@@ -55,13 +56,13 @@ impl DamagedTree {
         Ok(Self {
             path,
             engine,
-            decompressor: Decompressor::open(directory),
+            dictionaries: Dictionaries::open(directory),
         })
     }
 
     /// Decodes the `value` of a record in a value file. Returns `None` if its dictionary is lost.
     pub fn decode_value(&self, key: &[u8], value: &[u8]) -> Result<Option<Bytes>> {
-        match self.decompressor.decode_value(key, value.into()) {
+        match decode_value(&self.dictionaries, key, value.into()) {
             Err(StorageError::Corrupt(_)) => Ok(None),
             result => result.map(Some),
         }

@@ -12,11 +12,12 @@ use bytes::Bytes;
 use hashbrown::HashTable;
 use itertools::{EitherOrBoth, Itertools};
 use nearfield_replication::Table;
+use nearfield_wire::Key;
 use order::{RecordHandle, SortedRecords, iter_newest};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::error::Result;
-use crate::key::get_prefix;
+use crate::key::{CATALOG_PREFIX, get_prefix, has_table};
 use crate::record::{Record, decode_record};
 use crate::tree::Entry;
 
@@ -34,7 +35,7 @@ pub(crate) struct WriteBuffer {
     /// The key's hash and the offset of its newest record, in the tables that are read by key.
     hash_index: HashTable<(u64, usize)>,
     /// Indexed by the first byte of the stored key.
-    tables: [TableRecords; Table::ALL.len()],
+    tables: [TableRecords; CATALOG_PREFIX as usize + 1],
 }
 
 impl WriteBuffer {
@@ -54,7 +55,7 @@ impl WriteBuffer {
         let records = &mut self.tables[usize::from(key[0])];
         records.in_write_order.push(RecordHandle::new(key, offset));
         if is_hashed(key) {
-            let hash = xxh3_64_with_seed(key, self.hash_seed);
+            let hash = self.hash_key(key);
             let has_key = |entry: &_| is_entry_for_key(&self.segment, *entry, hash, key);
             let entry = self.hash_index.entry(hash, has_key, |&(hash, _)| hash);
             entry.insert((hash, offset));
@@ -75,10 +76,25 @@ impl WriteBuffer {
         if !is_hashed(key) {
             return self.iter_from(key).next().filter(|record| record.0 == key);
         }
-        let hash = xxh3_64_with_seed(key, self.hash_seed);
+        let hash = self.hash_key(key);
         let has_key = |entry: &_| is_entry_for_key(&self.segment, *entry, hash, key);
         let &(_, offset) = self.hash_index.find(hash, has_key)?;
         Some(read_record(&self.segment, offset))
+    }
+
+    /// Iterates over the results whose stored keys start with `prefix`, which ends with an identity's key.
+    pub fn iter_results(&self, prefix: &[u8]) -> impl Iterator<Item = Record<'_>> {
+        let hash = self.hash_key(prefix);
+        (self.hash_index.iter_hash(hash))
+            .filter(move |entry| entry.0 == hash)
+            .map(|&(_, offset)| read_record(&self.segment, offset))
+            .filter(move |(key, _)| key.starts_with(prefix))
+    }
+
+    pub fn has_results(&self) -> bool {
+        !self.tables[usize::from(get_prefix(Table::Results))]
+            .in_write_order
+            .is_empty()
     }
 
     /// Returns the newest record of every key, in key order.
@@ -109,8 +125,17 @@ impl WriteBuffer {
             })
     }
 
+    /// The results of one identity have the same hash.
+    fn hash_key(&self, key: &[u8]) -> u64 {
+        let length = match has_table(key, Table::Results) {
+            true => key.len().min(1 + size_of::<Key>()),
+            false => key.len(),
+        };
+        xxh3_64_with_seed(&key[..length], self.hash_seed)
+    }
+
     /// Iterates from the key `start` to the end of its table.
-    fn iter_from<'a>(&'a self, start: &[u8]) -> impl Iterator<Item = Record<'a>> + use<'a> {
+    pub fn iter_from<'a>(&'a self, start: &[u8]) -> impl Iterator<Item = Record<'a>> + use<'a> {
         let records = &self.tables[usize::from(start[0])];
         let mut sorted = (records.in_key_order.lock()).expect("sorting does not panic");
         if let new_records @ [_, ..] = &records.in_write_order[sorted.write_count..] {
@@ -122,7 +147,14 @@ impl WriteBuffer {
 
 /// The other tables are only scanned, so their writes skip the hash index.
 fn is_hashed(key: &[u8]) -> bool {
-    ([Table::Outcomes, Table::Segments, Table::Metadata].map(get_prefix)).contains(&key[0])
+    ([
+        Table::Outcomes,
+        Table::Segments,
+        Table::Metadata,
+        Table::Results,
+    ]
+    .map(get_prefix))
+    .contains(&key[0])
 }
 
 fn is_entry_for_key(segment: &[u8], entry: (u64, usize), hash: u64, key: &[u8]) -> bool {

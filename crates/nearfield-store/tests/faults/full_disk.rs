@@ -26,7 +26,7 @@ fn open_idle_store(disk: &Disk) -> TestStore {
 }
 
 /// Runs `test` for each call count. The runs mostly wait for retries, so they are concurrent.
-fn run_for_each_call(test: impl Fn(i64, Errno) + Sync) {
+pub fn run_for_each_call(test: impl Fn(i64, Errno) + Sync) {
     thread::scope(|scope| {
         for call_count in 0..MAX_CALL_COUNT {
             let errno = [Errno::ENOSPC, Errno::EDQUOT][call_count as usize % 2];

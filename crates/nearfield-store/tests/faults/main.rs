@@ -7,5 +7,8 @@ mod disk;
 mod fixture;
 mod full_disk;
 mod page_cache;
+#[path = "../store/result_fixture.rs"]
+mod result_fixture;
+mod results;
 mod startup;
 mod system_calls;

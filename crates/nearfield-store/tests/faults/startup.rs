@@ -38,7 +38,7 @@ fn a_released_store_stays_whole_if_its_upgrade_loses_power() {
         let check_tables = |directory: &Path| assert!(read_tables(directory).unwrap() == expected);
         check_each_power_loss(&disk, check_tables, check_tables);
         let format = fs::read_to_string(disk.get_path().join("format")).unwrap();
-        assert_eq!(format, "nearfield-store 3\n");
+        assert_eq!(format, "nearfield-store 4\n");
     }
 }
 

@@ -183,9 +183,9 @@ fn damage_to_any_file_is_reported_or_harmless() {
 fn a_newer_format_is_refused_without_counting_as_corruption() {
     let directory = TempDir::new().unwrap();
     drop(TestStore::open(directory.path()).unwrap());
-    fs::write(directory.path().join("format"), "nearfield-store 4\n").unwrap();
+    fs::write(directory.path().join("format"), "nearfield-store 5\n").unwrap();
     let Err(StorageError::Io(message)) = reopen_and_read(directory.path()) else {
         panic!("expected an I/O error");
     };
-    assert!(message.contains("format version 4"), "{message}");
+    assert!(message.contains("format version 5"), "{message}");
 }

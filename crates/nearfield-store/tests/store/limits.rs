@@ -224,11 +224,10 @@ fn the_end_of_a_sweep_flushes_its_deletions_and_returns_their_space() {
     wait_until("a segment is flushed", || measure_value_bytes() > 0);
 
     let start_time = Instant::now();
-    store.storage.set_sweeping(true);
     for key in keys {
         store.storage.delete(Table::Segments, &key).unwrap();
     }
-    store.storage.set_sweeping(false);
+    store.storage.flush_deletions();
     wait_until("space returns", || {
         // From 30 s on, `write_log` would flush the deletions without a sweep too.
         if start_time.elapsed() < Duration::from_secs(25) {

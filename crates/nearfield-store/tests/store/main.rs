@@ -2,10 +2,13 @@
 
 mod compression;
 mod damage;
+mod discards;
 mod fixture;
 mod limits;
 mod model;
 mod ocr_outcome;
 mod reads;
 mod release;
+mod result_fixture;
+mod results;
 mod salvage;

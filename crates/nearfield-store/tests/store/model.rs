@@ -14,7 +14,9 @@ fn run_random_operations(directory: TempDir, seed: u64) {
     let mut store = TestStore::open(directory.path()).unwrap();
     let mut model = MemoryStorage::new();
     for _ in 0..30_000 {
-        let table = *Table::ALL.choose(&mut random).unwrap();
+        let table = *Table::ALL[..Table::Results as usize]
+            .choose(&mut random)
+            .unwrap();
         let key = vec![random.random(); *[1, 2, 32, 64].choose(&mut random).unwrap()];
         match random.random_range(0..4000) {
             0 => {

@@ -2,6 +2,9 @@
 
 use rand::Rng;
 
+pub const FUNCTION: &str = "/port/ocr-container-id";
+
+#[allow(dead_code, reason = "the benchmark shares this file")]
 pub fn build_outcome(random: &mut impl Rng) -> Vec<u8> {
     let header = (
         1,
@@ -12,6 +15,12 @@ pub fn build_outcome(random: &mut impl Rng) -> Vec<u8> {
         1,
         0,
     );
+    let function: nearfield_wire::FunctionName = FUNCTION.parse().unwrap();
+    let (params, result) = build_params_and_result(random);
+    postcard::to_stdvec(&(header, function.as_bytes(), "1", params, 0, result)).unwrap()
+}
+
+pub fn build_params_and_result(random: &mut impl Rng) -> (Vec<u8>, String) {
     let mut params = b"\xa3dcrop\xa4ax\x19".to_vec();
     for key in ["ay\x19", "ewidth\x19", "fheight\x19", "fchunks"] {
         params.extend(random.random_range(256..2048_u16).to_be_bytes());
@@ -32,6 +41,5 @@ pub fn build_outcome(random: &mut impl Rng) -> Vec<u8> {
         random.random_range(0..10_000_000),
     );
     assert_eq!(result.len(), 182);
-    let function = "\x08\x04port\x08\x10ocr-container-id";
-    postcard::to_stdvec(&(header, function, "1", params, 0, result)).unwrap()
+    (params, result)
 }

@@ -14,13 +14,15 @@ use tempfile::TempDir;
 use crate::fixture::{Entries, TestStore, copy_release_store, get_release_path, read_table};
 
 /// Each table's entry count and the start of the SHA-256 of its entries, as 0.3.0 reads them.
-const TABLE_SUMMARIES: [&str; 6] = [
+const TABLE_SUMMARIES: [&str; 7] = [
     "221 ffe7fdef7aa9acd7",
     "3 805a6e8743c2d11b",
     "221 a1ffc0b078ff3c61",
     "3 a076c0fdb96e0e0e",
     "5 fee005ec20585c0e",
     "20 99821368bb2bfa79",
+    // That release had no table of results.
+    "0 6e340b9cffb37a98",
 ];
 
 /// Returns a temporary directory, and the path of the store's copy in it.

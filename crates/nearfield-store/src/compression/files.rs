@@ -19,9 +19,9 @@ const TEMPORARY_FILE_NAME: &str = "dictionary.tmp";
 /// would decode them to wrong bytes. These take four bytes, and exceed the sequential ids of format 2.
 const NEW_IDS: Range<DictionaryId> = 1 << 21..1 << 28;
 
-pub(super) type DictionaryId = u32;
+pub(crate) type DictionaryId = u32;
 
-pub(super) struct DictionaryFiles {
+pub(crate) struct DictionaryFiles {
     pub directory: PathBuf,
 }
 

@@ -1,0 +1,33 @@
+//! The two threads that merge result files and their index.
+
+use std::sync::Arc;
+
+use nearfield_replication::DiscardRules;
+
+use super::Maintenance;
+use crate::error::Result;
+use crate::results::{Merger, maintain_index};
+use crate::space::Job;
+
+pub(super) fn run_merges(maintenance: &Maintenance) -> Result<()> {
+    let Maintenance { results, space, .. } = maintenance;
+    let (mut merger, mut rules) = (Merger::new(results), Arc::<DiscardRules>::default());
+    maintenance.run_steps(Job::Merge, || {
+        results.delete_unused_files()?;
+        if let Some(synced_rules) = maintenance.take_synced_rules() {
+            rules = synced_rules;
+        }
+        merger.run_step(
+            rules.clone(),
+            space.get_usage().free_bytes,
+            space.get_available_bytes(),
+        )
+    })
+}
+
+pub(super) fn run_index_merges(maintenance: &Maintenance) -> Result<()> {
+    let Maintenance { results, space, .. } = maintenance;
+    maintenance.run_steps(Job::IndexMerge, || {
+        maintain_index(results, space.get_available_bytes())
+    })
+}

@@ -1,0 +1,230 @@
+//! Collects results in memory, and writes them to new files. Flushes, merges and imports all use it.
+
+use std::sync::Arc;
+
+use hashbrown::HashMap;
+use itertools::Itertools;
+use nearfield_replication::{
+    DiscardRules, ResultFacts, ResultGroup, SliceSummary, StoredResult, Window,
+};
+
+use super::Results;
+use super::directory::FileKind;
+use super::file::{Footer, ResultFile, ShardBitmap};
+use super::index::{IndexEntry, MAX_OFFSET, Prefix, Run, build_filter, compute_prefix, write_run};
+use super::partition::Partition;
+use super::record::Record;
+use super::slices::write_slices;
+use crate::compression::DictionaryId;
+use crate::error::JobResult;
+
+/// A durable file that no read finds yet.
+#[derive(Clone)]
+pub(crate) struct NewFile {
+    pub file: Arc<ResultFile>,
+    pub(super) run: Arc<Run>,
+}
+
+#[derive(Clone, Copy)]
+struct Item {
+    window: Window,
+    prefix: Prefix,
+    digest: u64,
+    /// The offset of the record in [`Builder::records`].
+    offset: usize,
+    /// An index in [`Builder::groups`].
+    group_index: u32,
+    partition_index: u32,
+    is_committed: bool,
+    facts: ResultFacts,
+}
+
+#[derive(Default)]
+pub(crate) struct Builder {
+    records: Vec<u8>,
+    items: Vec<Item>,
+    /// Each with the length of its records.
+    groups: Vec<(ResultGroup, u64)>,
+    /// By the function's name, its length and the version.
+    group_indexes: HashMap<Vec<u8>, u32>,
+    group_name: Vec<u8>,
+    is_background: bool,
+}
+
+impl Builder {
+    /// Returns a builder for which no flush waits. Its writes have pauses.
+    pub fn for_background(byte_count: u64) -> Self {
+        Self {
+            is_background: true,
+            records: Vec::with_capacity(byte_count as usize),
+            ..Self::default()
+        }
+    }
+
+    pub fn get_length(&self) -> u64 {
+        self.records.len() as u64
+    }
+
+    /// `frame` must be the value of `result`, compressed with a durable dictionary of this store.
+    pub fn add_result(&mut self, result: &StoredResult, dictionary_id: DictionaryId, frame: &[u8]) {
+        let record = Record {
+            key: result.key,
+            is_repeated: result.is_repeated,
+            dictionary_id,
+            frame,
+        };
+        let (group_index, facts) = (self.find_group(result), ResultFacts::new(result));
+        let (group, length) = &mut self.groups[group_index as usize];
+        group.add_result(&facts);
+        *length += record.get_stored_length() as u64;
+        self.items.push(Item {
+            window: result.get_window(),
+            prefix: compute_prefix(&result.key.0),
+            digest: result.compute_digest(),
+            offset: self.records.len(),
+            group_index,
+            partition_index: 0,
+            is_committed: result.is_committed(),
+            facts,
+        });
+        record.encode(&mut self.records);
+    }
+
+    /// Writes and syncs the files. No result may be selected by a deletion up to `deletion_number`.
+    pub fn write_files(
+        mut self,
+        results: &Results,
+        rules: &DiscardRules,
+        deletion_number: u64,
+    ) -> JobResult<Vec<NewFile>> {
+        self.sort_items(rules);
+        let mut files = Vec::new();
+        for mut items in self
+            .items
+            .chunk_by(|left, right| left.partition_index == right.partition_index)
+        {
+            while !items.is_empty() {
+                files.push(self.write_file(results, &mut items, deletion_number)?);
+            }
+        }
+        if !files.is_empty() {
+            results.directory.sync_entries()?;
+        }
+        Ok(files)
+    }
+
+    fn find_group(&mut self, result: &StoredResult) -> u32 {
+        let identity = result.get_identity();
+        self.group_name.clear();
+        for part in [
+            &identity.function.len().to_le_bytes(),
+            identity.function,
+            identity.version,
+        ] {
+            self.group_name.extend_from_slice(part);
+        }
+        *self
+            .group_indexes
+            .entry_ref(&self.group_name[..])
+            .or_insert_with(|| {
+                self.groups.push((ResultGroup::new(result), 0));
+                self.groups.len() as u32 - 1
+            })
+    }
+
+    /// Orders the items as in the files, and keeps one for each key and ballot.
+    fn sort_items(&mut self, rules: &DiscardRules) {
+        let (partitions, mut indexes) = (
+            Partition::assign_groups(&self.groups, rules),
+            HashMap::new(),
+        );
+        for item in &mut self.items {
+            let partition = partitions[item.group_index as usize].with_date(item.facts.saved_at);
+            let next_index = indexes.len() as u32;
+            item.partition_index = *indexes.entry(partition).or_insert(next_index);
+        }
+        let get_identity =
+            |item: &Item| (item.partition_index, item.window, item.prefix, item.digest);
+        (self.items).sort_unstable_by_key(|item| (get_identity(item), !item.is_committed));
+        self.items.dedup_by(|other, kept| {
+            let is_duplicate = get_identity(other) == get_identity(kept)
+                && decode_record(&self.records, other).key
+                    == decode_record(&self.records, kept).key;
+            kept.facts.is_repeated &= !is_duplicate || other.facts.is_repeated;
+            is_duplicate
+        });
+    }
+
+    /// Writes as many of the first `items` as fit in a file, and removes them.
+    fn write_file(
+        &self,
+        results: &Results,
+        items: &mut &[Item],
+        deletion_number: u64,
+    ) -> JobResult<NewFile> {
+        let mut writer = results
+            .directory
+            .create_file(FileKind::Results, self.is_background)?;
+        let (mut entries, mut slices) = (Vec::new(), Vec::<SliceSummary>::new());
+        let mut groups = HashMap::new();
+        while writer.get_offset() < MAX_OFFSET
+            && let Some(item) = items.split_off_first()
+        {
+            let record = decode_record(&self.records, item);
+            let (byte_count, result_count) = (
+                record.get_stored_length() as u64,
+                u64::from(!record.is_repeated),
+            );
+            let slice = SliceSummary {
+                window: item.window,
+                shard: record.key.get_shard(),
+                result_count,
+                byte_count,
+                digest: result_count * item.digest,
+            };
+            match slices.last_mut() {
+                Some(last) if (last.window, last.shard) == (slice.window, slice.shard) => {
+                    last.add_slice(&slice)
+                }
+                _ => slices.push(slice),
+            }
+            let (group, length) = (groups.entry(item.group_index))
+                .or_insert_with(|| (self.groups[item.group_index as usize].0.to_empty(), 0));
+            group.add_result(&item.facts);
+            *length += byte_count;
+            entries.push(IndexEntry {
+                prefix: item.prefix,
+                slot: 0,
+                offset: writer.get_offset() as u32,
+            });
+            record.encode_with_checksum(writer.file.id, &mut writer.buffer);
+            writer.write_full_steps()?;
+        }
+        entries.sort_unstable();
+        let footer = Footer {
+            groups: groups.into_values().collect(),
+            windows: slices.iter().map(|slice| slice.window).dedup().collect(),
+            shards: ShardBitmap::new(slices.iter().map(|slice| slice.shard)),
+            deletion_number,
+            record_bytes: writer.get_offset(),
+            run: write_run(&mut writer, entries.into_iter().map(Ok))?,
+            slices: write_slices(&mut writer, &slices)?,
+        };
+        let file = Arc::new(ResultFile {
+            stored: writer.finish(&footer)?,
+            footer,
+            is_replaceable: false.into(),
+        });
+        let run = Arc::new(file.open_run()?);
+        build_filter(results, &run)?;
+        Ok(NewFile { file, run })
+    }
+}
+
+fn decode_record<'a>(records: &'a [u8], item: &Item) -> Record<'a> {
+    let record = Record::decode(&mut &records[item.offset..]).expect("no value exceeds 128 KiB");
+    Record {
+        is_repeated: item.facts.is_repeated,
+        ..record
+    }
+}

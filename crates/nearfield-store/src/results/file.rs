@@ -1,0 +1,138 @@
+//! A result file: records ordered by window and key, an index run, a table of slices and a footer.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use nearfield_replication::{ResultGroup, SliceSummary, Window};
+use nearfield_wire::Shard;
+use nearfield_wire::limits::SHARD_COUNT;
+use serde::{Deserialize, Serialize};
+
+use super::directory::{FileId, STEP_BYTES, StoredFile};
+use super::index::{Run, RunLayout};
+use super::record::{MAX_RECORD_BYTES, Record, read_stored_length};
+use super::slices::read_slices;
+use crate::error::{Result, build_corruption_error};
+
+/// The first read of a record. Most are shorter.
+const SPECULATIVE_READ_BYTES: u64 = 1024;
+const _: () = assert!(MAX_RECORD_BYTES <= STEP_BYTES);
+
+/// All that a store keeps in memory of a file.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Footer {
+    /// Each with the length of its records.
+    pub groups: Vec<(ResultGroup, u64)>,
+    pub windows: Vec<Window>,
+    pub shards: ShardBitmap,
+    /// No result in the file is selected by a deletion up to this number.
+    pub deletion_number: u64,
+    pub record_bytes: u64,
+    pub run: RunLayout,
+    pub slices: Range<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct ShardBitmap(Vec<u8>);
+
+impl ShardBitmap {
+    pub fn new(shards: impl Iterator<Item = Shard>) -> Self {
+        let mut bytes = vec![0; SHARD_COUNT / 8];
+        shards.for_each(|shard| bytes[usize::from(shard / 8)] |= 1 << (shard % 8));
+        Self(bytes)
+    }
+
+    pub fn contains(&self, shard: Shard) -> bool {
+        (self.0.get(usize::from(shard / 8))).is_some_and(|byte| byte >> (shard % 8) & 1 == 1)
+    }
+}
+
+pub(crate) struct ResultFile {
+    pub(super) stored: Arc<StoredFile>,
+    pub(super) footer: Footer,
+    /// Unset while a write buffer has the file's results or its catalog entry.
+    pub(super) is_replaceable: AtomicBool,
+}
+
+impl ResultFile {
+    pub fn get_id(&self) -> FileId {
+        self.stored.id
+    }
+
+    pub fn get_length(&self) -> u64 {
+        self.stored.get_length()
+    }
+
+    pub(super) fn open_run(&self) -> Result<Run> {
+        Run::open(self.stored.clone(), &self.footer.run, vec![self.get_id()])
+    }
+
+    /// Returns the slices of `shards` in `windows`, each with the offset of its records.
+    pub(super) fn read_slices(
+        &self,
+        shards: &Range<Shard>,
+        windows: &Range<Window>,
+    ) -> Result<Vec<(SliceSummary, u64)>> {
+        if !(self.footer.windows.iter()).any(|window| windows.contains(window))
+            || !shards
+                .clone()
+                .any(|shard| self.footer.shards.contains(shard))
+        {
+            return Ok(Vec::new());
+        }
+        read_slices(&self.stored, self.footer.slices.clone(), shards, windows)
+    }
+
+    pub(super) fn read_record<T>(
+        &self,
+        offset: u64,
+        convert: impl FnOnce(Record) -> Result<T>,
+    ) -> Result<T> {
+        let read_bytes = |length: u64| {
+            let end = self.footer.record_bytes.min(offset + length);
+            self.stored.read_bytes(offset..end)
+        };
+        let mut bytes = read_bytes(SPECULATIVE_READ_BYTES)?;
+        if let Some(length) = read_stored_length(&bytes).filter(|length| *length > bytes.len()) {
+            bytes = read_bytes(length.min(MAX_RECORD_BYTES) as u64)?;
+        }
+        let record = Record::decode_with_checksum(self.get_id(), &mut &bytes[..]);
+        convert(record.ok_or_else(|| self.build_damage_error(offset))?)
+    }
+
+    /// Visits the first records in `range`, as many as one read covers, and removes them from it.
+    pub(super) fn visit_next_records(
+        &self,
+        range: &mut Range<u64>,
+        mut visit: impl FnMut(Record) -> Result<()>,
+    ) -> Result<()> {
+        let start = range.start;
+        let bytes = (self.stored).read_bytes(start..range.end.min(start + STEP_BYTES as u64))?;
+        let mut remainder = &bytes[..];
+        while let Some(record) = Record::decode_with_checksum(self.get_id(), &mut remainder) {
+            range.start += record.get_stored_length() as u64;
+            visit(record)?;
+        }
+        match range.start > start {
+            true => Ok(()),
+            false => Err(self.build_damage_error(start)),
+        }
+    }
+
+    pub(super) fn visit_records(
+        &self,
+        mut range: Range<u64>,
+        mut visit: impl FnMut(Record) -> Result<()>,
+    ) -> Result<()> {
+        while !range.is_empty() {
+            self.visit_next_records(&mut range, &mut visit)?;
+        }
+        Ok(())
+    }
+
+    fn build_damage_error(&self, offset: u64) -> nearfield_replication::StorageError {
+        let reason = format!("the record at offset {offset} is damaged");
+        build_corruption_error(&self.stored.path, &reason)
+    }
+}

@@ -1,0 +1,61 @@
+# Results in immutable files
+
+## Problem
+
+A dense node gains 486 million results a day. Format 3 kept each as a key of one LSM tree, with its value in a value
+file that mixed all functions. An independent reviewer (a model) measured on release 0.6.0:
+
+- Repair moved 1.3 MB/s under load, because each result crossed two event loops, a log and a compaction.
+- A retention cost 1.4 times the CPU and 1.8 times the space: an index entry, a read and two deletions for each result,
+  and then passes that rewrote the whole tree.
+- Deleting half of 900,000 results took 24 s. Compaction wrote 510 to 700 bytes for each result from 6 million on.
+
+## Options
+
+| Option | Numbers | Verdict |
+|---|---|---|
+| Keep format 3, and export and ingest its tables | The reviewer's prototype: 506,000 results/s, and a live cluster's p99 doubled | Solves only repair |
+| Files by version and hour, the current hour's index in memory | The reviewer's prototype: 2.3 million results/s | The basis. Two parts did not survive, see below |
+| `lsm-tree` as the index of such files | Estimate: 45 bytes for each result instead of 12, and every merge or import inserts each key | Not built |
+| Append to one open file for each version, and never merge | Estimate: one write of each byte, but 1,000 syncs for a flush of 1,000 functions, and an export reads every shard to send a few | Not built |
+| Chosen: immutable files that a policy partitions, each with its own index run | Below | |
+
+What changed from the prototype, and why:
+
+- **An hour's index does not fit in memory.** At 11,000 results/s it has 480 MB, and a start would have to load it. Each file
+  carries a run of its own instead, and runs are merged into index files. That costs 12 more bytes for each result, and makes index files
+  a mere cache: no catalog names them, and a damaged one is dropped.
+- **One file for each version and window is too many files.** A flush with 1,000 functions would sync 1,000 files. A file may therefore hold
+  any results, and its footer has the bounds of each version's dates and map versions. Which results share a file is only a policy.
+  A version gets its own file from 4 MiB. The hour survives only as the unit of digests, which must be equal on all replicas.
+
+## Decisions
+
+**No entry masks another.** The first sketch kept the key-value interface: a deletion wrote a marker into the tree that hid the
+copy in a file. Markers need their own garbage collection, and an import would have to consult each. Instead `Table::Results` only grows, and a
+read takes the highest ballot that has not ended. A superseded result can reappear when the error above it expires. The replica is then in the
+state of one that missed the error, which the protocol already allows.
+
+**"Highest ballot" alone is wrong.** A deleted result can have a higher ballot than its successor, and stays in its file for some time.
+So the read applies the lifetimes before it compares, and a merge drops a copy only if it has ended or has the same ballot.
+
+**A commit is a second entry that digests ignore.** A result is written uncommitted, and again once it is known to be committed. When a flush
+falls between the two, both reach files. By estimate that would make a fifth of a dense node's slices differ from its peers'.
+The second entry is therefore marked as repeated, and counts only beside its original.
+
+**The catalog is in the tree.** A directory listing as the catalog needs no commit, but cannot detect a lost file, and a replica that has silently lost
+results would vouch for their absence. A separate manifest cannot be atomic with the log's checkpoint. An import's entries pass through the log, so
+they are ordered with the cursor that follows.
+
+**A merge holds its 64 MiB in memory.** Flushes, merges, imports and salvage then share one builder, and nothing merges records as streams.
+
+**Large results, errors, tombstones and jobs stay in the tree.** Their end needs work for each key (a tombstone, the segments of a body), and that work is small
+beside their size or their rarity. So the expiry index, the sweep and reclamation remain, for a tree that no longer grows with the results.
+
+**The migration is the sweep.** It moves a result from one table to the other through the log, so it needs no code for any format and
+no new argument about crashes. It is slower than an export of the tree would be.
+
+**Rules can be withdrawn.** If a shard returns to a node while a merge is dropping it, catch-up could see a result that is gone a moment later.
+Each map therefore starts a generation of rules, a merge publishes its output only if the generation still holds, and the caches are cleared with it.
+
+**A start stores no filters.** It rebuilds them from the runs in the background, smallest first, and meanwhile a lookup reads one page of each run.
