@@ -10,7 +10,7 @@ copies, and page allocations for the socket's buffers. An independent reviewer (
 |---|---|---|
 | Write the socket from another thread | 2 | Built, for workers that do not ask for shared memory |
 | Decrypt straight into shared memory | 0 | Rejected. The function is unknown when a segment is read, and the blob cache serves all functions, so the memory could not be private to one. |
-| A new memfd for each request | 1, with a fault and a zeroing of each page on both sides | Rejected. In the Python worker below, faults cost twice as much as the copy. |
+| A new memfd for each request | 1, with a fault and a zeroing of each page on both sides | Rejected. In the Python worker below, faults cost three times as much as the copy. |
 | An arena for each worker | 1 | Rejected. Each of eight workers would keep the pages of its own largest batch. |
 | **An arena for each version** | 1 | Chosen. The copy also joins an upload's segments, which any reader needs. |
 

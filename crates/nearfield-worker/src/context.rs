@@ -9,6 +9,7 @@ use std::rc::Rc;
 use nearfield_membership::function::FunctionConfig;
 
 use crate::gateway::Gateway;
+use crate::process::ResourceMonitor;
 use crate::startup::StartupLimiter;
 use crate::{Event, FunctionCounters, Sandbox, SandboxMechanism, WorkerStatus};
 
@@ -40,6 +41,7 @@ pub(crate) struct RunnerContext {
     /// Has an entry for each execution that has not ended.
     pub is_cancelled_by_id: RefCell<HashMap<u64, bool>>,
     pub startup_limiter: StartupLimiter,
+    pub resource_monitor: Rc<ResourceMonitor>,
     /// For each of the node's GPUs, the function index of each process that has it.
     pub gpu_users: RefCell<Vec<Vec<usize>>>,
     pub sandbox_mechanism: tokio::sync::OnceCell<SandboxMechanism>,

@@ -1,5 +1,7 @@
 //! What the runner reports to its node.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 
 #[derive(Clone, Debug, PartialEq)]
@@ -82,4 +84,8 @@ pub struct FunctionCounters {
     pub unhealthy_workers: u64,
     /// Lines of output beyond the log's rate limit.
     pub dropped_log_lines: u64,
+    /// The CPU time of its processes and their descendants.
+    pub cpu_time: Duration,
+    /// The sum of the resident sets that those have now.
+    pub resident_bytes: u64,
 }

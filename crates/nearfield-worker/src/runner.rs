@@ -62,6 +62,7 @@ impl Runner {
                 on_event: Box::new(on_event),
                 is_cancelled_by_id: RefCell::default(),
                 startup_limiter: StartupLimiter::new(),
+                resource_monitor: Rc::default(),
                 sandbox_mechanism: Default::default(),
             }),
             functions: HashMap::new(),

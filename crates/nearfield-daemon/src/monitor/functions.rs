@@ -59,6 +59,9 @@ pub struct VersionStatus {
     pub dead_workers: u32,
     pub worker_restarts: u64,
     pub dropped_log_lines: u64,
+    /// Of the function's processes and their descendants.
+    pub cpu_seconds: f64,
+    pub resident_bytes: u64,
     /// The version is the active one, or the canary, and no other installation serves it instead.
     pub gets_requests: bool,
     pub running: u64,

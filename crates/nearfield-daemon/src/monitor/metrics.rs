@@ -2,12 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::AddAssign;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use nearfield_wire::Role;
 use nearfield_wire::config::NodeConfig;
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
+use prometheus_client::encoding::{
+    DescriptorEncoder, EncodeCounterValue, EncodeGaugeValue, NoLabelSet, text,
+};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
 
@@ -133,11 +136,13 @@ impl MetricWriter<'_> {
         }
         self.write_gauge("disk_full", "1 while the node refuses new work for lack of space.", (compute.disk_available_bytes == 0).into())?;
         let versions = &compute.functions.versions;
-        self.write_version_metric("workers_ready", "Workers that can take requests.", MetricType::Gauge, versions, |status| status.ready_workers.into())?;
-        self.write_version_metric("workers_expected", "Workers that the node should have.", MetricType::Gauge, versions, |status| status.expected_workers.into())?;
-        self.write_version_metric("workers_dead", "Workers whose last start failed.", MetricType::Gauge, versions, |status| status.dead_workers.into())?;
+        self.write_version_metric("workers_ready", "Workers that can take requests.", MetricType::Gauge, versions, |status| u64::from(status.ready_workers))?;
+        self.write_version_metric("workers_expected", "Workers that the node should have.", MetricType::Gauge, versions, |status| u64::from(status.expected_workers))?;
+        self.write_version_metric("workers_dead", "Workers whose last start failed.", MetricType::Gauge, versions, |status| u64::from(status.dead_workers))?;
         self.write_version_metric("worker_restarts", "Workers that were replaced.", MetricType::Counter, versions, |status| status.worker_restarts)?;
         self.write_version_metric("dropped_log_lines", "Lines of output beyond the log's rate limit.", MetricType::Counter, versions, |status| status.dropped_log_lines)?;
+        self.write_version_metric("function_cpu_seconds", "CPU time of the function's processes and their descendants.", MetricType::Counter, versions, |status| status.cpu_seconds)?;
+        self.write_version_metric("function_resident_bytes", "Sum of the resident sets of the function's processes and their descendants.", MetricType::Gauge, versions, |status| status.resident_bytes)?;
         self.write_version_metric("function_running", "Running executions.", MetricType::Gauge, versions, |status| status.running)?;
         self.write_version_metric("function_queue_length", "Requests waiting for a slot.", MetricType::Gauge, versions, |status| status.queued)?;
         Ok(())
@@ -168,15 +173,15 @@ impl MetricWriter<'_> {
     }
 
     /// Sums the installations of each version, of which there are two after a change of settings.
-    fn write_version_metric(
+    fn write_version_metric<V: Default + AddAssign + EncodeCounterValue + EncodeGaugeValue>(
         &mut self,
         name: &str,
         help: &str,
         metric_type: MetricType,
         versions: &[VersionStatus],
-        get_value: fn(&VersionStatus) -> u64,
+        get_value: fn(&VersionStatus) -> V,
     ) -> fmt::Result {
-        let mut values = BTreeMap::<_, u64>::new();
+        let mut values = BTreeMap::<_, V>::new();
         for status in versions {
             let labels = [
                 ("function", &*status.function),
@@ -189,7 +194,7 @@ impl MetricWriter<'_> {
             let mut encoder = family.encode_family(labels)?;
             match metric_type {
                 MetricType::Counter => encoder.encode_counter::<NoLabelSet, _, u64>(value, None),
-                _ => encoder.encode_gauge(&value.cast_signed()),
+                _ => encoder.encode_gauge(value),
             }
         })
     }

@@ -141,6 +141,8 @@ impl FunctionTable {
                 status.error = workers.error.map(append_files_hint).or(status.error);
                 status.worker_restarts = counters.worker_restarts;
                 status.dropped_log_lines = counters.dropped_log_lines;
+                status.cpu_seconds = counters.cpu_time.as_secs_f64();
+                status.resident_bytes = counters.resident_bytes;
                 let executions = self.executions.values();
                 status.running = executions
                     .filter(|(function, _)| *function == index)

@@ -137,6 +137,9 @@ pub struct FunctionConfig {
     /// How many of its node's `gpus` each process gets.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub gpus: u32,
+    /// The most memory of each worker or program, with its descendants.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub memory_bytes: Option<u64>,
     /// The parameters that hold blob digests, as dot-separated keys. An array at any step stands
     /// for each of its elements.
     #[serde(default)]
@@ -213,6 +216,7 @@ impl FunctionConfig {
             nodes: None,
             labels: Vec::new(),
             gpus: 0,
+            memory_bytes: None,
             blobs: Vec::new(),
             calls: Vec::new(),
             predates_calls: false,

@@ -26,6 +26,8 @@ pub(super) fn deserialize_version<'de, D: Deserializer<'de>>(
 impl FunctionConfig {
     const MAX_CONCURRENCY: u32 = 1024;
     const MAX_BATCH_SIZE: u32 = 1024;
+    /// No process fits in less, so a smaller value is in another unit.
+    const MIN_MEMORY_BYTES: u64 = 1 << 20;
     const MAX_DURATION: Duration = Duration::from_hours(100 * 366 * 24);
 
     pub fn validate(&self, nodes: &[NodeConfig]) -> Result<(), InvalidKey> {
@@ -37,6 +39,21 @@ impl FunctionConfig {
         )?;
         self.validate_worker_keys()?;
         self.validate_paths()?;
+        if let Some(memory_bytes) = self.memory_bytes {
+            require(
+                self.kind != FunctionKind::Fault,
+                "memory_bytes",
+                "does not apply to kind \"fault\"",
+            )?;
+            require(
+                memory_bytes >= Self::MIN_MEMORY_BYTES,
+                "memory_bytes",
+                format!(
+                    "must be at least {}, in bytes; omit the key for no limit",
+                    Self::MIN_MEMORY_BYTES
+                ),
+            )?;
+        }
         for (key, duration) in [
             ("max_runtime", Some(self.max_runtime)),
             ("startup_timeout", Some(self.startup_timeout)),

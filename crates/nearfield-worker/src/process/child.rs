@@ -48,7 +48,7 @@ pub(super) struct Child {
 }
 
 impl Child {
-    pub fn spawn(command: &[OsString], node_group: Pid) -> Result<Self> {
+    pub fn spawn(command: &[OsString], node_group: Pid, nice_increment: i32) -> Result<Self> {
         let sentinel = Sentinel::spawn(node_group)?;
         let sandbox = Sandbox::from_environment()?;
         let mode_guard = sandbox.as_ref().and_then(Sandbox::create_mode_guard);
@@ -71,7 +71,7 @@ impl Child {
         // SAFETY: the process has one thread.
         let ForkResult::Parent { child } = (unsafe { fork()? }) else {
             drop(listener);
-            let Err(error) = execute_command(command, sandbox);
+            let Err(error) = execute_command(command, sandbox, nice_increment);
             exit_after_start_failure(command, error)
         };
         Ok(Self {
@@ -211,7 +211,11 @@ impl Child {
 }
 
 /// Replaces this process with the function's.
-fn execute_command(command: &[OsString], sandbox: Option<Sandbox>) -> Result<Infallible> {
+fn execute_command(
+    command: &[OsString],
+    sandbox: Option<Sandbox>,
+    nice_increment: i32,
+) -> Result<Infallible> {
     SigSet::empty().thread_set_mask()?;
     // When memory runs out, the kernel then kills a function, and not the node with all its work.
     let _ = fs::write("/proc/self/oom_score_adj", FUNCTION_OOM_SCORE_ADJUSTMENT);
@@ -225,6 +229,8 @@ fn execute_command(command: &[OsString], sandbox: Option<Sandbox>) -> Result<Inf
         }
         sandbox.enter().context("cannot enter the sandbox")?;
     }
+    // A host that forbids this can still run the function.
+    let _ = rustix::process::nice(nice_increment);
     let mut function_command = std::process::Command::new(&command[0]);
     restore_variables(&mut function_command);
     let error = function_command

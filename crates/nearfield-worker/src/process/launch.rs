@@ -1,18 +1,23 @@
 //! Starts a function's command under a reaper.
 
+use std::future::poll_fn;
 use std::path::PathBuf;
+use std::pin::pin;
 use std::process::ExitStatus;
+use std::rc::Rc;
 use std::sync::LazyLock;
 use std::time::Duration;
 use std::{env, io};
 
-use nearfield_membership::function::{FunctionConfig, FunctionKind};
-use nix::sys::signal::kill;
+use nearfield_membership::function::{FunctionClass, FunctionConfig, FunctionKind};
+use nix::sys::resource::{UsageWho, getrusage};
+use nix::sys::time::TimeValLike;
 use nix::unistd::{Pid, getpgrp};
 use tokio::process::{Child, Command};
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use super::environment::defer_variables;
+use super::resource_monitor::TreeUsage;
 use super::{home, reaper};
 use crate::context::{FunctionContext, RunnerContext};
 use crate::sandbox::{SANDBOX_VARIABLE, Sandbox, SandboxMechanism, can_restrict_signals};
@@ -33,6 +38,11 @@ const OTHER_THREAD_COUNT_VARIABLES: [&str; 3] = [
     "TF_NUM_INTRAOP_THREADS",
 ];
 
+/// Added to the node's nice value. On a shared core, a thread of the node then gets twice the time of a
+/// short function's, and that gets 15 times a long one's. See `journal/function-resources.md`.
+const SHORT_NICE_INCREMENT: i32 = 3;
+const LONG_NICE_INCREMENT: i32 = 15;
+
 /// The threads that spawn reapers. A reaper takes its parent thread's exit for the node's death, so
 /// these never exit by themselves, and do no disk I/O that could delay their exit after SIGKILL.
 static PARENT_THREADS: LazyLock<Runtime> = LazyLock::new(|| {
@@ -49,12 +59,17 @@ pub(super) fn build_command(function: &FunctionContext) -> Command {
     let (config, options) = (&function.config, &function.runner.options);
     let directory =
         std::path::absolute(&config.directory).unwrap_or_else(|_| config.directory.clone());
+    let nice_increment = match config.class {
+        FunctionClass::Short => SHORT_NICE_INCREMENT,
+        FunctionClass::Long => LONG_NICE_INCREMENT,
+    };
     let mut command = Command::new(&options.reaper_executable);
     command
         .arg0("nearfield")
         .arg(reaper::SUBCOMMAND)
         .arg(format!("--node-pid={}", std::process::id()))
         .arg(format!("--process-group={}", getpgrp()))
+        .arg(format!("--nice-increment={nice_increment}"))
         .arg("--directory")
         .arg(&directory)
         .args(match config.kind {
@@ -142,13 +157,14 @@ pub(super) struct PreparedCommand(Command);
 
 /// A function's process and all of its descendants. Dropping it kills them.
 pub(super) struct ProcessTree {
-    pub reaper: Child,
+    pub reaper: Reaper,
     pub reaper_pid: Pid,
+    usage: Rc<TreeUsage>,
 }
 
 impl ProcessTree {
     /// Spawns a command from [`build_command`].
-    pub async fn spawn(function: &FunctionContext, command: Command) -> Result<Self, String> {
+    pub async fn spawn(function: &Rc<FunctionContext>, command: Command) -> Result<Self, String> {
         let command = Self::prepare_command(function, command, None).await?;
         Self::spawn_prepared(function, command).await
     }
@@ -181,43 +197,77 @@ impl ProcessTree {
 
     /// It may be cancelled only for a program, whose reaper starts nothing without its input.
     pub async fn spawn_prepared(
-        function: &FunctionContext,
+        function: &Rc<FunctionContext>,
         PreparedCommand(mut command): PreparedCommand,
     ) -> Result<Self, String> {
         let runtime = Handle::current();
-        let process = PARENT_THREADS.spawn_blocking(move || {
+        let reaper = PARENT_THREADS.spawn_blocking(move || {
             let _context = runtime.enter();
-            let reaper = command.spawn()?;
-            let pid = reaper.id().expect("nothing has waited for the reaper");
-            io::Result::Ok(Self {
-                reaper,
-                reaper_pid: Pid::from_raw(pid.cast_signed()),
-            })
+            command.spawn().map(Reaper)
         });
-        (process.await.expect("spawning does not panic"))
-            .map_err(|error| describe_spawn_error(&function.config, error))
+        let reaper = (reaper.await.expect("spawning does not panic"))
+            .map_err(|error| describe_spawn_error(&function.config, error))?;
+        let reaper_pid = reaper.get_pid().expect("nothing has waited for the reaper");
+        Ok(Self {
+            reaper,
+            reaper_pid,
+            usage: TreeUsage::register(function, reaper_pid),
+        })
     }
 
     /// Waits until the function's process has exited and no descendant can run.
     pub async fn wait_for_exit(&mut self) -> io::Result<ExitStatus> {
-        self.reaper.wait().await
+        let mut exit = pin!(self.reaper.0.wait());
+        poll_fn(|context| {
+            // Tokio discards the child's usage, but the poll that reaps it adds that to this total.
+            let earlier_time = read_children_cpu_time();
+            let status = std::task::ready!(exit.as_mut().poll(context));
+            (self.usage).record_exit(read_children_cpu_time().saturating_sub(earlier_time));
+            status.into()
+        })
+        .await
     }
 
     pub async fn kill_and_wait(&mut self) {
-        self.request_kill();
+        self.reaper.request_kill();
         let _ = self.wait_for_exit().await;
     }
 
-    fn request_kill(&self) {
-        if self.reaper.id().is_some() {
-            for signal in reaper::KILL_SIGNALS {
-                let _ = kill(self.reaper_pid, signal);
-            }
-        }
+    /// Returns why the node has killed the tree for its use of memory, if it has.
+    pub fn get_kill_reason(&self) -> Option<String> {
+        self.usage.get_kill_reason()
     }
 }
 
 impl Drop for ProcessTree {
+    fn drop(&mut self) {
+        self.usage.record_exit(Duration::ZERO);
+    }
+}
+
+fn read_children_cpu_time() -> Duration {
+    getrusage(UsageWho::RUSAGE_CHILDREN).map_or(Duration::ZERO, |usage| {
+        Duration::from_micros((usage.user_time() + usage.system_time()).num_microseconds() as u64)
+    })
+}
+
+/// Dropping it kills the reaper's descendants.
+pub(super) struct Reaper(pub Child);
+
+impl Reaper {
+    /// Returns `None` once the process has been reaped.
+    fn get_pid(&self) -> Option<Pid> {
+        Some(Pid::from_raw(self.0.id()?.cast_signed()))
+    }
+
+    fn request_kill(&self) {
+        if let Some(pid) = self.get_pid() {
+            reaper::request_kill(pid);
+        }
+    }
+}
+
+impl Drop for Reaper {
     fn drop(&mut self) {
         self.request_kill();
     }

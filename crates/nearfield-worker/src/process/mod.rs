@@ -14,11 +14,14 @@ mod home;
 pub(crate) mod launch;
 mod output_pipe;
 mod pool;
+mod process_table;
 mod program;
 mod protocol;
 pub(crate) mod reaper;
 mod request;
 mod request_writer;
+mod resource_monitor;
+mod resource_sampler;
 mod seccomp;
 mod sentinel;
 mod shared_memory;
@@ -31,6 +34,7 @@ use bytes::Bytes;
 use nearfield_transport::offload_if_large;
 pub(crate) use pool::WorkerPool;
 pub(crate) use program::Program;
+pub(crate) use resource_monitor::ResourceMonitor;
 
 async fn convert_params_to_json(params: Bytes) -> Result<String, String> {
     let json = offload_if_large(params.len(), move || {

@@ -207,9 +207,9 @@ impl Program {
         input: String,
         run: &Run,
     ) -> Result<ExecutionResult, StartError> {
-        let stdin = process.reaper.stdin.take().expect("stdin is a pipe");
-        let stdout = process.reaper.stdout.take().expect("stdout is a pipe");
-        let stderr = process.reaper.stderr.take().expect("stderr is a pipe");
+        let stdin = process.reaper.0.stdin.take().expect("stdin is a pipe");
+        let stdout = process.reaper.0.stdout.take().expect("stdout is a pipe");
+        let stderr = process.reaper.0.stderr.take().expect("stderr is a pipe");
         let diagnostics = Diagnostics::default();
         diagnostics.set_requests([run]);
         let transfer = tokio::try_join!(
@@ -235,6 +235,11 @@ impl Program {
         };
         let status = process.wait_for_exit().await;
         let exit_code = status.as_ref().ok().and_then(|status| status.code());
+        if let (None, Some(reason)) = (exit_code, process.get_kill_reason()) {
+            return Ok(ExecutionResult::Crashed(format!(
+                "the program was killed: {reason}"
+            )));
+        }
         let create_ending = match exit_code {
             Some(0) => return Ok(ExecutionResult::Result(result)),
             Some(code) if reaper::is_start_failure(code, &diagnostics.get_tail()) => {

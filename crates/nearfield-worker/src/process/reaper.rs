@@ -31,8 +31,6 @@ pub(super) const PROBE_SUBCOMMAND: &str = "probe-sandbox";
 pub(super) const KILL_REQUEST: Signal = Signal::SIGTERM;
 /// This signal wakes the reaper even if it has been stopped.
 const NODE_DEATH_SIGNAL: Signal = Signal::SIGCONT;
-/// The node sends both, so that a stopped reaper obeys too.
-pub(super) const KILL_SIGNALS: [Signal; 2] = [KILL_REQUEST, NODE_DEATH_SIGNAL];
 /// Precedes a program's input, for `--wait-for-stdin`.
 pub(super) const START_BYTE: u8 = 0;
 const START_FAILURE_EXIT_CODE: u8 = 127;
@@ -48,6 +46,9 @@ pub enum Command {
         /// The process group with which the command stops and continues
         #[arg(long)]
         process_group: i32,
+        /// Added to the command's nice value
+        #[arg(long, default_value_t = 0)]
+        nice_increment: i32,
         /// The command's working directory
         #[arg(long)]
         directory: PathBuf,
@@ -71,6 +72,7 @@ impl Command {
         let Self::ReapFunction {
             node_pid,
             process_group,
+            nice_increment,
             directory,
             wait_for_stdout,
             wait_for_stdin,
@@ -93,7 +95,7 @@ impl Command {
         let startup = prepare_process(Pid::from_raw(node_pid), &directory).and_then(|signals| {
             Ok((
                 signals,
-                Child::spawn(&command, Pid::from_raw(process_group))?,
+                Child::spawn(&command, Pid::from_raw(process_group), nice_increment)?,
             ))
         });
         let (signals, child) =
@@ -104,6 +106,14 @@ impl Command {
             Ok(Some(exit_code)) => Ok(exit_code.into()),
             Ok(None) | Err(_) => exit_by_signal(),
         }
+    }
+}
+
+/// Asks a reaper, which the caller has not reaped, to kill its descendants and exit.
+pub(super) fn request_kill(reaper_pid: Pid) {
+    // The second makes a stopped reaper obey too.
+    for signal in [KILL_REQUEST, NODE_DEATH_SIGNAL] {
+        let _ = kill(reaper_pid, signal);
     }
 }
 

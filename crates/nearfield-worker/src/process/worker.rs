@@ -331,10 +331,10 @@ impl Worker {
 
     /// Waits until the worker and its descendants are gone, and returns what went wrong.
     pub async fn stop_after_error(&mut self, error: ProtocolError) -> String {
-        let reason = match error {
-            ProtocolError::Violation(reason) => reason,
-            ProtocolError::OversizedResult(length) => describe_oversized_result(length),
-            ProtocolError::Disconnected => {
+        let reason = match (self.process.get_kill_reason(), error) {
+            (_, ProtocolError::OversizedResult(length)) => describe_oversized_result(length),
+            (Some(reason), _) | (None, ProtocolError::Violation(reason)) => reason,
+            (None, ProtocolError::Disconnected) => {
                 match timeout(EXIT_TIMEOUT, self.process.wait_for_exit()).await {
                     Ok(status) => {
                         if let Some(output_task) = self.output_task.take() {

@@ -381,3 +381,32 @@ fn a_pause_longer_than_max_runtime_is_not_a_timeout() -> Result<()> {
     assert_eq!(deployment.wait_for_result()?, "done");
     Ok(())
 }
+
+#[test]
+fn request_that_exceeds_memory_bytes_exhausts_its_attempts_and_shows_in_the_metrics() -> Result<()>
+{
+    let handler = r#"case $request in *leak*)
+        python3 -c 'import time; data = b"x" * (80 << 20); time.sleep(120)';; esac; send_result done"#;
+    let deployment = Deployment::start(
+        &build_worker_script("", handler),
+        "memory_bytes = 40_000_000",
+    )?;
+    let cluster = &deployment.cluster;
+    let reply = cluster.call("edge-0", "/test/worker", r#"{"leak":1}"#)?;
+    assert_eq!(
+        reply.get_error_code().as_deref(),
+        Some("attempts-exhausted")
+    );
+    assert!(
+        cluster
+            .read_log("compute-0")
+            .contains("exceeds its memory_bytes of 40000000")
+    );
+    assert_eq!(deployment.wait_for_result()?, "done");
+    wait_until("the metrics show the function's use", TIMEOUT, || {
+        Ok(
+            cluster.get_metric("compute-0", "nearfield_function_cpu_seconds_total")? > 0.0
+                && cluster.get_metric("compute-0", "nearfield_function_resident_bytes")? > 0.0,
+        )
+    })
+}

@@ -6,6 +6,7 @@ mod fixture;
 mod gpus;
 mod programs;
 mod recovery;
+mod resources;
 mod retention;
 mod sandbox;
 mod scheduling;

@@ -63,6 +63,12 @@ fn errors_name_the_line_and_the_key() {
             "applies only to kind",
         ),
         (append("labels = ['gpu']"), ":6: function[0].labels"),
+        (append("memory_bytes = 512"), ":6: function[0].memory_bytes"),
+        (append("memory_bytes = -1"), ":6: function[0].memory_bytes"),
+        (
+            append("memory_bytes = '2G'"),
+            ":6: function[0].memory_bytes",
+        ),
         (append("gpus = 1"), ":6: function[0].gpus"),
         (
             append("files = ['*.py', '../a']"),
