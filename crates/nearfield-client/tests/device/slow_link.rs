@@ -239,4 +239,16 @@ mod known_issues {
         harness.advance_with_delays(&[(face, 0)], 3_200);
         assert!(harness.take_reply().is_some(), "the failure notice is late");
     }
+
+    /// Packet loss makes the link look slow, and then delays the edge router's own notice.
+    #[test]
+    #[should_panic(expected = "the failure notice is late")]
+    fn brief_packet_loss_does_not_delay_the_failure_of_a_call() {
+        let (mut harness, face) = Harness::start_with_edges(&["a"]);
+        harness.submit(1, build_request());
+        harness.advance_with_delays(&[(face, 0)], 1_500);
+        harness.send_message(face, LinkMessage::Receiving);
+        harness.advance_with_delays(&[(face, 0)], 3_200);
+        assert!(harness.take_reply().is_some(), "the failure notice is late");
+    }
 }

@@ -171,8 +171,14 @@ pub(super) fn plan_recovery(
 
     // A placeholder never voted, so it holds nothing that the other members lack.
     let voters = copyset.iter_voters();
+    // A node can provide its voter's disk while the copyset still misses an earlier one.
+    let has_restarted_with_disk = |voter: &Incarnation| {
+        get_working_incarnation(voter.node).is_some()
+            && map[voter.node].disk_generations.contains(&voter.generation)
+    };
     let missing_nodes: Vec<NodeId> = voters
         .clone()
+        .filter(|voter| !has_restarted_with_disk(voter))
         .map(|voter| voter.node)
         .filter(is_missing)
         .collect();
@@ -223,11 +229,7 @@ pub(super) fn plan_recovery(
 
     // Any disk that has been through a restart may be stale, so its copies count for nothing. The
     // shards continue only from sources that can show that they knew of every reported outcome.
-    let has_copy = |voter: &Incarnation| {
-        map.is_live(*voter)
-            || get_working_incarnation(voter.node).is_some()
-                && map[voter.node].disk_generations.contains(&voter.generation)
-    };
+    let has_copy = |voter: &Incarnation| map.is_live(*voter) || has_restarted_with_disk(voter);
     let is_overdue = missing_nodes.iter().all(|id| context.is_overdue(&map[*id]));
     let copies = voters.filter(has_copy);
     if !has_complete_survivor && !Rule::ProveTwoDisks.is_enforced() {

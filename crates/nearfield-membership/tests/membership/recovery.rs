@@ -383,3 +383,25 @@ fn one_empty_disk_in_each_power_loss_needs_no_operator() {
         }
     }
 }
+
+#[test]
+fn a_voter_recovers_from_its_new_disk_while_its_previous_one_is_missing() {
+    let (mut cluster, [first, second, _]) = start_cluster();
+    let second_id = get_first_copyset(&cluster).current.members[1].node;
+    cluster.stop_hosts(&[first, second]);
+    cluster.run_for(seconds(20));
+    cluster.restart_without_label(first, true);
+    cluster.restart_without_label(second, false);
+    cluster.run_for(seconds(5));
+    // As the only node left in its zone, it becomes a member again.
+    cluster.stop_hosts(&[3, 6, 9].map(|offset| (second + offset) % 12));
+    cluster.run_for(seconds(120));
+    let copyset = get_first_copyset(&cluster);
+    assert!(copyset.iter_voters().any(|voter| voter.node == second_id));
+    assert_eq!(copyset.missing_disks, [second_id]);
+
+    (0..12).for_each(|index| cluster.restart_host(index));
+    cluster.run_for(seconds(5));
+    assert!(is_first_copyset_open(&cluster));
+    assert_eq!(get_first_copyset(&cluster).missing_disks, [second_id]);
+}
