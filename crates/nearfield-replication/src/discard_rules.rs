@@ -4,14 +4,14 @@
 use std::sync::Arc;
 
 use nearfield_membership::Deletion;
-use nearfield_wire::{IdentityRef, OutcomeClass, Shard};
+use nearfield_wire::{IdentityRef, OutcomeClass, Selector, Sha256Digest, Shard};
 use serde::{Deserialize, Serialize};
 
 use crate::age::Age;
 use crate::lifetimes::Lifetimes;
 use crate::message::ShardSet;
 use crate::outcome::{OutcomeRecord, Stamp};
-use crate::{OutcomeKind, StoredResult};
+use crate::{Ballot, OutcomeKind, StoredResult};
 
 /// A file of results spans about this fraction of their retention, and is not rewritten for results
 /// that have expired more recently, since the rest of it soon follows.
@@ -22,14 +22,12 @@ const RETENTION_DIVISOR: u64 = 8;
 pub struct ResultGroup {
     pub function: Box<[u8]>,
     pub version: Box<[u8]>,
-    /// Without [repeated](StoredResult::is_repeated) entries, as is `content_bytes`.
-    pub result_count: u64,
-    pub content_bytes: u64,
     pub min_saved_at: u64,
     pub max_saved_at: u64,
     min_map_version: u64,
     max_map_version: u64,
-    /// It is `u64::MAX` if a result was saved without a retention.
+    /// A result that was saved without a retention counts as `u64::MAX`.
+    min_expires_at: u64,
     max_expires_at: u64,
     /// The highest counter of any ballot.
     pub max_counter: u64,
@@ -51,26 +49,24 @@ impl ResultGroup {
         Self {
             function,
             version,
-            result_count: 0,
-            content_bytes: 0,
             min_saved_at: u64::MAX,
             max_saved_at: 0,
             min_map_version: u64::MAX,
             max_map_version: 0,
+            min_expires_at: u64::MAX,
             max_expires_at: 0,
             max_counter: 0,
         }
     }
 
     pub fn add_result(&mut self, result: &ResultFacts) {
-        self.result_count += u64::from(!result.is_repeated);
-        self.content_bytes += u64::from(!result.is_repeated) * u64::from(result.content_length);
         self.min_saved_at = self.min_saved_at.min(result.saved_at);
         self.max_saved_at = self.max_saved_at.max(result.saved_at);
         self.min_map_version = self.min_map_version.min(result.map_version);
         self.max_map_version = self.max_map_version.max(result.map_version);
+        self.min_expires_at = self.min_expires_at.min(result.expires_at);
         self.max_expires_at = self.max_expires_at.max(result.expires_at);
-        self.max_counter = self.max_counter.max(result.counter);
+        self.max_counter = self.max_counter.max(result.ballot.counter);
     }
 
     fn get_last_expiry(&self) -> Option<u64> {
@@ -92,15 +88,14 @@ impl ResultGroup {
         count as f64 / ((self.max_saved_at - self.min_saved_at) as f64 + 1.0)
     }
 
-    /// Returns whether `deletion` selects a result of this version with the date `saved_at`.
-    fn is_selected(&self, deletion: &Deletion, saved_at: u64) -> bool {
-        let (selector, class) = (&deletion.selector, Some(OutcomeClass::Results));
-        selector.matches_with_digest(
-            self.get_identity(),
-            class,
-            Some(saved_at),
-            &Default::default(),
-        )
+    /// Returns the share of the group's dates that `selector`, which names no parameters, selects.
+    pub(crate) fn compute_selected_share(&self, selector: &Selector) -> f64 {
+        let start = selector.saved_since.unwrap_or(0);
+        let (identity, class) = (self.get_identity(), Some(OutcomeClass::Results));
+        match selector.matches_with_digest(identity, class, Some(start), &Default::default()) {
+            true => self.compute_share(start, selector.saved_before.unwrap_or(u64::MAX)),
+            false => 0.0,
+        }
     }
 }
 
@@ -109,10 +104,11 @@ impl ResultGroup {
 pub struct ResultFacts {
     pub is_repeated: bool,
     pub saved_at: u64,
-    content_length: u32,
+    pub content_length: u32,
     map_version: u64,
     expires_at: u64,
-    counter: u64,
+    ballot: Ballot,
+    is_committed: bool,
 }
 
 impl ResultFacts {
@@ -124,8 +120,24 @@ impl ResultFacts {
             content_length: result.record.get_content_length() as u32,
             map_version: header.stamp.map_version,
             expires_at: header.stamp.expires_at.unwrap_or(u64::MAX),
-            counter: header.ballot.counter,
+            ballot: header.ballot,
+            is_committed: header.is_committed,
         }
+    }
+
+    /// Of two copies of an identity's result, a read prefers the one with the higher rank.
+    pub fn get_rank(&self) -> impl Ord + use<> {
+        (self.ballot, self.is_committed)
+    }
+
+    /// Takes over the role of `lower`, a copy with the same key and no higher rank, if the two end
+    /// together. Returns whether `lower` is then redundant.
+    pub fn absorb_copy(&mut self, lower: &Self) -> bool {
+        let get_stamp = |facts: &Self| (facts.saved_at, facts.map_version, facts.expires_at);
+        let is_redundant = get_stamp(self) == get_stamp(lower)
+            && (self.ballot == lower.ballot || !self.is_repeated);
+        self.is_repeated &= !is_redundant || lower.is_repeated;
+        is_redundant
     }
 }
 
@@ -199,29 +211,53 @@ impl DiscardRules {
         let is_due = |expires_at| self.age.is_due(expires_at, group.max_map_version);
         self.compute_last_expiry(group, group.get_last_expiry())
             .is_some_and(is_due)
-            || self.iter_deletions(group.max_map_version).any(|deletion| {
-                group.is_selected(deletion, group.min_saved_at)
-                    && group.is_selected(deletion, group.max_saved_at)
-            })
+            || self
+                .iter_deletions(group.max_map_version)
+                .any(|deletion| group.compute_selected_share(&deletion.selector) == 1.0)
     }
 
     /// Estimates the share of `group` that is worth a rewrite. It ignores the deletions up to
     /// `applied_number`.
     pub fn estimate_ended_share(&self, group: &ResultGroup, applied_number: u64) -> f64 {
-        let deleted_shares = (self.iter_deletions(group.min_map_version))
-            .take_while(|deletion| deletion.number > applied_number)
-            .filter_map(|deletion| {
-                let start = deletion.selector.saved_since.unwrap_or(0);
-                let end = deletion.selector.saved_before.unwrap_or(u64::MAX);
-                (group.is_selected(deletion, start)).then(|| group.compute_share(start, end))
-            });
+        let deleted_share = self.estimate_deleted_share(group, applied_number);
         // Without its version in the map, each result has its own retention.
         let expired_share = self.get_retention(group, None).and_then(|retention| {
             let delay = retention.saturating_add(retention / RETENTION_DIVISOR + 1);
             let end = self.age.get_seconds()?.checked_sub(delay)?;
             (self.age.is_due(0, group.max_map_version)).then(|| group.compute_share(0, end))
         });
-        deleted_shares.chain(expired_share).fold(0.0, f64::max)
+        deleted_share.max(expired_share.unwrap_or(0.0))
+    }
+
+    /// It ignores the deletions up to `applied_number`, and those that name parameters.
+    pub(crate) fn may_have_ended_results(&self, group: &ResultGroup, applied_number: u64) -> bool {
+        let stamp = Stamp {
+            saved_at: Some(group.min_saved_at),
+            expires_at: Some(group.min_expires_at),
+            ..Stamp::default()
+        };
+        let first_expiry =
+            (self.lifetimes).get_stamp_expiry(group.get_identity(), OutcomeKind::Result, stamp);
+        first_expiry.is_some_and(|expires_at| self.age.is_due(expires_at, group.min_map_version))
+            || self.estimate_deleted_share(group, applied_number) > 0.0
+    }
+
+    pub(crate) fn iter_deleted_params<'a>(
+        &'a self,
+        group: &'a ResultGroup,
+        applied_number: u64,
+    ) -> impl Iterator<Item = Sha256Digest> {
+        (self.lifetimes.deletions.iter().rev())
+            .take_while(move |deletion| deletion.number > group.min_map_version.max(applied_number))
+            .filter(|deletion| deletion.selector.function.as_bytes() == &*group.function)
+            .filter_map(|deletion| deletion.selector.params_sha256)
+    }
+
+    fn estimate_deleted_share(&self, group: &ResultGroup, applied_number: u64) -> f64 {
+        (self.iter_deletions(group.min_map_version))
+            .take_while(|deletion| deletion.number > applied_number)
+            .map(|deletion| group.compute_selected_share(&deletion.selector))
+            .fold(0.0, f64::max)
     }
 
     /// Returns the longest range of dates, in seconds, for a file with results of `group`.

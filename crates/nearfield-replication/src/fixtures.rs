@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use nearfield_membership::Deletion;
-use nearfield_wire::{FunctionName, IdentityRef, Key, Shard};
+use nearfield_wire::{FunctionName, IdentityRef, Key, Selector, Shard};
 
 use crate::age::Age;
 use crate::lifetimes::{Lifetimes, Retention};
 use crate::outcome::{OutcomeHeader, OutcomeRecord, Stamp};
-use crate::{Ballot, DiscardRules, OutcomeKind, StoredResult};
+use crate::{Ballot, DiscardRules, OutcomeKind, ResultQuery, StoredResult};
 
 /// The only version of each function.
 const VERSION: &[u8] = b"1";
@@ -60,6 +60,20 @@ impl StoredResult {
 
     pub fn encode_value(&self) -> Vec<u8> {
         postcard::to_stdvec(&self.record).expect("a vector grows")
+    }
+}
+
+impl ResultQuery {
+    pub fn create(
+        rules: &DiscardRules,
+        selector: Option<Selector>,
+        shards: &[Range<Shard>],
+    ) -> Self {
+        Self {
+            rules: rules.clone(),
+            selector,
+            shards: shards.iter().cloned().collect(),
+        }
     }
 }
 

@@ -32,6 +32,7 @@ mod model;
 mod operation;
 mod outcome;
 mod replica;
+mod result_query;
 mod rule;
 mod settings;
 mod storage;
@@ -61,6 +62,7 @@ pub use message_kind::{MessageKind, classify_message};
 pub use migration::record_last_write_time;
 pub use outcome::{Outcome, OutcomeKind};
 pub use replica::read_age_report;
+pub use result_query::{Coverage, ResultQuery};
 #[cfg(feature = "simulation")]
 pub use rule::REMOVED_RULE;
 pub use rule::Rule;

@@ -111,6 +111,10 @@ impl StoredResult {
         Window::try_from(self.get_saved_at() / WINDOW_SECONDS).unwrap_or(Window::MAX)
     }
 
+    pub fn get_content_length(&self) -> usize {
+        self.record.get_content_length()
+    }
+
     pub fn get_counter(&self) -> u64 {
         self.record.header.ballot.counter
     }

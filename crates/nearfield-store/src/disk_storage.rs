@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use nearfield_replication::{
-    DiscardRules, ScanVisitor, Storage, StorageError, StoredResult, SyncId, Table,
+    DiscardRules, ResultQuery, ScanVisitor, Storage, StorageError, StoredResult, SyncId, Table,
 };
 use nearfield_wire::Key;
 
@@ -22,7 +22,8 @@ use crate::maintenance::Maintenance;
 use crate::prefetch::{Prefetcher, Reader};
 use crate::record::Record;
 use crate::results::{
-    DiskImporter, DiskSnapshot, ImportedFiles, Results, encode_catalog_key, read_catalog,
+    DiskImporter, DiskSnapshot, ImportedFiles, ResultSearch, Results, encode_catalog_key,
+    read_catalog,
 };
 use crate::threads::Threads;
 use crate::tree::Entry;
@@ -124,6 +125,20 @@ impl DiskStorage {
     /// Returns how often a read has waited for the tree, because nothing had prefetched it.
     pub fn get_blocking_read_count(&self) -> u64 {
         self.prefetcher.get_blocking_read_count()
+    }
+
+    /// Copies the results of the write buffers, which takes about a millisecond.
+    pub fn prepare_search(&self, query: ResultQuery) -> ResultSearch {
+        let (results, segment) = (
+            self.maintenance.results.clone(),
+            self.log.get_position().segment,
+        );
+        ResultSearch::new(
+            results,
+            query,
+            segment,
+            [&self.log.buffer, &self.log.previous_buffer],
+        )
     }
 
     pub fn get_usage(&self) -> DiskUsage {

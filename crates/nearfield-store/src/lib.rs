@@ -31,7 +31,9 @@ mod write_buffer;
 
 pub use directory::allocate_for_overwrites;
 pub use disk_storage::DiskStorage;
-pub use results::{DiskImporter, DiskSnapshot, ImportedFiles};
+pub use results::{
+    DiskImporter, DiskSnapshot, ImportedFiles, ResultSearch, ResultTotals, SearchOutput,
+};
 pub use salvage::{quarantine_store, salvage_stores};
 pub use settings::StoreSettings;
 pub use space::DiskUsage;

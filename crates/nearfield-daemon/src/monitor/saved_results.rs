@@ -1,6 +1,7 @@
 //! The count and the bytes of each function version's saved results.
 //!
-//! No request updates a counter. On demand each compute node reads a bounded sample of its store.
+//! No request updates a counter. On demand each compute node adds up the tables of its result files, and
+//! reads a bounded sample of its mutable outcomes.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,9 +14,11 @@ use serde::{Deserialize, Serialize};
 
 use super::poll_nodes;
 
-/// `GET` on a compute node returns a [`NodeSample`].
+/// `GET` on a compute node returns two [`NodeSample`]s: of its mutable outcomes and of its result files.
 pub const RESULT_SAMPLE_PATH: &str = "/v1/result-sample";
-/// A node's sample ends after this many outcomes or this long.
+/// The count of the result files ends after this long.
+pub const MAX_COUNT_DURATION: Duration = Duration::from_millis(2500);
+/// The sample of the mutable outcomes ends after this many or this long.
 pub const MAX_SAMPLE_SIZE: usize = 16_384;
 pub const MAX_SAMPLE_DURATION: Duration = Duration::from_millis(600);
 
@@ -49,33 +52,42 @@ impl SavedResults {
     pub async fn sample_cluster(client: &AdminClient, nodes: &[NodeConfig]) -> Option<Self> {
         let nodes = nodes.iter().filter(|node| node.role == Role::Compute);
         let responses = poll_nodes(client, nodes, RESULT_SAMPLE_PATH).await;
-        Self::from_samples(responses.into_iter().filter_map(|(_, sample)| sample.ok()))
+        let (outcomes, results): (Vec<_>, Vec<_>) = (responses
+            .into_iter()
+            .filter_map(|(_, samples)| samples.ok()))
+        .unzip();
+        Self::from_samples([outcomes, results])
     }
 
-    fn from_samples(samples: impl IntoIterator<Item = NodeSample>) -> Option<Self> {
-        let (mut totals, mut key_range_size) = (BTreeMap::<_, (u64, u64)>::new(), 0_u64);
-        for sample in samples {
-            key_range_size = key_range_size.saturating_add(sample.key_range_size);
-            for results in sample.versions {
+    /// Each element of `parts` is extrapolated by itself.
+    fn from_samples(parts: impl IntoIterator<Item = Vec<NodeSample>>) -> Option<Self> {
+        let (mut totals, mut range_sizes) = (BTreeMap::<_, (f64, f64)>::new(), Vec::new());
+        for samples in parts {
+            let range_size = (samples.iter()).fold(0_u64, |sum, sample| {
+                sum.saturating_add(sample.key_range_size)
+            });
+            let factor = ResultSample::KEY_SPACE_SIZE as f64 / range_size as f64;
+            for results in samples.into_iter().flat_map(|sample| sample.versions) {
                 let (count, bytes) = totals
                     .entry((results.function, results.version))
                     .or_default();
-                *count += results.count;
-                *bytes += results.bytes;
+                *count += results.count as f64 * factor;
+                *bytes += results.bytes as f64 * factor;
             }
+            range_sizes.push(range_size);
         }
-        let factor = ResultSample::KEY_SPACE_SIZE as f64 / key_range_size as f64;
-        let extrapolate = |sum: u64| (sum as f64 * factor).round() as u64;
         let versions = totals
             .into_iter()
             .map(|((function, version), (count, bytes))| VersionResults {
                 function,
                 version,
-                count: extrapolate(count),
-                bytes: extrapolate(bytes),
+                count: count.round() as u64,
+                bytes: bytes.round() as u64,
             });
-        (key_range_size > 0).then(|| Self {
-            is_estimate: key_range_size != ResultSample::KEY_SPACE_SIZE,
+        (!range_sizes.contains(&0)).then(|| Self {
+            is_estimate: range_sizes
+                .iter()
+                .any(|size| *size != ResultSample::KEY_SPACE_SIZE),
             versions: versions.collect(),
         })
     }
@@ -93,7 +105,7 @@ mod tests {
 
     /// Each sample has the results of one quarter of the key space.
     fn sum_quarters(counts: &[u64]) -> Option<(bool, (u64, u64))> {
-        let results = SavedResults::from_samples(counts.iter().map(|&count| NodeSample {
+        let samples = counts.iter().map(|&count| NodeSample {
             key_range_size: ResultSample::KEY_SPACE_SIZE / 4,
             versions: vec![VersionResults {
                 function: "/f".into(),
@@ -101,7 +113,8 @@ mod tests {
                 count,
                 bytes: 10 * count,
             }],
-        }))?;
+        });
+        let results = SavedResults::from_samples([samples.collect()])?;
         Some((results.is_estimate, results.get_count_and_bytes("/f", "1")))
     }
 

@@ -6,7 +6,7 @@ use anyhow::Context;
 use nearfield_transport::{AdminClient, AdminError};
 use nearfield_wire::config::NodeConfig;
 use nearfield_wire::{
-    FunctionName, Key, Selector, Sha256Digest, compute_parameters_digest, get_shard,
+    FunctionName, Key, Selector, Sha256Digest, Shard, compute_parameters_digest, get_shard,
 };
 use serde::{Deserialize, Serialize};
 
@@ -26,15 +26,24 @@ pub const PAGE_DURATION: Duration = Duration::from_millis(250);
 pub enum SearchKind {
     /// Errors and exhausted attempts, which have an index.
     ListFailures,
+    /// The selector must name parameters.
     ListOutcomes,
     CountOutcomes,
+}
+
+/// A search covers the mutable outcomes by key, and then the result files by shard.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum SearchPosition {
+    Outcomes(Key),
+    Results(Shard),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SearchRequest {
     pub selector: Selector,
     pub kind: SearchKind,
-    pub start: Option<Key>,
+    pub start: Option<SearchPosition>,
 }
 
 /// A part of one node's matches.
@@ -46,7 +55,7 @@ pub struct SearchResponse {
     /// The same for outcomes of release 0.3.0, which have no time.
     pub undated_count: u64,
     /// The `start` of the next request, unless the search is complete.
-    pub next_key: Option<Key>,
+    pub next_key: Option<SearchPosition>,
 }
 
 /// Passes each page of the matches on `node` to `visit`, until that returns false.

@@ -11,7 +11,7 @@ use crate::database::{get_first_key, get_next_key};
 use crate::job::convert_job_key;
 use crate::limits::{PREFETCH_WINDOW, SCAN_BATCH_SIZE};
 use crate::outcome::OutcomeRecord;
-use crate::{OutcomeKind, Storage, StorageError};
+use crate::{OutcomeKind, ResultQuery, Storage, StorageError};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Match {
@@ -29,7 +29,7 @@ pub struct SearchPage {
     pub next_key: Option<Key>,
 }
 
-/// The results in a part of the key space. Keys are hashes, so any part is a uniform sample.
+/// The results among the mutable outcomes in a part of the key space. Keys are hashes, so any part is a uniform sample.
 #[derive(Debug, Default)]
 pub struct ResultSample {
     /// The count and the content bytes of results, by encoded function name and version.
@@ -57,13 +57,28 @@ impl SearchPage {
 }
 
 impl<S: Storage> Engine<S> {
-    /// Examines one batch of this replica's outcomes from `start`, which is `None` at first.
+    /// Examines one batch of this replica's mutable outcomes from `start`, which is `None` at first.
     pub fn search_outcomes(
         &mut self,
         selector: &Selector,
         start: Option<Key>,
     ) -> Result<SearchPage, StorageError> {
         self.scan_outcomes(selector, start, |_| true)
+    }
+
+    /// Returns the query for the rest of the outcomes, which are in [`Table::Results`](crate::Table).
+    /// If it `is_count`, only one replica selects each shard.
+    pub fn create_result_query(&self, selector: Option<Selector>, is_count: bool) -> ResultQuery {
+        let shards = (selector.as_ref()).map_or(0..SHARD_COUNT as Shard, Selector::get_shards);
+        let shards = shards.filter(|shard| match is_count {
+            true => self.counts_shard(*shard),
+            false => self.shared.topology.is_replica(*shard),
+        });
+        ResultQuery {
+            rules: self.acceptor.replica.database.discard_rules.clone(),
+            shards: shards.map(|shard| shard..shard + 1).collect(),
+            selector,
+        }
     }
 
     /// Like [`search_outcomes`](Self::search_outcomes) for errors and crashed attempts, which are
@@ -123,10 +138,11 @@ impl<S: Storage> Engine<S> {
         let end_shard = (shards.find(|shard| !self.counts_shard(*shard))).unwrap_or(shards.end);
         let start = next_key.max(get_first_key(first_shard));
         let replica = &mut self.acceptor.replica;
-        if !(replica.database).prefetch_outcome_range(start, end_shard, SCAN_BATCH_SIZE) {
+        if !(replica.database).prefetch_mutable_outcomes(start, end_shard, SCAN_BATCH_SIZE) {
             return Ok(true);
         }
-        let records = (replica.database).read_outcomes(start, end_shard, SCAN_BATCH_SIZE)?;
+        let records =
+            (replica.database).read_mutable_outcomes(start, end_shard, SCAN_BATCH_SIZE)?;
         for (_, record) in &records {
             if record.header.kind == OutcomeKind::Result && !replica.lifetimes.has_ended(record) {
                 let identity = record.identity.as_ref();
@@ -165,10 +181,10 @@ impl<S: Storage> Engine<S> {
         let shards = selector.get_shards();
         let start = start.unwrap_or(get_first_key(shards.start));
         let database = &mut self.acceptor.replica.database;
-        if !database.prefetch_outcome_range(start, shards.end, SCAN_BATCH_SIZE) {
+        if !database.prefetch_mutable_outcomes(start, shards.end, SCAN_BATCH_SIZE) {
             return Ok(SearchPage::retry_from(start));
         }
-        let records = database.read_outcomes(start, shards.end, SCAN_BATCH_SIZE)?;
+        let records = database.read_mutable_outcomes(start, shards.end, SCAN_BATCH_SIZE)?;
         let next_key = records
             .get(SCAN_BATCH_SIZE - 1)
             .map(|(key, _)| get_next_key(*key));

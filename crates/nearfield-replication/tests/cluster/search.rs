@@ -1,8 +1,9 @@
 //! Finding outcomes without their parameters.
 
 use std::collections::BTreeSet;
+use std::ops::ControlFlow;
 
-use nearfield_replication::{FailureReason, Match};
+use nearfield_replication::{FailureReason, Match, Storage, StoredResult, Table};
 use nearfield_wire::{Identity, Selector};
 
 use crate::harness::{Call, Cluster};
@@ -27,6 +28,23 @@ fn search_nodes(cluster: &mut Cluster, selector: &Selector, only_failures: bool)
             if start.is_none() {
                 break;
             }
+        }
+        if !only_failures {
+            let [query, count_query] = [false, true]
+                .map(|is_count| engine.create_result_query(Some(selector.clone()), is_count));
+            let mut visit = |key: &[u8], value: &[u8]| {
+                let result = StoredResult::decode_entry(key, value).unwrap();
+                matches.extend(query.matches(&result).then(|| Match {
+                    identity: result.get_identity().to_identity(),
+                    has_time: true,
+                    is_counted: count_query.matches(&result),
+                }));
+                ControlFlow::Continue(())
+            };
+            (engine
+                .get_storage()
+                .scan(Table::Results, &[], &[u8::MAX], &mut visit))
+            .unwrap();
         }
     }
     matches

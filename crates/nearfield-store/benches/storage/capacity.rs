@@ -8,8 +8,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use nearfield_membership::Deletion;
-use nearfield_replication::{DiscardRules, ResultImporter, ResultSnapshot, Storage, SyncId, Table};
-use nearfield_store::DiskStorage;
+use nearfield_replication::{
+    DiscardRules, ResultImporter, ResultQuery, ResultSnapshot, Storage, SyncId, Table,
+};
+use nearfield_store::{DiskStorage, SearchOutput};
 use nearfield_wire::limits::SHARD_COUNT;
 use nearfield_wire::{Selector, Shard};
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
@@ -67,11 +69,46 @@ impl Arguments {
         }
         evict_page_cache(directory)?;
         measure_scan(&storage)?;
+        evict_page_cache(directory)?;
+        self.measure_searches(&storage)?;
         print_peak_memory()?;
         if self.store.is_none() {
             evict_page_cache(directory)?;
             measure_copy(&mut storage, &directory.with_extension("copy"))?;
             self.measure_deletion(storage)?;
+        }
+        Ok(())
+    }
+
+    /// Counts all results, and finds one by the digest of its parameters.
+    fn measure_searches(&self, storage: &DiskStorage) -> Result<()> {
+        let selector = Selector {
+            params_sha256: Some(
+                Request::new(1)
+                    .result
+                    .get_identity()
+                    .compute_params_sha256(),
+            ),
+            ..Selector::new(FUNCTION.clone())
+        };
+        let shards = 0..SHARD_COUNT as Shard;
+        for (label, selector, expected) in [
+            ("count", None, self.results),
+            ("search by digest", Some(selector), 1),
+        ] {
+            let (start_time, mut output) = (Instant::now(), SearchOutput::default());
+            let query = ResultQuery::create(
+                &DiscardRules::default(),
+                selector,
+                std::slice::from_ref(&shards),
+            );
+            let (blocks, deadline) = (
+                std::iter::once(shards.clone()),
+                start_time + Duration::from_secs(600),
+            );
+            (storage.prepare_search(query)).run_blocks(blocks, deadline, &mut output, |_| true)?;
+            ensure!(output.totals.values().map(|(count, _)| count).sum::<u64>() == expected);
+            println!("{label}: {:.2?}", start_time.elapsed());
         }
         Ok(())
     }
@@ -145,8 +182,7 @@ impl Arguments {
     /// The limit under any lookup: one read at a random offset of an open file.
     fn measure_bare_reads(&self, directory: &Path) -> Result<()> {
         let mut files = Vec::new();
-        for entry in std::fs::read_dir(directory.join("results"))? {
-            let file = File::open(entry?.path())?;
+        for file in open_files(&directory.join("results")) {
             posix_fadvise(&file, 0, 0, PosixFadviseAdvice::POSIX_FADV_RANDOM)?;
             files.push((file.metadata()?.len(), file));
         }
@@ -155,7 +191,7 @@ impl Arguments {
             && let Some((length, file)) = files.choose(&mut rand::rng())
         {
             let start_time = Instant::now();
-            file.read_at(&mut [0; RECORD_BYTES], rand::random_range(0..*length))?;
+            file.read_at(&mut [0; RECORD_BYTES], rand::random_range(0..=*length))?;
             latencies.push(start_time.elapsed());
         }
         println!("bare read: {}", format_latencies(latencies));
@@ -220,13 +256,14 @@ fn print_peak_memory() -> Result<()> {
 
 /// Drops the store's files from the page cache, as a reboot would.
 fn evict_page_cache(directory: &Path) -> Result<()> {
-    for entry in WalkDir::new(directory) {
-        posix_fadvise(
-            File::open(entry?.path())?,
-            0,
-            0,
-            PosixFadviseAdvice::POSIX_FADV_DONTNEED,
-        )?;
+    for file in open_files(directory) {
+        posix_fadvise(file, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED)?;
     }
     Ok(())
+}
+
+/// Skips the files that a merge deletes meanwhile.
+fn open_files(directory: &Path) -> impl Iterator<Item = File> {
+    let entries = WalkDir::new(directory).into_iter().flatten();
+    (entries.filter(|entry| entry.file_type().is_file())).flat_map(|entry| File::open(entry.path()))
 }

@@ -43,7 +43,7 @@ pub fn sample_interval(rate: f64) -> Duration {
 pub struct Request {
     index: u64,
     pub key: Key,
-    result: StoredResult,
+    pub result: StoredResult,
 }
 
 impl Request {

@@ -114,8 +114,7 @@ impl Flusher<'_> {
         self.writer.flush_records(records, Some(checkpoint))?;
         self.changes.complete();
         let files = self.files.take().unwrap_or_default();
-        results.publish_files(&files);
-        results.record_flush(checkpoint.next_segment);
+        results.publish_flush(&files, checkpoint.next_segment);
         (self.maintenance.deleted_segment_count)
             .fetch_add(deleted_segment_count as u64, Ordering::Relaxed);
         // The event loop reuses the buffer as soon as the flush has ended.

@@ -1,5 +1,6 @@
 //! Collects results in memory, and writes them to new files. Flushes, merges and imports all use it.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 
 use hashbrown::HashMap;
@@ -12,9 +13,10 @@ use super::Results;
 use super::directory::FileKind;
 use super::file::{Footer, ResultFile, ShardBitmap};
 use super::index::{IndexEntry, MAX_OFFSET, Prefix, Run, build_filter, compute_prefix, write_run};
+use super::params_filter::{ParamsHash, truncate_digest, write_filter};
 use super::partition::Partition;
 use super::record::Record;
-use super::slices::write_slices;
+use super::slices::{GroupCount, Slice, append_record, write_slices};
 use crate::compression::DictionaryId;
 use crate::error::JobResult;
 
@@ -30,12 +32,12 @@ struct Item {
     window: Window,
     prefix: Prefix,
     digest: u64,
+    params_hash: ParamsHash,
     /// The offset of the record in [`Builder::records`].
     offset: usize,
     /// An index in [`Builder::groups`].
     group_index: u32,
     partition_index: u32,
-    is_committed: bool,
     facts: ResultFacts,
 }
 
@@ -84,7 +86,7 @@ impl Builder {
             offset: self.records.len(),
             group_index,
             partition_index: 0,
-            is_committed: result.is_committed(),
+            params_hash: truncate_digest(result.get_identity().compute_params_sha256()),
             facts,
         });
         record.encode(&mut self.records);
@@ -132,7 +134,7 @@ impl Builder {
             })
     }
 
-    /// Orders the items as in the files, and keeps one for each key and ballot.
+    /// Orders the items as in the files, and drops those that another makes redundant.
     fn sort_items(&mut self, rules: &DiscardRules) {
         let (partitions, mut indexes) = (
             Partition::assign_groups(&self.groups, rules),
@@ -143,15 +145,13 @@ impl Builder {
             let next_index = indexes.len() as u32;
             item.partition_index = *indexes.entry(partition).or_insert(next_index);
         }
-        let get_identity =
-            |item: &Item| (item.partition_index, item.window, item.prefix, item.digest);
-        (self.items).sort_unstable_by_key(|item| (get_identity(item), !item.is_committed));
-        self.items.dedup_by(|other, kept| {
-            let is_duplicate = get_identity(other) == get_identity(kept)
-                && decode_record(&self.records, other).key
-                    == decode_record(&self.records, kept).key;
-            kept.facts.is_repeated &= !is_duplicate || other.facts.is_repeated;
-            is_duplicate
+        let get_position = |item: &Item| (item.partition_index, item.window, item.prefix);
+        (self.items)
+            .sort_unstable_by_key(|item| (get_position(item), Reverse(item.facts.get_rank())));
+        self.items.dedup_by(|lower, kept| {
+            get_position(lower) == get_position(kept)
+                && decode_record(&self.records, lower).key == decode_record(&self.records, kept).key
+                && kept.facts.absorb_copy(&lower.facts)
         });
     }
 
@@ -165,8 +165,9 @@ impl Builder {
         let mut writer = results
             .directory
             .create_file(FileKind::Results, self.is_background)?;
-        let (mut entries, mut slices) = (Vec::new(), Vec::<SliceSummary>::new());
-        let mut groups = HashMap::new();
+        let (mut entries, mut slices) = (Vec::new(), Vec::<Slice>::new());
+        let (mut groups, mut group_indexes, mut params_hashes) =
+            (Vec::new(), HashMap::new(), Vec::new());
         while writer.get_offset() < MAX_OFFSET
             && let Some(item) = items.split_off_first()
         {
@@ -175,23 +176,27 @@ impl Builder {
                 record.get_stored_length() as u64,
                 u64::from(!record.is_repeated),
             );
-            let slice = SliceSummary {
+            let group_index = *group_indexes.entry(item.group_index).or_insert_with(|| {
+                groups.push((self.groups[item.group_index as usize].0.to_empty(), 0));
+                groups.len() as u32 - 1
+            });
+            let (group, length) = &mut groups[group_index as usize];
+            group.add_result(&item.facts);
+            *length += byte_count;
+            let summary = SliceSummary {
                 window: item.window,
                 shard: record.key.get_shard(),
                 result_count,
                 byte_count,
                 digest: result_count * item.digest,
             };
-            match slices.last_mut() {
-                Some(last) if (last.window, last.shard) == (slice.window, slice.shard) => {
-                    last.add_slice(&slice)
-                }
-                _ => slices.push(slice),
-            }
-            let (group, length) = (groups.entry(item.group_index))
-                .or_insert_with(|| (self.groups[item.group_index as usize].0.to_empty(), 0));
-            group.add_result(&item.facts);
-            *length += byte_count;
+            let count = GroupCount {
+                group_index,
+                result_count,
+                content_bytes: result_count * u64::from(item.facts.content_length),
+            };
+            append_record(&mut slices, summary, count);
+            params_hashes.push(item.params_hash);
             entries.push(IndexEntry {
                 prefix: item.prefix,
                 slot: 0,
@@ -202,13 +207,18 @@ impl Builder {
         }
         entries.sort_unstable();
         let footer = Footer {
-            groups: groups.into_values().collect(),
-            windows: slices.iter().map(|slice| slice.window).dedup().collect(),
-            shards: ShardBitmap::new(slices.iter().map(|slice| slice.shard)),
+            groups,
+            windows: slices
+                .iter()
+                .map(|slice| slice.summary.window)
+                .dedup()
+                .collect(),
+            shards: ShardBitmap::new(slices.iter().map(|slice| slice.summary.shard)),
             deletion_number,
             record_bytes: writer.get_offset(),
             run: write_run(&mut writer, entries.into_iter().map(Ok))?,
             slices: write_slices(&mut writer, &slices)?,
+            params_filter: write_filter(&mut writer, &params_hashes)?,
         };
         let file = Arc::new(ResultFile {
             stored: writer.finish(&footer)?,

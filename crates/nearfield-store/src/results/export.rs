@@ -14,6 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::Results;
 use super::directory::STEP_BYTES;
 use super::file::ResultFile;
+use super::slices::Slice;
 use super::view::View;
 use crate::compression::DictionaryId;
 use crate::error::Result;
@@ -73,7 +74,7 @@ impl ResultSnapshot for DiskSnapshot {
     ) -> Result<Vec<SliceSummary>> {
         let mut slices = BTreeMap::new();
         for file in self.get_view()?.files.values() {
-            for (slice, _) in file.read_slices(&shards, &windows)? {
+            for Slice { summary: slice, .. } in file.read_slices(&shards, &windows)? {
                 (slices.entry((slice.window, slice.shard)))
                     .and_modify(|sum: &mut SliceSummary| sum.add_slice(&slice))
                     .or_insert(slice);
@@ -113,14 +114,16 @@ pub(super) fn list_extents(
     shards: &Range<Shard>,
     window: Window,
 ) -> Result<Vec<(Range<Shard>, Vec<Extent>)>> {
-    let get_block = |slice: &SliceSummary| slice.shard / SHARDS_PER_BLOCK * SHARDS_PER_BLOCK;
+    let get_block = |slice: &Slice| slice.summary.shard / SHARDS_PER_BLOCK * SHARDS_PER_BLOCK;
     let mut blocks = BTreeMap::<_, Vec<_>>::new();
     for file in view.files.values() {
         let slices = file.read_slices(shards, &(window..window.saturating_add(1)))?;
-        for block in slices.chunk_by(|left, right| get_block(&left.0) == get_block(&right.0)) {
-            let ((first, start), (last, last_start)) = (&block[0], &block[block.len() - 1]);
-            let extent = (file.clone(), *start..last_start + last.byte_count);
-            blocks.entry(get_block(first)).or_default().push(extent);
+        for block in slices.chunk_by(|left, right| get_block(left) == get_block(right)) {
+            let range = block[0].offset..block[block.len() - 1].get_range().end;
+            blocks
+                .entry(get_block(&block[0]))
+                .or_default()
+                .push((file.clone(), range));
         }
     }
     let limit_block =

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use nearfield_replication::{ResultGroup, SliceSummary, Window};
+use nearfield_replication::{ResultGroup, Window};
 use nearfield_wire::Shard;
 use nearfield_wire::limits::SHARD_COUNT;
 use serde::{Deserialize, Serialize};
@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::directory::{FileId, STEP_BYTES, StoredFile};
 use super::index::{Run, RunLayout};
 use super::record::{MAX_RECORD_BYTES, Record, read_stored_length};
-use super::slices::read_slices;
+use super::slices::{Slice, read_slices};
 use crate::error::{Result, build_corruption_error};
 
 /// The first read of a record. Most are shorter.
@@ -31,6 +31,7 @@ pub(super) struct Footer {
     pub record_bytes: u64,
     pub run: RunLayout,
     pub slices: Range<u64>,
+    pub params_filter: Range<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -68,12 +69,12 @@ impl ResultFile {
         Run::open(self.stored.clone(), &self.footer.run, vec![self.get_id()])
     }
 
-    /// Returns the slices of `shards` in `windows`, each with the offset of its records.
+    /// Returns the slices of `shards` in `windows`.
     pub(super) fn read_slices(
         &self,
         shards: &Range<Shard>,
         windows: &Range<Window>,
-    ) -> Result<Vec<(SliceSummary, u64)>> {
+    ) -> Result<Vec<Slice>> {
         if !(self.footer.windows.iter()).any(|window| windows.contains(window))
             || !shards
                 .clone()

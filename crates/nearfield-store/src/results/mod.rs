@@ -12,9 +12,11 @@ mod import;
 mod index;
 mod lookup;
 mod merging;
+mod params_filter;
 mod partition;
 mod record;
 mod salvage;
+mod search;
 mod slices;
 mod view;
 
@@ -35,6 +37,7 @@ use index::{ENTRY_BYTES, Run};
 pub(crate) use merging::Merger;
 use nearfield_replication::{DiscardRules, StorageError};
 pub(crate) use salvage::salvage_result_files;
+pub use search::{ResultSearch, ResultTotals, SearchOutput};
 use view::View;
 
 use crate::compression::Dictionaries;
@@ -170,9 +173,11 @@ impl Results {
         self.update_view(|view| view.add_files(files));
     }
 
-    /// Records that the files of all log segments before `next_segment` are published.
-    pub fn record_flush(&self, next_segment: u64) {
-        self.lock_state().next_segment = next_segment;
+    /// Lets reads find `files`, which complete the results of the log segments before `next_segment`.
+    pub fn publish_flush(&self, files: &[NewFile], next_segment: u64) {
+        let mut state = self.lock_state();
+        Arc::make_mut(&mut state.view).add_files(files);
+        state.next_segment = next_segment;
         self.flush_finished.notify_all();
     }
 

@@ -8,16 +8,42 @@ use nearfield_replication::{SliceSummary, Window};
 use nearfield_wire::Shard;
 use serde::{Deserialize, Serialize};
 
+use smallvec::SmallVec;
+
 use super::directory::{FileWriter, StoredFile};
 use crate::error::{JobResult, Result};
 
 const SLICES_PER_BLOCK: usize = 128;
 
+pub(super) struct Slice {
+    pub summary: SliceSummary,
+    /// The offset of its records.
+    pub offset: u64,
+    pub group_counts: GroupCounts,
+}
+
+impl Slice {
+    pub fn get_range(&self) -> Range<u64> {
+        self.offset..self.offset + self.summary.byte_count
+    }
+}
+
+pub(super) type GroupCounts = SmallVec<[GroupCount; 1]>;
+
+/// The results of one version in a slice, without the repeated ones.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct GroupCount {
+    /// An index in the footer's groups.
+    pub group_index: u32,
+    pub result_count: u64,
+    pub content_bytes: u64,
+}
+
 #[derive(Serialize, Deserialize)]
 struct StoredSlice {
     window: Window,
     shard: Shard,
-    result_count: u64,
+    group_counts: GroupCounts,
     byte_count: u64,
     digest: [u8; 8],
 }
@@ -31,40 +57,62 @@ struct BlockHandle {
     range: Range<u64>,
 }
 
+/// Adds the file's next record, which `summary` and `count` describe, to `slices`.
+pub(super) fn append_record(slices: &mut Vec<Slice>, summary: SliceSummary, count: GroupCount) {
+    match slices.last_mut() {
+        Some(last)
+            if (last.summary.window, last.summary.shard) == (summary.window, summary.shard) =>
+        {
+            last.summary.add_slice(&summary);
+            match (last.group_counts.iter_mut()).find(|sum| sum.group_index == count.group_index) {
+                Some(sum) => {
+                    sum.result_count += count.result_count;
+                    sum.content_bytes += count.content_bytes;
+                }
+                None => last.group_counts.push(count),
+            }
+        }
+        last => {
+            let (offset, group_counts) =
+                (last.map_or(0, |last| last.get_range().end), [count].into());
+            slices.push(Slice {
+                summary,
+                offset,
+                group_counts,
+            });
+        }
+    }
+}
+
 /// Appends the table, and returns the range of its list of blocks.
-pub(super) fn write_slices(
-    writer: &mut FileWriter,
-    slices: &[SliceSummary],
-) -> JobResult<Range<u64>> {
-    let (mut handles, mut record_offset) = (Vec::new(), 0);
+pub(super) fn write_slices(writer: &mut FileWriter, slices: &[Slice]) -> JobResult<Range<u64>> {
+    let mut handles = Vec::new();
     for block in slices.chunks(SLICES_PER_BLOCK) {
         let stored_slices = block.iter().map(|slice| StoredSlice {
-            window: slice.window,
-            shard: slice.shard,
-            result_count: slice.result_count,
-            byte_count: slice.byte_count,
-            digest: slice.digest.to_le_bytes(),
+            window: slice.summary.window,
+            shard: slice.summary.shard,
+            group_counts: slice.group_counts.clone(),
+            byte_count: slice.summary.byte_count,
+            digest: slice.summary.digest.to_le_bytes(),
         });
-        let [first_slice, last_slice] =
-            [0, block.len() - 1].map(|index| (block[index].window, block[index].shard));
+        let get_position = |slice: &Slice| (slice.summary.window, slice.summary.shard);
         handles.push(BlockHandle {
-            first_slice,
-            last_slice,
-            record_offset,
+            first_slice: get_position(&block[0]),
+            last_slice: get_position(&block[block.len() - 1]),
+            record_offset: block[0].offset,
             range: writer.append_block(&Vec::from_iter(stored_slices))?,
         });
-        record_offset += block.iter().map(|slice| slice.byte_count).sum::<u64>();
     }
     writer.append_block(&handles)
 }
 
-/// Returns the slices of `shards` in `windows`, each with the offset of its records.
+/// Returns the slices of `shards` in `windows`.
 pub(super) fn read_slices(
     file: &StoredFile,
     handle_range: Range<u64>,
     shards: &Range<Shard>,
     windows: &Range<Window>,
-) -> Result<Vec<(SliceSummary, u64)>> {
+) -> Result<Vec<Slice>> {
     let mut handles: Vec<BlockHandle> = file.read_block(handle_range)?;
     handles.retain(|handle| {
         let (start, end) = (
@@ -81,17 +129,26 @@ pub(super) fn read_slices(
     for handle in handles {
         let mut offset = handle.record_offset;
         for stored in file.read_block::<Vec<StoredSlice>>(handle.range)? {
-            let slice = SliceSummary {
+            let summary = SliceSummary {
                 window: stored.window,
                 shard: stored.shard,
-                result_count: stored.result_count,
+                result_count: stored
+                    .group_counts
+                    .iter()
+                    .map(|count| count.result_count)
+                    .sum(),
                 byte_count: stored.byte_count,
                 digest: u64::from_le_bytes(stored.digest),
             };
-            if shards.contains(&slice.shard) && windows.contains(&slice.window) {
-                slices.push((slice, offset));
+            if shards.contains(&summary.shard) && windows.contains(&summary.window) {
+                let group_counts = stored.group_counts;
+                slices.push(Slice {
+                    summary,
+                    offset,
+                    group_counts,
+                });
             }
-            offset += slice.byte_count;
+            offset += summary.byte_count;
         }
     }
     Ok(slices)

@@ -91,6 +91,12 @@ impl WriteBuffer {
             .filter(move |(key, _)| key.starts_with(prefix))
     }
 
+    /// Iterates over all results, in the order of their writes.
+    pub fn iter_all_results(&self) -> impl Iterator<Item = Record<'_>> {
+        let records = &self.tables[usize::from(get_prefix(Table::Results))];
+        (records.in_write_order.iter()).map(|handle| read_record(&self.segment, handle.offset))
+    }
+
     pub fn has_results(&self) -> bool {
         !self.tables[usize::from(get_prefix(Table::Results))]
             .in_write_order

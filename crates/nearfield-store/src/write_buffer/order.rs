@@ -16,7 +16,7 @@ const CACHE_LINE_BYTES: usize = 64;
 pub(super) struct RecordHandle {
     /// The eight key bytes after the table's, which decide most comparisons without a cache miss.
     key_prefix: u64,
-    offset: usize,
+    pub offset: usize,
 }
 
 impl RecordHandle {

@@ -12,3 +12,4 @@ mod release;
 mod result_fixture;
 mod results;
 mod salvage;
+mod search;
