@@ -41,7 +41,8 @@ impl Runtime {
     /// Predicts a run of `size` jobs.
     pub fn predict_batch(&self, size: usize) -> Duration {
         let seconds = self.mean.as_secs_f64() + self.job_seconds * (size as f64 - self.mean_size);
-        Duration::from_secs_f64(seconds.max(0.0))
+        // `Duration::from_secs_f64` rounds exactly, which takes several times as long.
+        Duration::from_nanos((seconds * 1e9 + 0.5) as u64)
     }
 }
 

@@ -2,6 +2,7 @@
 
 use crate::canonical::number::decode_integer;
 use crate::canonical::reader::{Reader, Token};
+use crate::canonical::scan::{count_unescaped_bytes, is_ascii};
 use crate::canonical::{Error, MAX_DEPTH, Reason, head};
 
 /// Renders canonical parameters as compact JSON with keys in canonical order.
@@ -41,6 +42,12 @@ fn render_value(reader: &mut Reader, depth: usize, output: &mut Vec<u8>) -> Resu
 const INFALLIBLE_WRITE: &str = "writing a scalar to a Vec cannot fail";
 
 fn render_text(content: &[u8], output: &mut Vec<u8>) -> Result<(), Reason> {
+    if is_ascii(content) && count_unescaped_bytes(content) == content.len() {
+        output.push(b'"');
+        output.extend_from_slice(content);
+        output.push(b'"');
+        return Ok(());
+    }
     let text = str::from_utf8(content).map_err(|_| Reason::InvalidUtf8)?;
     serde_json::to_writer(output, text).expect(INFALLIBLE_WRITE);
     Ok(())

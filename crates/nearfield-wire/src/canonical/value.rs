@@ -33,7 +33,7 @@ impl<'a> Value<'a> {
         let mut items = self.iter_items(head::MAP)?;
         loop {
             let (entry_key, value) = (items.next()?, items.next()?);
-            if entry_key.as_str() == Some(key) {
+            if entry_key.split_head(head::TEXT)?.1 == key.as_bytes() {
                 return Some(value);
             }
         }
@@ -52,7 +52,11 @@ impl<'a> Value<'a> {
     pub fn to_digest(self) -> Option<Sha256Digest> {
         match self.as_bytes() {
             Some(bytes) => bytes.try_into().ok(),
-            None => hex::FromHex::from_hex(self.as_str()?).ok(),
+            None => {
+                // The length excludes the prefix `0x`, which the decoder would accept.
+                let digits: &[u8; 64] = self.split_head(head::TEXT)?.1.try_into().ok()?;
+                const_hex::decode_to_array(digits).ok()
+            }
         }
     }
 

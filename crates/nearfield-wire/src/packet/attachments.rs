@@ -17,6 +17,9 @@ pub struct Attachments<'a> {
     /// The frame that contains `encoded`.
     frame: Option<&'a Frame>,
     inputs: &'a [(Sha256Digest, Bytes)],
+    /// Of both kinds.
+    input_count: usize,
+    byte_count: usize,
 }
 
 /// One input of an Interest. Its digest is only the sender's statement.
@@ -49,20 +52,31 @@ const ATTACHMENT_HEADER_BYTES: usize = size_of::<Sha256Digest>() + size_of::<u32
 impl<'a> Attachments<'a> {
     /// Returns `None` if `inputs` exceed [`MAX_ATTACHED_BYTES`] or [`MAX_ATTACHMENT_COUNT`].
     pub fn new(inputs: &'a [(Sha256Digest, Bytes)]) -> Option<Self> {
-        Some(Self {
+        let attachments = Self {
             inputs,
             ..Self::default()
-        })
-        .filter(Self::is_within_limits)
+        };
+        attachments.count_inputs()
     }
 
     pub(super) fn parse(encoded: &'a [u8]) -> Result<Self, PacketError> {
-        Some(Self {
+        let attachments = Self {
             encoded,
             ..Self::default()
-        })
-        .filter(|parsed| parsed.is_within_limits() && parsed.get_encoded_length() == encoded.len())
-        .ok_or(PacketError::InvalidAttachments)
+        };
+        (attachments.count_inputs())
+            .filter(|parsed| parsed.get_encoded_length() == encoded.len())
+            .ok_or(PacketError::InvalidAttachments)
+    }
+
+    /// Sets the counts. Returns `None` if they exceed the limits.
+    fn count_inputs(mut self) -> Option<Self> {
+        for (_, content) in self.iter().take(MAX_ATTACHMENT_COUNT + 1) {
+            self.input_count += 1;
+            self.byte_count += content.len();
+        }
+        (self.input_count <= MAX_ATTACHMENT_COUNT && self.byte_count <= MAX_ATTACHED_BYTES)
+            .then_some(self)
     }
 
     pub(super) fn set_frame(&mut self, frame: &'a Frame) {
@@ -120,17 +134,11 @@ impl<'a> Attachments<'a> {
 
     /// Returns the total length of the inputs' contents.
     pub fn count_bytes(&self) -> usize {
-        self.iter().map(|(_, content)| content.len()).sum()
-    }
-
-    fn is_within_limits(&self) -> bool {
-        self.iter().nth(MAX_ATTACHMENT_COUNT).is_none() && self.count_bytes() <= MAX_ATTACHED_BYTES
+        self.byte_count
     }
 
     pub(super) fn get_encoded_length(&self) -> usize {
-        self.iter()
-            .map(|(_, content)| ATTACHMENT_HEADER_BYTES + content.len())
-            .sum()
+        self.input_count * ATTACHMENT_HEADER_BYTES + self.byte_count
     }
 }
 
