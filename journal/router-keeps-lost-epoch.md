@@ -16,3 +16,7 @@ routers' announcements, and clears its cache. The command repeats this until no 
 `restore` names it.
 
 **Test.** `a_running_zone_router_follows_a_restore`.
+
+**Superseded.** Routes now carry [their map's lineage](router-survives-fork.md#lineages-added-later). Nodes that start from older disks
+register under a new leader, so their routes fork from the lost ones, and a router replaces its description by itself. The request is gone,
+and the test still passes.

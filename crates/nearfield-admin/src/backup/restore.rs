@@ -233,7 +233,6 @@ impl Restoration<'_> {
 
     /// Deletions come first, so that no restored version serves a deleted result.
     async fn restore_map(&self, client: &ControllerClient) -> anyhow::Result<()> {
-        client.reset_router_epochs().await?;
         client.clear_router_caches(self.offline_nodes).await?;
         let deletions = Vec::from_iter(self.log_entries.iter().filter_map(LogEntry::as_deletion));
         match deletions.iter().max_by_key(|dated| dated.unix_seconds) {

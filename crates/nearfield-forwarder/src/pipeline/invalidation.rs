@@ -32,17 +32,6 @@ impl<O: Observer> Forwarder<O> {
         }
     }
 
-    /// Makes the router follow compute nodes whose disks have gone back to `latest_epoch`. Returns
-    /// whether it knew a higher epoch, whose cached results it then drops.
-    pub fn reset_lost_epochs(&mut self, now: Time, latest_epoch: u64) -> bool {
-        let functions = self.fib.lower_lost_epochs(latest_epoch);
-        for function in &functions {
-            self.clear_cached_results(function);
-            self.route_changes.record_change(now);
-        }
-        !functions.is_empty()
-    }
-
     /// Clears the results that were cached before a deletion in `announcement`, or under a longer
     /// retention than it sets. That includes those of a function that was removed and is now deployed
     /// again.

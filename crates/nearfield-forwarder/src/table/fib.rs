@@ -155,24 +155,6 @@ impl Fib {
             .collect()
     }
 
-    /// Lowers each epoch above `latest_epoch` to below it, and returns the functions that had one. A
-    /// compute node's own announcement is never from a lost map, and keeps its epoch.
-    pub fn lower_lost_epochs(&mut self, latest_epoch: u64) -> HashSet<FunctionName> {
-        let routers =
-            (self.hops.iter_mut().flatten()).filter(|hop| hop.locality != Locality::Direct);
-        let announced = routers.flat_map(|hop| &mut hop.announcement.functions);
-        let adopted = (self.functions.iter_mut()).map(|entry| &mut entry.description);
-        let mut functions = HashSet::new();
-        for route in announced.chain(adopted) {
-            if route.epoch > latest_epoch {
-                (route.epoch, route.deletion_number) = (latest_epoch.saturating_sub(1), 0);
-                functions.insert(route.function.clone());
-            }
-        }
-        self.rebuild();
-        functions
-    }
-
     #[inline]
     pub fn get_hop(&self, index: HopIndex) -> &NextHop {
         self.hops[index.0 as usize]

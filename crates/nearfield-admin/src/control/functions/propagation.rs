@@ -2,10 +2,8 @@
 
 use std::time::Duration;
 
-use anstream::eprintln;
 use anyhow::ensure;
-use futures_util::future::join_all;
-use nearfield_daemon::monitor::functions::{FUNCTIONS_PATH, FunctionsStatus, RESET_EPOCHS_PATH};
+use nearfield_daemon::monitor::functions::{FUNCTIONS_PATH, FunctionsStatus};
 use nearfield_daemon::monitor::poll_nodes;
 use nearfield_daemon::monitor::status::{NodeStatus, RoleStatus, STATUS_PATH};
 use nearfield_membership::{
@@ -20,8 +18,6 @@ use crate::control::client::POLL_INTERVAL;
 
 /// How long the nodes may take to confirm a change.
 const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(30);
-/// After this time, an epoch that routers keep learning comes from a compute node that does not answer.
-const EPOCH_RESET_DURATION: Duration = Duration::from_secs(5);
 
 /// Lists the qualified active version and then the others with their shares, as text that can be
 /// compared.
@@ -97,64 +93,6 @@ impl ControllerClient {
             }
         }
         Ok(())
-    }
-
-    /// Makes the running routers drop the route epochs of map versions that older disks have lost.
-    /// Routers learn epochs from each other, so this repeats until none has one.
-    pub async fn reset_router_epochs(&self) -> anyhow::Result<()> {
-        let started_at = read_clock();
-        loop {
-            let map = self.read_map().await?;
-            // A node that announces its routes later uses at least the map's version.
-            let statuses = self.poll_functions(&map).await.unwrap_or_default();
-            let routes = statuses.iter().flat_map(|(_, status)| &status.routes);
-            let latest_epoch = (routes.map(|route| route.epoch).max()).unwrap_or(map.get_version());
-            let requests = (self.config.list_nodes(Role::ZoneRouter))
-                .chain(self.config.list_nodes(Role::Edge))
-                .filter(|node| !self.offline_nodes.contains(&node.name))
-                .map(|node| self.admin.post_json(node, RESET_EPOCHS_PATH, &latest_epoch));
-            let replies = join_all(requests).await;
-            if !replies.iter().any(|reply| matches!(reply, Ok(true)))
-                || read_clock() - started_at > EPOCH_RESET_DURATION
-                    && self.do_routers_follow_map(&map).await
-            {
-                let errors = replies.into_iter().filter_map(Result::err);
-                for error in
-                    errors.filter(|error| !error.is_stopped() && !error.is_unsynchronized())
-                {
-                    eprintln!(
-                        "warning: {error}; restart it if it has run since before the disks were replaced"
-                    );
-                }
-                return Ok(());
-            }
-            ensure!(
-                read_clock() - started_at < PROPAGATION_TIMEOUT,
-                "after {PROPAGATION_TIMEOUT:?}, routers still learn routes from before the disks were replaced; \
-                 restart the zone routers, and repeat the command"
-            );
-            self.report_and_wait("resetting the routers' routes".into())
-                .await;
-        }
-    }
-
-    /// Returns whether every running router has only the versions of `map`, with epochs that its next
-    /// version would supersede.
-    async fn do_routers_follow_map(&self, map: &ClusterMap) -> bool {
-        let routers = (self.config.list_nodes(Role::ZoneRouter))
-            .chain(self.config.list_nodes(Role::Edge))
-            .filter(|node| !self.offline_nodes.contains(&node.name));
-        let statuses = poll_nodes::<NodeStatus>(&self.admin, routers, STATUS_PATH).await;
-        statuses
-            .into_iter()
-            .all(|(_, status)| match status.map(|status| status.detail) {
-                Ok(RoleStatus::Router(status)) => status.functions.iter().all(|route| {
-                    route.epoch <= map.get_version()
-                        && describe_route(Some(route))
-                            == describe_map(map, &route.function.to_string())
-                }),
-                other => other.is_err_and(|error| error.is_stopped()),
-            })
     }
 
     pub(super) async fn wait_for_propagation(&self, function: &FunctionName) -> anyhow::Result<()> {

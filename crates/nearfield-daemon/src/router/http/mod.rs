@@ -20,7 +20,6 @@ use nearfield_transport::http::{
 use nearfield_transport::{Caller, offload_work};
 use nearfield_wire::{ErrorCode, Failure, FunctionName, Role};
 
-use crate::monitor::functions::RESET_EPOCHS_PATH;
 use crate::monitor::requests::{FAILURES_PATH, REQUESTS_PATH, RequestQuery};
 use crate::monitor::serve_node_endpoint;
 use crate::router::process::Router;
@@ -60,7 +59,6 @@ async fn route_request(router: Rc<Router>, request: Request, caller: Rc<Caller>)
             Ok(websocket::accept_upgrade(router, request, caller))
         }
         (&Method::POST, CLEAR_CACHE_PATH) => clear_cache(&router, request).await,
-        (&Method::POST, RESET_EPOCHS_PATH) => reset_epochs(&router, request).await,
         (&Method::GET, FAILURES_PATH) if is_edge => {
             search_logs(router.logs.without_results(), &request).await
         }
@@ -115,13 +113,6 @@ async fn clear_cache(router: &Router, request: Request) -> Result<Response, Fail
         false => endpoint.forwarder.clear_cached_results(&function),
     });
     Ok(create_json_response(StatusCode::OK, &true))
-}
-
-async fn reset_epochs(router: &Router, request: Request) -> Result<Response, Failure> {
-    let latest_epoch = read_json(request).await?;
-    let had_lost_epochs = (router.reactor)
-        .with(|endpoint, now, _| endpoint.forwarder.reset_lost_epochs(now, latest_epoch));
-    Ok(create_json_response(StatusCode::OK, &had_lost_epochs))
 }
 
 async fn search_logs(logs: RequestLogs, request: &Request) -> Result<Response, Failure> {
