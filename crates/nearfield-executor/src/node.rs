@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use nearfield_membership::function::FunctionConfig;
-use nearfield_membership::{Agent, AgentAction, AgentConfig, VersionProposal};
+use nearfield_membership::{Agent, AgentAction, AgentConfig, RolloutReport, VersionProposal};
 use nearfield_replication::{
     Engine, OpenError, Storage, is_salvaged, read_age_report, read_disk_label,
     read_left_generation, read_outcome_position, read_stored_map,
@@ -104,6 +104,11 @@ impl<S: Storage> ComputeNode<S> {
     /// Sets the versions that the node asks the controllers to pin.
     pub fn set_proposals(&mut self, proposals: Vec<VersionProposal>) {
         self.agent.set_proposals(proposals);
+    }
+
+    /// Sets the node's progress with the running rollouts.
+    pub fn set_rollout_reports(&mut self, reports: Vec<RolloutReport>) {
+        self.agent.set_rollout_reports(reports);
     }
 
     /// Records why an installed function's command cannot start, or with `None` that it can.

@@ -25,7 +25,7 @@ pub use controller::Planner;
 pub use controller::{
     Command, Controller, ControllerAction, ControllerEndpoint, FunctionChange, MapProblem,
     Operation, OperationError, Precondition, RecoveryError, RecoveryOptions, ReplicatedLog,
-    Traffic,
+    Traffic, describe_retention_refusal,
 };
 pub use lease::{FENCING_DELAY, HEARTBEAT_INTERVAL, LEASE_DURATION};
 pub use map::placement::{DEFAULT_COPYSET_WIDTH, interleave_zones};

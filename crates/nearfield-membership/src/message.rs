@@ -100,6 +100,32 @@ pub struct VersionProposal {
     pub is_default: bool,
 }
 
+/// How far a node is with the current phase of a [`Rollout`](crate::Rollout).
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RolloutReport {
+    pub rollout_id: u64,
+    /// Names the phase. The node has applied this map version.
+    pub since_version: u64,
+    /// One for each version that the phase waits for, in order.
+    pub versions: Vec<VersionReadiness>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(default)]
+pub struct VersionReadiness {
+    /// The node is still fetching the files or installing the requirements.
+    pub is_installing: bool,
+    pub ready_workers: u32,
+    /// 0 if the node does not run the version.
+    pub expected_workers: u32,
+    /// Why the missing workers do not start.
+    pub error: Option<String>,
+    /// The workers were stopped until a rollout needed them.
+    pub was_stopped: bool,
+    /// The node has synced the version's package.
+    pub has_package: bool,
+}
+
 /// What an incarnation asks the controllers to do with it.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
@@ -172,6 +198,11 @@ pub enum ControlMessage {
     MapReport(MapReport),
     /// Follows each heartbeat while the list is not empty.
     Proposals(Vec<VersionProposal>),
+    /// Sent when `reports` change, and after each heartbeat while there are any.
+    RolloutReports {
+        reporter: Incarnation,
+        reports: Vec<RolloutReport>,
+    },
 
     // From a controller to a compute node.
     /// The sender has become the leader.

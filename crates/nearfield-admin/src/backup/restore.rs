@@ -233,7 +233,7 @@ impl Restoration<'_> {
 
     /// Deletions come first, so that no restored version serves a deleted result.
     async fn restore_map(&self, client: &ControllerClient) -> anyhow::Result<()> {
-        client.clear_router_caches(self.offline_nodes).await?;
+        client.clear_router_caches().await?;
         let deletions = Vec::from_iter(self.log_entries.iter().filter_map(LogEntry::as_deletion));
         match deletions.iter().max_by_key(|dated| dated.unix_seconds) {
             None => println!("No deletion is known."),
@@ -248,7 +248,7 @@ impl Restoration<'_> {
                 format_time(last.unix_seconds)
             ),
         }
-        let restored_count = (client.restore_deletions(deletions, self.offline_nodes)).await?;
+        let restored_count = (client.restore_deletions(deletions)).await?;
         println!("Restored {restored_count} deletion(s) that the cluster lacked.");
         let Index {
             catalog,

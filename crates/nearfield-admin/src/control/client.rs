@@ -7,7 +7,6 @@ use anstream::eprintln;
 use anyhow::{bail, ensure};
 use futures_util::future::select_ok;
 use nearfield_daemon::config::ClusterConfig;
-use nearfield_daemon::controller::{ACTIVATION_ORDER_PATH, ActivationRequest};
 use nearfield_daemon::controller::{
     BOOTSTRAP_PATH, BootstrapResponse, MAP_PATH, OPERATIONS_PATH, RECOVER_PATH, VOTERS_PATH,
 };
@@ -18,12 +17,21 @@ use nearfield_wire::{ErrorCode, Role};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
 
+use self::Progress::{Done, Waiting};
+
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// Covers a restart of the controllers, their catch-up and an election.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(15);
 /// Covers the start of compute nodes, which open their stores before they connect.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(20);
-pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The result of one check in [`ControllerClient::wait_until`].
+pub(super) enum Progress<T> {
+    Done(T),
+    /// Says what the command waits for, unless it is empty.
+    Waiting(String),
+}
 
 /// Administers a cluster through its controllers.
 pub struct ControllerClient {
@@ -52,7 +60,7 @@ impl ControllerClient {
         })
     }
 
-    /// Exempts `offline_nodes`, whose machines are off, from confirming changes of versions.
+    /// Exempts `offline_nodes`, whose machines are off, from confirming changes.
     pub fn with_offline_nodes(mut self, offline_nodes: &[String]) -> Self {
         self.offline_nodes = offline_nodes.into();
         self
@@ -68,22 +76,21 @@ impl ControllerClient {
 
     /// Rebuilds a lost or stale map from the compute nodes, and returns the map in effect.
     pub async fn recover_cluster(&self, options: &RecoveryOptions) -> anyhow::Result<ClusterMap> {
-        let deadline = Instant::now() + RECOVERY_TIMEOUT;
-        while let Some(progress) = self
-            .query_leader::<Option<String>>(async |controller| {
-                self.admin
-                    .post_json(controller, RECOVER_PATH, options)
-                    .await
-            })
-            .await?
-        {
+        self.wait_until(async |elapsed| {
+            let step = self.query_leader::<Option<String>>(async |controller| {
+                (self.admin.post_json(controller, RECOVER_PATH, options)).await
+            });
+            let Some(progress) = step.await? else {
+                return Ok(Done(()));
+            };
             ensure!(
-                Instant::now() < deadline,
+                elapsed < RECOVERY_TIMEOUT,
                 "the map is not recovered after {RECOVERY_TIMEOUT:?}: {progress}\n\
                  Start every compute node, or name those whose machines are off with --offline"
             );
-            self.report_and_wait(progress).await;
-        }
+            Ok(Waiting(progress))
+        })
+        .await?;
         self.read_map().await
     }
 
@@ -127,28 +134,6 @@ impl ControllerClient {
         Ok(())
     }
 
-    /// Fails if the leader knows an activation that has started after that of `request`. Returns
-    /// whether the leader would know of one.
-    pub(super) async fn order_activation(
-        &self,
-        request: &ActivationRequest,
-    ) -> anyhow::Result<bool> {
-        let is_latest: Option<bool> = self
-            .query_leader(async |controller| {
-                (self
-                    .admin
-                    .post_json(controller, ACTIVATION_ORDER_PATH, request))
-                .await
-            })
-            .await?;
-        ensure!(
-            is_latest != Some(false),
-            "a later activation of {} has superseded this one",
-            request.function
-        );
-        Ok(is_latest.is_some())
-    }
-
     /// Makes the cluster file's controllers the voters, and waits until the map publishes them.
     pub async fn update_controllers(&self) -> anyhow::Result<Vec<String>> {
         let controllers = self.config.list_nodes(Role::Controller);
@@ -162,30 +147,40 @@ impl ControllerClient {
                 .await
         })
         .await?;
-        while !self
-            .read_map()
-            .await?
-            .get_controllers()
-            .addresses
-            .keys()
-            .eq(&names)
-        {
-            self.report_and_wait("waiting for the map to publish the controllers".into())
-                .await;
-        }
+        self.wait_until(async |_| {
+            let map = self.read_map().await?;
+            Ok(match map.get_controllers().addresses.keys().eq(&names) {
+                true => Done(()),
+                false => Waiting("waiting for the map to publish the controllers".into()),
+            })
+        })
+        .await?;
         Ok(names)
     }
 
-    /// Prints what a command is waiting for, if that has changed, and waits for the next poll.
-    pub(super) async fn report_and_wait(&self, progress: String) {
-        if *self.last_progress.borrow() != progress {
-            eprintln!("{progress}");
-            self.last_progress.replace(progress);
+    /// Repeats `check` until it is done or fails, and prints each change of what it waits for. It gets
+    /// the time since the first check.
+    pub(super) async fn wait_until<T>(
+        &self,
+        mut check: impl AsyncFnMut(Duration) -> anyhow::Result<Progress<T>>,
+    ) -> anyhow::Result<T> {
+        let started_at = Instant::now();
+        loop {
+            match check(started_at.elapsed()).await? {
+                Done(value) => return Ok(value),
+                Waiting(progress)
+                    if !progress.is_empty() && *self.last_progress.borrow() != progress =>
+                {
+                    eprintln!("{progress}");
+                    self.last_progress.replace(progress);
+                }
+                Waiting(_) => {}
+            }
+            sleep(POLL_INTERVAL).await;
         }
-        sleep(POLL_INTERVAL).await;
     }
 
-    async fn query_leader<T>(
+    pub(super) async fn query_leader<T>(
         &self,
         send_request: impl AsyncFn(&NodeConfig) -> Result<T, AdminError>,
     ) -> anyhow::Result<T> {

@@ -9,13 +9,14 @@ use futures_util::future::join_all;
 use nearfield_daemon::monitor::search::{
     MAP_VERSION_PATH, SearchKind, TargetArguments, search_node,
 };
-use nearfield_membership::{ClusterMap, DeletionRecord, NodeState, Operation};
+use nearfield_membership::{ClusterMap, DeletionRecord, Incarnation, NodeState, Operation};
 use nearfield_wire::binding::get_own_version;
 use nearfield_wire::config::NodeConfig;
 use nearfield_wire::{Role, Selector};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout};
 
+use super::client::Progress::{Done, Waiting};
 use super::functions::bindings::CallGraph;
 use super::pending_deletion::PendingDeletion;
 use super::{ControllerClient, DatedDeletion, LogEntry, RestoreLog};
@@ -42,7 +43,7 @@ pub struct Arguments {
     include_undated: bool,
     /// Confirm that this node's machine is off, so that it need not answer (repeatable)
     #[arg(long, value_name = "NODE")]
-    offline: Vec<String>,
+    pub(super) offline: Vec<String>,
     /// Do not ask
     #[arg(long)]
     yes: bool,
@@ -100,18 +101,14 @@ impl Arguments {
             );
         }
         let callers = CallGraph::new(&client.read_map().await?).describe_callers(&selector);
-        client.delete_outcomes(&selector, &self.offline).await?;
+        client.delete_outcomes(&selector).await?;
         Ok(format!("deleted {summary}{callers}"))
     }
 }
 
 impl ControllerClient {
     /// Deletes what `selector` selects, and returns once every node has confirmed or is not running.
-    pub async fn delete_outcomes(
-        &self,
-        selector: &Selector,
-        offline_nodes: &[String],
-    ) -> anyhow::Result<()> {
+    pub async fn delete_outcomes(&self, selector: &Selector) -> anyhow::Result<()> {
         let log = RestoreLog::open(&self.config).context("nothing was deleted")?;
         let map = self.read_map().await?;
         let intent = DatedDeletion {
@@ -136,8 +133,7 @@ impl ControllerClient {
         (log.append_entries(&[entry]))
             .context("the deletion is committed, but not logged; repeat the command")?;
         pending.remove_file()?;
-        self.confirm_deletion(&selector.function.to_string(), offline_nodes)
-            .await
+        self.confirm_deletion(&selector.function.to_string()).await
     }
 
     /// Returns the record of the map's entry for the deletion, or the leader's refusal. Fails if neither is known.
@@ -169,12 +165,8 @@ impl ControllerClient {
     }
 
     /// Fails unless every running node has stopped serving the deleted outcomes of `function`.
-    pub(super) async fn confirm_deletion(
-        &self,
-        function: &str,
-        offline_nodes: &[String],
-    ) -> anyhow::Result<()> {
-        let names = self.wait_for_confirmations(function, offline_nodes).await?;
+    pub(super) async fn confirm_deletion(&self, function: &str) -> anyhow::Result<()> {
+        let names = self.wait_for_confirmations(function).await?;
         ensure!(
             names.is_empty(),
             "the deletion is committed, but these nodes have not confirmed it and may still serve the old bytes: {}\n\
@@ -189,19 +181,31 @@ impl ControllerClient {
     pub(super) async fn wait_for_confirmations(
         &self,
         function: &str,
-        offline_nodes: &[String],
     ) -> anyhow::Result<Vec<String>> {
         let map = self.read_map().await?;
-        let deadline = Instant::now() + CONFIRMATION_TIMEOUT;
-        loop {
+        self.wait_until(async |elapsed| {
             let mut names = self.list_unconfirmed_nodes(function, &map).await;
-            names.retain(|name| !offline_nodes.contains(name));
-            if names.is_empty() || Instant::now() >= deadline {
-                return Ok(names);
-            }
-            self.report_and_wait(format!("waiting for {}", names.join(", ")))
-                .await;
-        }
+            names.retain(|name| !self.offline_nodes.contains(name));
+            Ok(match names.is_empty() || elapsed >= CONFIRMATION_TIMEOUT {
+                true => Done(names),
+                false => Waiting(format!("waiting for {}", names.join(", "))),
+            })
+        })
+        .await
+    }
+
+    /// Lists the latest incarnation of each compute node that is known not to run.
+    pub(super) async fn list_stopped_incarnations(&self) -> anyhow::Result<Vec<Incarnation>> {
+        let map = self.read_map().await?;
+        let checks = map.get_nodes().iter().map(async |node| {
+            let is_stopped = match self.config.find_node(&node.name) {
+                _ if self.offline_nodes.contains(&node.name) => true,
+                Some(config) => is_removed(&map, config) || is_stopped(config).await,
+                None => node.records.is_empty(),
+            };
+            is_stopped.then(|| node.get_latest_incarnation())
+        });
+        Ok(join_all(checks).await.into_iter().flatten().collect())
     }
 
     /// Asks each tier after the one that could refill its caches.
@@ -225,10 +229,10 @@ impl ControllerClient {
     }
 
     /// Empties every router's cache, which can hold results that older disks have lost.
-    pub async fn clear_router_caches(&self, offline_nodes: &[String]) -> anyhow::Result<()> {
+    pub async fn clear_router_caches(&self) -> anyhow::Result<()> {
         // A router empties its whole cache for any function.
         let mut names = self.clear_routers("/any", false).await;
-        names.retain(|name| !offline_nodes.contains(name));
+        names.retain(|name| !self.offline_nodes.contains(name));
         names.sort();
         names.dedup();
         ensure!(

@@ -109,14 +109,14 @@ impl Command {
                 offline,
                 force,
                 cluster,
-            } => run_with_client(&cluster, async |client| {
+            } => run_without_nodes(&cluster, &offline, async |client| {
                 let options = RecoveryOptions {
-                    offline_nodes: offline,
+                    offline_nodes: offline.clone(),
                     force,
                 };
                 let map = client.recover_cluster(&options).await?;
                 client
-                    .clear_router_caches(&options.offline_nodes)
+                    .clear_router_caches()
                     .await
                     .context("the map is recovered")?;
                 Ok(format!(
@@ -182,7 +182,9 @@ impl Command {
                 run_with_client(&cluster, async |client| arguments.run(client).await)
             }
             Self::Delete { arguments, cluster } => {
-                run_with_client(&cluster, async |client| arguments.run(client).await)
+                run_without_nodes(&cluster, &arguments.offline.clone(), async |client| {
+                    arguments.run(client).await
+                })
             }
             Self::Function(command) => command.run(),
         }
@@ -194,7 +196,16 @@ fn run_with_client(
     cluster: &ClusterArguments,
     command: impl AsyncFnOnce(&ControllerClient) -> anyhow::Result<String>,
 ) -> anyhow::Result<ExitCode> {
-    let client = ControllerClient::new(cluster.load_config()?)?;
+    run_without_nodes(cluster, &[], command)
+}
+
+/// Like [`run_with_client`], while the machines of `offline_nodes` are off.
+fn run_without_nodes(
+    cluster: &ClusterArguments,
+    offline_nodes: &[String],
+    command: impl AsyncFnOnce(&ControllerClient) -> anyhow::Result<String>,
+) -> anyhow::Result<ExitCode> {
+    let client = ControllerClient::new(cluster.load_config()?)?.with_offline_nodes(offline_nodes);
     println!("{}", create_runtime()?.block_on(command(&client))?);
     Ok(ExitCode::SUCCESS)
 }

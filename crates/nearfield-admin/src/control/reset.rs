@@ -12,10 +12,9 @@ use nearfield_transport::AdminError;
 use nearfield_wire::config::NodeConfig;
 use nearfield_wire::limits::{PROGRESS_INTERVAL, PROGRESS_TIMEOUT};
 use nearfield_wire::{ErrorCode, Failure, Role, Selector};
-use tokio::time::{Instant, sleep};
 
 use super::ControllerClient;
-use super::client::POLL_INTERVAL;
+use super::client::Progress::{Done, Waiting};
 use super::delete::{check_selector_names, is_removed};
 use super::functions::pending_jobs::check_job_holders;
 use crate::monitor::parse_time;
@@ -76,7 +75,7 @@ impl Arguments {
             if count == 0 {
                 check_names().await?;
             }
-            client.invalidate_pending_replies(&selector).await;
+            client.invalidate_pending_replies(&selector).await?;
             return Ok(format!(
                 "cleared {count} {}",
                 if count == 1 { "request" } else { "requests" }
@@ -88,7 +87,7 @@ impl Arguments {
         if !was_cleared {
             check_names().await?;
         }
-        client.invalidate_pending_replies(&selector).await;
+        client.invalidate_pending_replies(&selector).await?;
         Ok(if was_cleared {
             "cleared; the next request runs the function"
         } else {
@@ -101,12 +100,18 @@ impl Arguments {
 impl ControllerClient {
     /// Keeps later calls from merging into an entry whose reply is a cleared failure in transit. The
     /// entries of a router that is cut off end within [`PROGRESS_TIMEOUT`].
-    async fn invalidate_pending_replies(&self, selector: &Selector) {
-        let deadline = Instant::now() + PROGRESS_TIMEOUT + PROGRESS_INTERVAL;
+    async fn invalidate_pending_replies(&self, selector: &Selector) -> anyhow::Result<()> {
         let function = selector.function.to_string();
-        while !self.clear_routers(&function, true).await.is_empty() && Instant::now() < deadline {
-            sleep(POLL_INTERVAL).await;
-        }
+        self.wait_until(async |elapsed| {
+            let is_done = self.clear_routers(&function, true).await.is_empty()
+                || elapsed >= PROGRESS_TIMEOUT + PROGRESS_INTERVAL;
+            Ok(if is_done {
+                Done(())
+            } else {
+                Waiting(String::new())
+            })
+        })
+        .await
     }
 
     /// Clears the saved failure or the exhausted attempts of `request` under `version`, or else the

@@ -11,11 +11,7 @@ const CONCURRENT_COMMITS: usize = 32;
 
 impl ControllerClient {
     /// Returns how many of `deletions` the map lacked, once no node serves their outcomes.
-    pub async fn restore_deletions(
-        &self,
-        deletions: Vec<&DatedDeletion>,
-        offline_nodes: &[String],
-    ) -> anyhow::Result<usize> {
+    pub async fn restore_deletions(&self, deletions: Vec<&DatedDeletion>) -> anyhow::Result<usize> {
         let records = deletions.iter().map(|dated| &dated.record);
         let missing = (self.read_map().await?).list_missing_deletions(records.clone());
         stream::iter(&missing)
@@ -34,7 +30,7 @@ impl ControllerClient {
         // An interrupted command may have committed the others without clearing the caches.
         let functions = records.map(|record| record.selector.function.to_string());
         for function in BTreeSet::from_iter(functions) {
-            self.confirm_deletion(&function, offline_nodes).await?;
+            self.confirm_deletion(&function).await?;
         }
         Ok(missing.len())
     }

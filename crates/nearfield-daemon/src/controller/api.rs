@@ -1,5 +1,6 @@
 //! A controller's HTTP interface.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,7 +18,6 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant, ReadPolicy};
 use serde::{Deserialize, Serialize};
 
-use super::activation_order::ACTIVATION_ORDER_PATH;
 use super::rpc_server::serve_rpc;
 use crate::config::ClusterConfig;
 use crate::controller::process::Process;
@@ -30,6 +30,8 @@ pub const RECOVER_PATH: &str = "/v1/admin/recover";
 pub const VOTERS_PATH: &str = "/v1/admin/voters";
 pub const MAP_PATH: &str = "/v1/admin/map";
 pub const OPERATIONS_PATH: &str = "/v1/admin/operations";
+/// `GET` returns what each running rollout waits for, by its identifier.
+pub const ROLLOUTS_PATH: &str = "/v1/admin/rollouts";
 
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -55,9 +57,7 @@ pub async fn handle_request(process: Rc<Process>, request: Request) -> Response 
         (&Method::POST, RECOVER_PATH) => create_response(recover_map(&process, request).await),
         (&Method::POST, VOTERS_PATH) => create_response(request_voters(&process, request).await),
         (&Method::GET, MAP_PATH) => create_response(read_map(&process).await),
-        (&Method::POST, ACTIVATION_ORDER_PATH) => {
-            create_response(order_activation(&process, request).await)
-        }
+        (&Method::GET, ROLLOUTS_PATH) => create_response(describe_rollouts(&process)),
         (&Method::POST, OPERATIONS_PATH) => {
             create_response(submit_operation(&process, request).await)
         }
@@ -236,17 +236,10 @@ async fn read_map(process: &Process) -> Result<Arc<ClusterMap>, Failure> {
         .ok_or_else(|| create_unavailable_failure(process))
 }
 
-async fn order_activation(process: &Process, request: Request) -> Result<Option<bool>, Failure> {
-    let request = http::read_json(request).await?;
-    read_map(process).await?;
-    // `process.leader_vote` lags just after an election.
-    let leader_vote = (get_raft(process)?.with_raft_state(|state| state.vote_ref().clone()))
-        .await
-        .map_err(|_| create_unavailable_failure(process))?;
-    if process.leader_vote.borrow().as_ref() != Some(&leader_vote) {
-        return Err(create_unavailable_failure(process));
-    }
-    Ok(process.activation_order.check_request(leader_vote, request))
+fn describe_rollouts(process: &Process) -> Result<BTreeMap<u64, String>, Failure> {
+    (process.reactor)
+        .inspect(|endpoint| endpoint.controller.describe_rollouts(read_clock()))
+        .ok_or_else(|| create_unavailable_failure(process))
 }
 
 async fn submit_operation(process: &Process, request: Request) -> Result<(), Failure> {

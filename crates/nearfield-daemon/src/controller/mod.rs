@@ -3,7 +3,6 @@
 //! It may depend on the control logic, the configuration, the node runtime and the monitor, and is
 //! never on a request's path.
 
-mod activation_order;
 mod api;
 mod group;
 mod process;
@@ -16,9 +15,9 @@ use std::process::ExitCode;
 
 use nearfield_wire::Role;
 
-pub use self::activation_order::{ACTIVATION_ORDER_PATH, ActivationRequest};
 pub use self::api::{
-    BOOTSTRAP_PATH, BootstrapResponse, MAP_PATH, OPERATIONS_PATH, RECOVER_PATH, VOTERS_PATH,
+    BOOTSTRAP_PATH, BootstrapResponse, MAP_PATH, OPERATIONS_PATH, RECOVER_PATH, ROLLOUTS_PATH,
+    VOTERS_PATH,
 };
 use crate::config::NodeArguments;
 use crate::process::run_node;

@@ -10,7 +10,6 @@ use nearfield_transport::Reactor;
 use nearfield_wire::Role;
 use openraft::async_runtime::WatchReceiver;
 
-use super::activation_order::ActivationOrder;
 use super::raft::{ControllerEndpoint, LogId, Raft, StateFile, Vote};
 use super::replacement::ReplacementCheck;
 use crate::monitor::Dashboard;
@@ -28,7 +27,6 @@ pub struct Process {
     pub initial_log_end: RefCell<Option<LogId>>,
     /// The vote that made the state machine a leader.
     pub leader_vote: RefCell<Option<Vote>>,
-    pub activation_order: ActivationOrder,
 }
 
 impl Process {

@@ -47,7 +47,6 @@ pub async fn run_controller(
         replacement_check: ReplacementCheck::new(read_clock()),
         initial_log_end: RefCell::new(None),
         leader_vote: RefCell::new(None),
-        activation_order: Default::default(),
         context,
     });
     let api_process = Rc::clone(&process);

@@ -12,14 +12,9 @@ pub const FUNCTIONS_PATH: &str = "/v1/functions";
 pub const PACKAGES_PATH: &str = "/v1/admin/packages";
 /// `GET` with a hexadecimal digest appended returns that chunk or manifest of a stored package.
 pub const CHUNKS_PATH: &str = "/v1/admin/chunks/";
-/// `POST` of `[FUNCTION, VERSION]` starts the workers of a stopped version.
-pub const START_WORKERS_PATH: &str = "/v1/admin/start-workers";
 /// `POST` of a [`RetirementLease`](nearfield_executor::RetirementLease) returns the hexadecimal keys of
 /// the node's submitted jobs that need the version.
 pub const RETIREMENT_LEASE_PATH: &str = "/v1/admin/retirement-lease";
-/// `POST` of the compute nodes' highest route epoch makes a router drop higher ones, and returns whether
-/// it had any.
-pub const RESET_EPOCHS_PATH: &str = "/v1/admin/reset-epochs";
 /// A version counts as failing after this many consecutive failed runs.
 pub const FAILED_RUN_COUNT: usize = 3;
 

@@ -55,6 +55,7 @@ impl Agent {
         if !self.proposals.is_empty() {
             self.send_to_leader(ControlMessage::Proposals(self.proposals.clone()));
         }
+        self.send_rollout_reports();
         for node in get_witnesses(&map, holder)
             .iter()
             .filter_map(|witness| map.get_node(witness.node))

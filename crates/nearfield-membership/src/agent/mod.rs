@@ -100,6 +100,7 @@ pub struct Agent {
     steps: BTreeSet<Step>,
     unsent_steps: Vec<Step>,
     proposals: Vec<VersionProposal>,
+    rollout_reports: Vec<RolloutReport>,
     actions: VecDeque<AgentAction>,
 }
 
@@ -133,6 +134,7 @@ impl Agent {
             steps: BTreeSet::new(),
             unsent_steps: Vec::new(),
             proposals: Vec::new(),
+            rollout_reports: Vec::new(),
             actions: VecDeque::new(),
         };
         agent.adopt_controllers(stored_controllers.unwrap_or_default());
@@ -269,6 +271,23 @@ impl Agent {
         if self.proposals != proposals {
             self.proposals = proposals.clone();
             self.send_to_leader(ControlMessage::Proposals(proposals));
+        }
+    }
+
+    /// Sets this node's progress with the running rollouts.
+    pub fn set_rollout_reports(&mut self, reports: Vec<RolloutReport>) {
+        if self.rollout_reports != reports {
+            self.rollout_reports = reports;
+            self.send_rollout_reports();
+        }
+    }
+
+    fn send_rollout_reports(&mut self) {
+        if let Some((reporter, _)) = self.membership
+            && !self.rollout_reports.is_empty()
+        {
+            let reports = self.rollout_reports.clone();
+            self.send_to_leader(ControlMessage::RolloutReports { reporter, reports });
         }
     }
 

@@ -11,11 +11,6 @@ use crate::map::*;
 pub enum FunctionChange {
     /// Adds a version, brings a retired one back, or changes the settings of a published one.
     Deploy(Box<FunctionVersion>),
-    /// Lets a staged version take requests.
-    Publish {
-        version: String,
-        digest: Sha256Digest,
-    },
     /// Takes back a staged version.
     Discard {
         version: String,
@@ -85,21 +80,9 @@ impl FunctionChange {
         let active_version = map.find_active_version(name).map(|active| &active.version);
         match self {
             Self::Deploy(version) => deploy_version(&mut function, name, version)?,
-            Self::Publish { version, digest } => {
-                let existing = edit_version(&mut function, name, version)?;
-                if existing.digest != *digest || existing.state == VersionState::Retired {
-                    return Err(format!(
-                        "another command has replaced or retired version {version:?} of {name}"
-                    ));
-                }
-                existing.state = VersionState::Published;
-            }
-            Self::Discard { version, digest } => function.versions.retain_mut(|other| {
-                let is_named = other.version == *version && other.digest == *digest;
-                if is_named && other.state == VersionState::Restaged {
-                    retire_version(other);
-                }
-                !is_named || other.state != VersionState::Staged
+            Self::Discard { version, digest } => function.versions.retain(|other| {
+                (&other.version, &other.digest, other.state)
+                    != (version, digest, VersionState::Staged)
             }),
             Self::SetCanary(canary) => {
                 if let Some(Canary { version, .. }) = canary {
@@ -156,15 +139,15 @@ impl FunctionChange {
     }
 
     /// Does nothing if the change is refused, or would leave a new function without a version.
-    pub(super) fn apply_to_draft(&self, draft: &mut Draft, name: &str) {
-        if let Ok(function) = self.apply_to(draft, name)
-            && (!function.versions.is_empty() || draft.get_functions().contains_key(name))
-        {
+    pub(super) fn apply_to_draft(&self, draft: &mut Draft, name: &str) -> Result<(), String> {
+        let function = self.apply_to(draft, name)?;
+        if !function.versions.is_empty() || draft.get_functions().contains_key(name) {
             draft.set_function(name, function);
             if let Some(version) = self.get_activated_version() {
                 draft.set_active_version(name, version);
             }
         }
+        Ok(())
     }
 }
 

@@ -13,6 +13,7 @@ use super::protocol_versions::ProtocolVersions;
 use super::reconfiguration::Reconfigurator;
 use super::recovery::Context;
 use super::registrations::Registrations;
+use super::rollouts::{ReadinessReports, advance_rollouts};
 use super::verification::Verification;
 use super::{Actions, Command, ControllerAction, Operation, incarnations, witnesses};
 use crate::lease::Grantor;
@@ -25,6 +26,8 @@ const TICK_INTERVAL: Duration = Duration::from_millis(500);
 const RENEWAL_BATCH_DELAY: Duration = Duration::from_millis(100);
 /// How long an event waits to share a planning pass.
 const PLAN_BATCH_DELAY: Duration = Duration::from_millis(1);
+/// The same for the reports about rollouts, which every node sends.
+const REPORT_BATCH_DELAY: Duration = Duration::from_millis(20);
 /// Each node applies and syncs every map version, at a cost that grows with the map. So versions
 /// are on average this far apart per compute node, up to `TICK_INTERVAL`, and changes share them.
 /// See `journal/zone-loss.md`.
@@ -54,6 +57,7 @@ pub(super) struct Leader {
     registrations: Registrations,
     operations: Vec<Operation>,
     proposals: Proposals,
+    readiness: ReadinessReports,
     age_clock: AgeClock,
     unpublished_controllers: Option<BTreeMap<String, String>>,
     /// The start of the latest successful quorum confirmation.
@@ -78,6 +82,7 @@ impl Leader {
             registrations: Registrations::default(),
             operations: Vec::new(),
             proposals: Proposals::default(),
+            readiness: ReadinessReports::default(),
             age_clock: AgeClock::new(branch),
             unpublished_controllers: None,
             confirmed_at: None,
@@ -102,6 +107,10 @@ impl Leader {
 
     pub fn get_observations(&self) -> &Observations {
         &self.observations
+    }
+
+    pub fn get_readiness(&self) -> &ReadinessReports {
+        &self.readiness
     }
 
     pub fn handle_peer_down(&mut self, name: &str) {
@@ -157,6 +166,10 @@ impl Leader {
                 if have_changed {
                     self.schedule_plan(now);
                 }
+            }
+            ControlMessage::RolloutReports { reporter, reports } if is_sender(reporter) => {
+                self.readiness.record_reports(now, reporter, reports);
+                self.schedule_plan(now + REPORT_BATCH_DELAY);
             }
             ControlMessage::Steps { reporter, steps } if is_sender(reporter) => {
                 self.reconfigurator.record_steps(reporter, &steps, map);
@@ -376,6 +389,7 @@ impl Leader {
             );
         self.proposals.plan_versions(now, draft);
         self.apply_operations(draft);
+        advance_rollouts(now, &mut self.readiness, draft);
         self.observations.refresh(now, map);
         incarnations::update_liveness(
             now,

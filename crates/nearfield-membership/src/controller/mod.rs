@@ -25,6 +25,7 @@ mod protocol_versions;
 mod reconfiguration;
 mod recovery;
 mod registrations;
+mod rollouts;
 mod verification;
 mod witnesses;
 
@@ -46,6 +47,7 @@ pub use self::operation::{Operation, OperationError};
 pub use self::planner::Planner;
 pub use self::precondition::{Precondition, Traffic};
 use self::protocol_versions::ProtocolVersions;
+pub use self::rollouts::describe_retention_refusal;
 pub use self::verification::MapProblem;
 use self::verification::{Verdict, Verification, describe_fork};
 use crate::rules::Rule;
@@ -320,6 +322,16 @@ impl Controller {
         {
             leader.publish_controllers(now, addresses);
         }
+    }
+
+    /// Describes what each running rollout waits for, by its identifier. Only a leader knows that.
+    pub fn describe_rollouts(&self, now: Time) -> Option<BTreeMap<u64, String>> {
+        let (readiness, map) = (self.leader.as_ref()?.get_readiness(), self.map.as_ref()?);
+        let descriptions = map.iter_running_rollouts().map(|rollout| {
+            let waits = readiness.list_waits(now, map, rollout).unwrap_or_default();
+            (rollout.get_id(), waits.join("\n"))
+        });
+        Some(descriptions.collect())
     }
 
     /// Lists the silent incarnations that a leader keeps live in the map because they are the majority.

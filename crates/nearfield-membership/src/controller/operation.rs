@@ -3,7 +3,7 @@
 use nearfield_wire::Selector;
 use serde::{Deserialize, Serialize};
 
-use super::FunctionChange;
+use super::{FunctionChange, rollouts};
 use crate::map::*;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +23,9 @@ pub enum Operation {
         function: String,
         change: FunctionChange,
     },
+    /// Deploys and activates versions once their workers are ready. It does nothing if the map has a
+    /// rollout for `command_id`, so it may be repeated.
+    StartRollout { command_id: u64, plan: RolloutPlan },
     /// Deletes outcomes. It does nothing if that has been done since `map_version`, so it may be repeated.
     Delete {
         selector: Selector,
@@ -79,6 +82,9 @@ impl Operation {
                     .map(drop)
                     .map_err(OperationError::Function);
             }
+            Self::StartRollout { command_id, plan } if map.find_rollout(*command_id).is_none() => {
+                return rollouts::validate_plan(map, plan).map_err(OperationError::Function);
+            }
             _ => return Ok(()),
         };
         let node = map
@@ -128,10 +134,13 @@ impl Operation {
             }
             Self::Activate { function, version } => {
                 draft.set_active_version(function, version);
-                return FunctionChange::SetCanary(None).apply_to_draft(draft, function);
+                return drop(FunctionChange::SetCanary(None).apply_to_draft(draft, function));
             }
             Self::ChangeFunction { function, change } => {
-                return change.apply_to_draft(draft, function);
+                return drop(change.apply_to_draft(draft, function));
+            }
+            Self::StartRollout { command_id, plan } => {
+                return rollouts::start_rollout(draft, *command_id, plan);
             }
             Self::ConfirmDead { node } => {
                 let records = draft

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::map::{Canary, ClusterMap, FunctionVersion};
+use crate::map::{Canary, ClusterMap, FULL_SHARE_PPM, FunctionVersion};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -16,7 +16,7 @@ pub enum Precondition {
 }
 
 /// The versions that get a function's requests.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Traffic {
     pub active: Option<String>,
     pub canary: Option<Canary>,
@@ -43,6 +43,15 @@ impl Traffic {
         Self {
             active: (map.find_active_version(function)).map(|active| active.version.clone()),
             canary: (map.get_functions().get(function)).and_then(|found| found.canary.clone()),
+        }
+    }
+
+    /// Returns the share of `version` in parts per million, which is all for the active one.
+    pub fn get_share(&self, version: &str) -> u32 {
+        match &self.canary {
+            _ if self.active.as_deref() == Some(version) => FULL_SHARE_PPM,
+            Some(canary) if canary.version == version => canary.share_ppm,
+            _ => 0,
         }
     }
 

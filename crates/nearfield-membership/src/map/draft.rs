@@ -8,6 +8,7 @@ use nearfield_wire::Selector;
 use super::*;
 
 /// An edited copy of a map that already has the next version number.
+#[derive(Clone)]
 pub(crate) struct Draft<'a> {
     base: &'a ClusterMap,
     map: ClusterMap,
@@ -132,6 +133,10 @@ impl<'a> Draft<'a> {
             .insert(name.to_owned(), Arc::new(function));
     }
 
+    pub fn edit_rollouts(&mut self) -> &mut Vec<Rollout> {
+        &mut self.map.rollouts
+    }
+
     pub fn remove_former_members(&mut self, until_version: u64) {
         (self.map.former_members).retain(|former| former.until_version != until_version);
     }
@@ -170,6 +175,7 @@ impl<'a> Draft<'a> {
             ends_unpinned_outcomes: false,
             former_members: Some(self.map.former_members)
                 .filter(|sets| *sets != self.base.former_members),
+            rollouts: Some(self.map.rollouts).filter(|rollouts| *rollouts != self.base.rollouts),
             version: self.map.version,
             parent_branch: self.base.get_position().branch,
             branch,
@@ -187,6 +193,7 @@ impl<'a> Draft<'a> {
             && delta.age.map(|age| age.epoch) == self.base.age.map(|age| age.epoch)
             && delta.controllers.is_none()
             && delta.former_members.is_none()
+            && delta.rollouts.is_none()
             && delta.nodes.is_empty()
             && delta.copysets.is_empty()
             && delta.active_versions.is_empty()

@@ -17,6 +17,7 @@ mod rebuild;
 mod record;
 mod replaced_disks;
 mod retention;
+mod rollout;
 mod size;
 mod unconfirmed_settings;
 mod waits;
@@ -41,6 +42,7 @@ pub use node::*;
 pub(crate) use rebuild::{choose_base_map, find_dependent_shards, list_forks, rebuild_map};
 pub use record::MapRecord;
 pub use retention::FormerRetention;
+pub use rollout::*;
 use serde::{Deserialize, Serialize};
 pub use size::count_encoded_bytes;
 
@@ -99,6 +101,8 @@ pub struct MapDelta {
     /// The result of [`ClusterMap::list_shard_holders`] has changed.
     pub changes_shard_holders: bool,
     pub former_members: Option<Vec<FormerMembers>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub rollouts: Option<Vec<Rollout>>,
     /// Releases 0.4.0 to 0.6.0 have pinned a function in this delta.
     #[serde(default)]
     pub ends_unpinned_outcomes: bool,
@@ -146,6 +150,9 @@ pub struct ClusterMap {
     /// By function and version: the declaration that an unconfirmed one has replaced.
     #[serde(default)]
     confirmed_declarations: BTreeMap<String, BTreeMap<String, String>>,
+    /// The running rollouts, and those that have ended recently.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    rollouts: Vec<Rollout>,
     /// An earlier release has created the cluster, and has pinned no function.
     #[serde(default)]
     predates_pinning: bool,
@@ -188,6 +195,7 @@ impl ClusterMap {
             recovery_bases: Vec::new(),
             merged_forks: Vec::new(),
             confirmed_declarations: BTreeMap::new(),
+            rollouts: Vec::new(),
             predates_pinning: false,
         };
         map.rebuild_shard_index();
@@ -448,6 +456,9 @@ impl ClusterMap {
         }
         if let Some(former_members) = &delta.former_members {
             self.former_members.clone_from(former_members);
+        }
+        if let Some(rollouts) = &delta.rollouts {
+            self.rollouts.clone_from(rollouts);
         }
         for node in &delta.nodes {
             replace_or_push(&mut self.nodes, node.id.0, node);

@@ -5,7 +5,7 @@ use crate::cluster::*;
 const NAME: &str = "/f";
 
 /// Creates a published, installed version whose digest is made of `code`.
-fn create_version(version: &str, code: u8) -> FunctionVersion {
+pub fn create_version(version: &str, code: u8) -> FunctionVersion {
     FunctionVersion {
         version: version.into(),
         digest: [code; 32],
@@ -120,58 +120,6 @@ fn compute_nodes_cannot_deploy_a_package() {
     propose_version(&mut cluster, &[0, 1, 2], &package);
     cluster.run_for(seconds(5));
     assert!(cluster.get_map().get_functions().is_empty());
-}
-
-#[test]
-fn a_name_that_may_have_results_is_never_given_to_other_code() {
-    let mut cluster = Cluster::start(3, 3);
-    let stage = |code| {
-        FunctionChange::Deploy(Box::new(FunctionVersion {
-            source: CodeSource::Package,
-            state: VersionState::Staged,
-            ..create_version("1", code)
-        }))
-    };
-    let publish = |code| FunctionChange::Publish {
-        version: "1".into(),
-        digest: [code; 32],
-    };
-    for (change, is_accepted) in [
-        (stage(1), true),
-        (stage(2), true),
-        (publish(1), false),
-        (publish(2), true),
-        (stage(3), false),
-        (
-            FunctionChange::Retire {
-                version: "1".into(),
-                force: false,
-            },
-            true,
-        ),
-        (stage(3), false),
-        (stage(2), true),
-        (stage(3), false),
-        (
-            FunctionChange::Discard {
-                version: "1".into(),
-                digest: [2; 32],
-            },
-            true,
-        ),
-        (stage(3), false),
-    ] {
-        let operation = Operation::ChangeFunction {
-            function: NAME.into(),
-            change,
-        };
-        assert_eq!(
-            cluster.submit_operation(operation.clone()).is_ok(),
-            is_accepted,
-            "{operation:?}"
-        );
-        cluster.run_for(seconds(1));
-    }
 }
 
 fn submit_change(cluster: &mut Cluster, change: &FunctionChange) -> bool {

@@ -11,4 +11,5 @@ mod recovery;
 mod registration;
 mod resizing;
 mod restarts;
+mod rollouts;
 mod upgrade;

@@ -34,17 +34,13 @@ fn check_callee_is_activated_first(project: &Project) -> Result<()> {
     ];
     fs::write(&path, declarations.concat())?;
     let command = format!("function deploy {} --activate", path.display());
-    let output = thread::scope(|scope| {
+    thread::scope(|scope| {
         let deployment = scope.spawn(|| project.run_command(&command));
         while !deployment.is_finished() {
             project.get_result("call/parent", "{}")?;
         }
         deployment.join().unwrap()
     })?;
-    assert!(
-        output.find("/child").unwrap() < output.find("/parent").unwrap(),
-        "{output}"
-    );
     assert_eq!(project.get_result("call/parent", "{}")?.0, "2,/child@1");
     Ok(())
 }

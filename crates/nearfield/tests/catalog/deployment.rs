@@ -185,6 +185,40 @@ fn a_failed_or_interrupted_deployment_leaves_the_old_version_serving() -> Result
 }
 
 #[test]
+fn the_cluster_completes_or_reverts_an_interrupted_deployment() -> Result<()> {
+    let (project, cluster) = (Project::new("")?, start_cluster(&[])?);
+    project.deploy_model(&cluster, "1", "old")?;
+    let script = std::fs::read_to_string(project.get_path("worker.sh"))?;
+    let (hold_path, path) = (project.get_path("hold"), project.get_path("functions.toml"));
+    project.write_file("model.txt", "new\n")?;
+    project.write_declaration(&format!("version = '2'\n{WORKER_KEYS}"))?;
+    for (body, expected_states) in [
+        ("exit 1", &["active"][..]),
+        (&script, &["standby", "active"]),
+    ] {
+        project.write_file("hold", "")?;
+        let wait = format!("while [ -e {hold_path:?} ]; do sleep 0.05; done");
+        project.write_file("worker.sh", format!("{wait}\n{body}"))?;
+        let arguments = ["function", "deploy", &path.to_string_lossy(), "--activate"];
+        let mut process = (cluster.build_command(&arguments).stderr(Stdio::null())).spawn()?;
+        let staging = wait_until("version 2 is staged", TIMEOUT, || {
+            Ok(list_versions(&cluster)?.len() == 2)
+        });
+        process.kill()?;
+        process.wait()?;
+        staging?;
+        std::fs::remove_file(&hold_path)?;
+        wait_until("the rollout ends", TIMEOUT, || {
+            let versions = list_versions(&cluster)?;
+            Ok((versions.iter().map(|row| &row["state"])).eq(expected_states))
+        })?;
+    }
+    wait_until("version 2 answers", TIMEOUT, || {
+        Ok(call_model(&cluster, 0)? == ("2".into(), "new".into()))
+    })
+}
+
+#[test]
 fn a_node_that_was_down_is_empty_or_has_a_damaged_copy_gets_the_package_by_itself() -> Result<()> {
     let (project, mut cluster) = (Project::new("")?, start_cluster(&[])?);
     let weights = create_weights((3 << 20) + 17);

@@ -124,7 +124,7 @@ fn deployment_does_not_publish_the_settings_of_an_overlapping_one() -> Result<()
     let mut first = start_deployment(&project, &cluster)?;
     wait_until("a worker starts", TIMEOUT, || Ok(starts_path.exists()))?;
 
-    // The second command stages a short retention, and dies before it has confirmed that.
+    // The second command stages a short retention, and dies.
     project.write_declaration(&format!("{}retention = '4s'", format_worker_keys(NODES[1])))?;
     let mut second = start_deployment(&project, &cluster)?;
     let staging = wait_until("the second command has staged", TIMEOUT, || {
@@ -141,7 +141,10 @@ fn deployment_does_not_publish_the_settings_of_an_overlapping_one() -> Result<()
         !status.success(),
         "it published the other command's settings"
     );
-    assert_eq!(list_versions(&cluster)?[0]["state"], "deploying");
+    // The cluster completes the second command, whose settings place the version on one node.
+    assert_eq!(wait_for_answer(&cluster, 0)?, "old");
+    let metric = "nearfield_executions_started_total";
+    assert_eq!(cluster.get_metric(NODES[1], metric)?, 1.0);
     Ok(())
 }
 

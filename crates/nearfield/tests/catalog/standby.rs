@@ -138,7 +138,7 @@ fn a_change_of_leader_does_not_let_a_waiting_activation_undo_a_later_one() -> Re
         })?;
         cluster.apply_fault(Restart, &leader)
     })?;
-    assert_fails_with(result, "the controllers' leader has changed");
+    assert_fails_with(result, "superseded");
     assert_answers(&cluster, 0..3, "1", "1");
     activate_version(&cluster, "2", "100%")?;
     assert_answers(&cluster, 3..6, "2", "2");
@@ -184,7 +184,8 @@ fn of_concurrent_activations_the_last_wins_and_the_others_end() -> Result<()> {
         });
         commands.map(|command| command.join().unwrap())
     });
-    assert!(get_map_version()? - initial_map_version <= 4.0);
+    // Each command starts and ends one rollout.
+    assert!(get_map_version()? - initial_map_version <= 2.0 * 4.0);
     let active = call_model(&cluster, 0)?.0;
     for (version, result) in results {
         match result {

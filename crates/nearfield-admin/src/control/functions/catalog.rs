@@ -7,14 +7,15 @@ use anstream::println;
 use anyhow::{Context, ensure};
 use futures_util::future::join_all;
 use nearfield_membership::{
-    ClusterMap, Function, FunctionChange, FunctionVersion, MapPosition, Traffic, VersionState,
+    Activation, ClusterMap, Deployment, FULL_SHARE_PPM, Function, FunctionChange, FunctionVersion,
+    MapPosition, Precondition, Traffic, VersionState,
 };
 use nearfield_package::{ChunkLocation, Manifest};
 use nearfield_wire::{FunctionName, Sha256Digest};
 use serde::{Deserialize, Serialize};
 
 use super::restore_history::{BackupPosition, RestoreRecord};
-use super::{ControllerClient, FULL_SHARE_PPM, format_share};
+use super::{ControllerClient, format_share};
 
 #[derive(Serialize, Deserialize)]
 pub struct Catalog {
@@ -66,7 +67,7 @@ impl Catalog {
 /// The restoration of one function.
 struct FunctionRestoration<'a> {
     client: &'a ControllerClient,
-    name: &'a str,
+    name: &'a String,
     parsed_name: FunctionName,
     saved: &'a Function,
     saved_active_version: Option<&'a String>,
@@ -129,7 +130,7 @@ impl FunctionRestoration<'_> {
     fn is_map_newer(&self, saved: &FunctionVersion) -> bool {
         self.map.has_ancestor(self.backup.map_position)
             || (self.records.iter()).any(|record| {
-                record.function == self.name && record.versions.contains(&saved.version)
+                record.function == *self.name && record.versions.contains(&saved.version)
             })
     }
 
@@ -175,7 +176,7 @@ impl FunctionRestoration<'_> {
         // Each wait takes 10 s while an edge router is stopped, so all deployments share one.
         let wait_for_routers = async {
             match self.has_deployed_version.get() {
-                true => self.client.wait_for_propagation(&self.parsed_name).await,
+                true => self.client.wait_for_propagation(&[self.name]).await,
                 false => Ok(()),
             }
         };
@@ -256,10 +257,15 @@ impl FunctionRestoration<'_> {
                 // The backup has no package of a version that was retired at its time.
                 return Ok(());
             }
-            let (name, chunks) = (&self.parsed_name, self.chunks.to_vec());
+            let deployment = Deployment {
+                function: self.name.clone(),
+                previous: previous.cloned(),
+                target: target.clone(),
+                is_default: false,
+            };
             (self
                 .client
-                .deploy_saved_version(name, previous, target, manifest, chunks))
+                .deploy_saved_version(deployment, &manifest, self.chunks))
             .await?;
             self.has_deployed_version.set(true);
         } else if is_unchanged {
@@ -337,11 +343,11 @@ impl FunctionRestoration<'_> {
             let change = FunctionChange::Deactivate {
                 retired_version: retired.version.clone(),
             };
-            let result = client
-                .commit_traffic(self.name, change, Some(traffic.clone()))
-                .await;
-            *traffic = result.context("cannot deactivate it")?;
-            client.wait_for_propagation(name).await?;
+            let change = change.with_precondition(Precondition::Traffic(traffic.clone()));
+            let map = (client.change_function(self.name, change).await)
+                .context("cannot deactivate it")?;
+            *traffic = Traffic::from_map(&map, self.name);
+            client.wait_for_propagation(&[self.name]).await?;
             println!(
                 "{description} is no longer active, because the backup has removed the function"
             );
@@ -360,7 +366,10 @@ impl FunctionRestoration<'_> {
         {
             return Ok(());
         }
-        let result = client.set_share(name, version, share_ppm, false, Some(traffic.clone()));
+        let result = client.activate_version(Activation {
+            expected_traffic: Some(traffic.clone()),
+            ..Activation::new(self.name, version, share_ppm)
+        });
         match result.await.map(|committed| *traffic = committed) {
             Ok(()) if share_ppm == FULL_SHARE_PPM => println!("{description} is active"),
             Ok(()) => println!(

@@ -8,11 +8,10 @@ use std::time::{Duration, Instant};
 use anyhow::{anyhow, ensure};
 use nearfield_membership::{ClusterMap, FunctionChange, VersionState};
 use nearfield_package::{FileScanner, LocalDeclaration};
-use tokio::time::sleep;
 
 use super::ControllerClient;
 use super::scanning::scan_declaration;
-use crate::control::client::POLL_INTERVAL;
+use crate::control::client::Progress::{Done, Waiting};
 
 /// By function, the versions that the functions file declares.
 type DeclaredVersions = BTreeMap<String, Vec<String>>;
@@ -30,7 +29,7 @@ impl ControllerClient {
         timeout: Duration,
     ) -> anyhow::Result<Vec<String>> {
         let deadline = Instant::now() + timeout;
-        let map = retry_until(deadline, || self.read_map()).await?;
+        let map = self.retry_until(deadline, || self.read_map()).await?;
         let scanner = FileScanner::new(self.config.credentials.as_deref());
         let configs = self.config.functions.iter().cloned();
         let declarations = configs.map(|config| scan_declaration(config, &scanner, &map));
@@ -38,10 +37,11 @@ impl ControllerClient {
         let record = fs::read(record_path).ok();
         let previous = (record.as_ref()).and_then(|json| serde_json::from_slice(json).ok());
         let previous = previous.unwrap_or_else(|| list_all_versions(&map));
-        let (declared, mut notes) = retry_until(deadline, || {
-            self.apply_declarations(&declarations, &previous)
-        })
-        .await?;
+        let (declared, mut notes) = self
+            .retry_until(deadline, || {
+                self.apply_declarations(&declarations, &previous)
+            })
+            .await?;
         let json = serde_json::to_vec(&declared)?;
         if record != Some(json.clone())
             && let Err(error) = fs::write(record_path, json)
@@ -49,6 +49,18 @@ impl ControllerClient {
             notes.push(format!("cannot write {}: {error}", record_path.display()));
         }
         Ok(notes)
+    }
+
+    async fn retry_until<T, F: Future<Output = anyhow::Result<T>>>(
+        &self,
+        deadline: Instant,
+        operation: impl Fn() -> F,
+    ) -> anyhow::Result<T> {
+        self.wait_until(async |_| match operation().await {
+            Err(_) if Instant::now() < deadline => Ok(Waiting(String::new())),
+            result => result.map(Done),
+        })
+        .await
     }
 
     async fn apply_declarations(
@@ -99,7 +111,7 @@ impl ControllerClient {
                 })
             {
                 let version = first.clone();
-                (self.commit_traffic(name, FunctionChange::Activate { version }, None)).await?;
+                (self.change_function(name, FunctionChange::Activate { version })).await?;
             }
             for old in undeclared {
                 let change = FunctionChange::Retire {
@@ -125,16 +137,4 @@ fn list_all_versions(map: &ClusterMap) -> DeclaredVersions {
         let versions = function.versions.iter().map(|entry| entry.version.clone());
         (name.clone(), versions.collect())
     }))
-}
-
-async fn retry_until<T, F: Future<Output = anyhow::Result<T>>>(
-    deadline: Instant,
-    operation: impl Fn() -> F,
-) -> anyhow::Result<T> {
-    loop {
-        match operation().await {
-            Err(_) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
-            result => return result,
-        }
-    }
 }

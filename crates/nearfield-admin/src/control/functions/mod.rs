@@ -1,6 +1,5 @@
 //! The `function` commands.
 
-mod activate;
 pub(super) mod bindings;
 mod catalog;
 mod deploy;
@@ -10,9 +9,9 @@ mod list;
 pub(super) mod pending_jobs;
 mod propagation;
 mod restore_history;
-mod retention;
+mod retire;
+mod rollout;
 mod scanning;
-mod traffic;
 mod upload;
 
 use std::path::PathBuf;
@@ -22,16 +21,13 @@ use anyhow::anyhow;
 use nearfield_daemon::config::ClusterArguments;
 use nearfield_daemon::monitor::functions::{FUNCTIONS_PATH, FunctionsStatus};
 use nearfield_daemon::monitor::poll_nodes;
-use nearfield_membership::{ClusterMap, FunctionChange, Operation};
+use nearfield_membership::{Activation, ClusterMap, FULL_SHARE_PPM, FunctionChange, Operation};
 use nearfield_wire::config::NodeConfig;
 use nearfield_wire::{FunctionName, Role};
 
 pub use self::catalog::Catalog;
 pub use self::download::PackageDownloader;
 use super::{ControllerClient, run_with_client};
-
-/// A share of all requests, in parts per million.
-const FULL_SHARE_PPM: u32 = 1_000_000;
 
 #[derive(clap::Subcommand)]
 pub enum FunctionCommand {
@@ -124,9 +120,12 @@ impl FunctionCommand {
                 force,
                 cluster,
             } => run_with_client(&cluster, async |client| {
-                client
-                    .activate_function(&name, &version, share, force)
-                    .await?;
+                let activation = Activation::new(&name.to_string(), &version, share);
+                (client.activate_version(Activation {
+                    force,
+                    ..activation
+                }))
+                .await?;
                 Ok(match share {
                     FULL_SHARE_PPM => format!("version {version} of {name} is active"),
                     _ => format!(

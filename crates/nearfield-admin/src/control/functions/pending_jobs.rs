@@ -11,6 +11,7 @@ use nearfield_membership::{ClusterMap, FunctionChange};
 use tokio::time::{Instant, timeout_at};
 
 use super::ControllerClient;
+use crate::control::client::Progress::{Done, Waiting};
 
 /// After an interrupted command, the nodes accept jobs again within this time.
 const LEASE_DURATION: Duration = Duration::from_secs(60);
@@ -74,7 +75,7 @@ impl ControllerClient {
         };
         let (mut callers, mut answered_at) = (None::<BTreeSet<String>>, Instant::now());
         let mut map_version = 0;
-        loop {
+        self.wait_until(async |_| {
             let map = self.read_map().await?;
             check_map(&map)?;
             if std::mem::replace(&mut map_version, map.get_version()) != map.get_version() {
@@ -86,10 +87,8 @@ impl ControllerClient {
                     let callers = callers.get_or_insert_with(|| keys.clone());
                     callers.retain(|key| keys.contains(key));
                     if callers.is_empty() {
-                        if keys.is_empty() || self.read_map().await?.get_version() == map_version {
-                            return Ok(());
-                        }
-                        continue;
+                        let is_done = keys.is_empty() || self.read_map().await?.get_version() == map_version;
+                        return Ok(if is_done { Done(()) } else { Waiting(String::new()) });
                     }
                     format!(
                         "waiting for {} requests that call version {version:?} of {function}",
@@ -107,18 +106,17 @@ impl ControllerClient {
                     problem
                 }
             };
-            self.report_and_wait(progress).await;
-        }
+            Ok(Waiting(progress))
+        }).await
     }
 
     async fn check_jobs(&self, lease: &RetirementLease) -> anyhow::Result<()> {
         let RetirementLease {
             function, version, ..
         } = lease;
-        let start = Instant::now();
-        loop {
+        self.wait_until(async |elapsed| {
             let (problem, timeout) = match self.send_lease(&self.read_map().await?, lease).await {
-                Ok(keys) if keys.is_empty() => return Ok(()),
+                Ok(keys) if keys.is_empty() => return Ok(Done(())),
                 Ok(keys) => (
                     format!(
                         "{} accepted jobs that need version {version:?} of {function} have neither finished nor been cancelled",
@@ -134,11 +132,11 @@ impl ControllerClient {
                 ),
             };
             ensure!(
-                start.elapsed() < timeout,
+                elapsed < timeout,
                 "{problem}; `nearfield function retire {function} {version} --force` retires it and ends them"
             );
-            self.report_and_wait(problem).await;
-        }
+            Ok(Waiting(problem))
+        }).await
     }
 
     /// Sends `lease` to each live compute node, and returns the keys of the jobs that it covers.

@@ -1,5 +1,6 @@
 //! Waits until every router follows the map's versions of a function.
 
+use std::fmt::Display;
 use std::time::Duration;
 
 use anyhow::ensure;
@@ -10,11 +11,11 @@ use nearfield_membership::{
     ActivationStatus, ActivationTracker, ClusterMap, VersionReport, VersionState,
 };
 use nearfield_transport::{AdminError, read_clock};
+use nearfield_wire::Role;
 use nearfield_wire::link::FunctionRoute;
-use nearfield_wire::{FunctionName, Role};
 
 use super::ControllerClient;
-use crate::control::client::POLL_INTERVAL;
+use crate::control::client::Progress::{Done, Waiting};
 
 /// How long the nodes may take to confirm a change.
 const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(30);
@@ -22,11 +23,12 @@ const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(30);
 /// Lists the qualified active version and then the others with their shares, as text that can be
 /// compared.
 fn describe_versions(
+    name: impl Display,
     active: Option<String>,
     others: impl Iterator<Item = (String, u32)>,
 ) -> String {
     active.map_or_else(String::new, |active| {
-        format!("{active} {:?}", Vec::from_iter(others))
+        format!("{name} {active} {:?}", Vec::from_iter(others))
     })
 }
 
@@ -35,6 +37,7 @@ fn describe_route(route: Option<&FunctionRoute>) -> String {
         let qualify = |label| route.get_qualified_version(label).to_owned();
         let others = route.other_versions.iter();
         describe_versions(
+            &route.function,
             Some(qualify(&route.version)),
             others.map(|other| (qualify(&other.version), other.share_ppm)),
         )
@@ -53,6 +56,7 @@ fn describe_map(map: &ClusterMap, name: &str) -> String {
             )
         });
     describe_versions(
+        name,
         active.map(|active| function.qualify_version(active)),
         others,
     )
@@ -62,7 +66,6 @@ impl ControllerClient {
     /// Waits until every edge router can reach the active version of each function that a compute
     /// node runs. An edge router is ready as soon as it can reach any one.
     pub async fn wait_for_routes(&self, timeout: Duration) -> anyhow::Result<()> {
-        let started_at = read_clock();
         let statuses = self.poll_functions(&self.read_map().await?).await?;
         let routes = statuses.into_iter().flat_map(|(_, status)| status.routes);
         let expected = Vec::from_iter(routes.filter(|route| route.cost.is_some()));
@@ -73,40 +76,37 @@ impl ControllerClient {
                     && route.cost.is_some()
             })
         };
-        for edge in self.config.list_nodes(Role::Edge) {
-            while let RoleStatus::Router(status) = self
-                .admin
-                .get_json::<NodeStatus>(edge, STATUS_PATH)
-                .await?
-                .detail
-                && let Some(route) = expected
-                    .iter()
-                    .find(|route| !has_route(&status.functions, route))
-            {
-                ensure!(
-                    read_clock() - started_at < timeout,
-                    "{} has no route to {}",
-                    edge.name,
-                    route.function
-                );
-                tokio::time::sleep(POLL_INTERVAL).await;
+        self.wait_until(async |elapsed| {
+            for edge in self.config.list_nodes(Role::Edge) {
+                let status: NodeStatus = self.admin.get_json(edge, STATUS_PATH).await?;
+                if let RoleStatus::Router(status) = status.detail
+                    && let Some(route) =
+                        (expected.iter()).find(|route| !has_route(&status.functions, route))
+                {
+                    ensure!(
+                        elapsed < timeout,
+                        "{} has no route to {}",
+                        edge.name,
+                        route.function
+                    );
+                    return Ok(Waiting(String::new()));
+                }
             }
-        }
-        Ok(())
+            Ok(Done(()))
+        })
+        .await
     }
 
-    pub(super) async fn wait_for_propagation(&self, function: &FunctionName) -> anyhow::Result<()> {
-        let started_at = read_clock();
-        let mut tracker = ActivationTracker::new(started_at);
-        loop {
-            // Another operator may change the function meanwhile.
+    /// Waits until no edge router serves other versions of the functions `names` than the map has.
+    pub(super) async fn wait_for_propagation(&self, names: &[&String]) -> anyhow::Result<()> {
+        let mut tracker = ActivationTracker::new(read_clock());
+        self.wait_until(async |elapsed| {
+            // Another operator may change the functions meanwhile.
             let map = self.read_map().await?;
-            let expected = describe_map(&map, &function.to_string());
-            let reports = self
-                .poll_versions(&map, function, expected.is_empty())
-                .await;
+            let expected = String::from_iter(names.iter().map(|name| describe_map(&map, name)));
+            let reports = self.poll_versions(&map, names, expected.is_empty()).await;
             let problem = match tracker.handle_reports(read_clock(), &expected, &reports) {
-                ActivationStatus::Complete => return Ok(()),
+                ActivationStatus::Complete => return Ok(Done(())),
                 ActivationStatus::AwaitingVersionTtl => None,
                 ActivationStatus::StaleNode(name) => Some(format!(
                     "{name} still has the previous versions; check its links"
@@ -126,24 +126,24 @@ impl ControllerClient {
             };
             if let Some(problem) = problem {
                 ensure!(
-                    read_clock() - started_at < PROPAGATION_TIMEOUT,
+                    elapsed < PROPAGATION_TIMEOUT,
                     "the change is in the cluster map, but after {PROPAGATION_TIMEOUT:?} {problem}"
                 );
             }
             let unconfirmed = reports
                 .iter()
                 .filter(|report| report.version.as_ref() != Some(&expected));
-            self.report_and_wait(format!("waiting for {} nodes", unconfirmed.count()))
-                .await;
-        }
+            Ok(Waiting(format!("waiting for {} nodes", unconfirmed.count())))
+        })
+        .await
     }
 
-    /// A node without any route has yet to learn them, unless the function `is_removed`, which may
-    /// have been the last. Offline nodes and stopped zone routers pass on no version, and are omitted.
+    /// A node without any route has yet to learn them, unless `is_removed` says that `names` have
+    /// none either. Offline nodes and stopped zone routers pass on no version, and are omitted.
     async fn poll_versions(
         &self,
         map: &ClusterMap,
-        function: &FunctionName,
+        names: &[&String],
         is_removed: bool,
     ) -> Vec<VersionReport<'_>> {
         let list_nodes = |role| {
@@ -185,7 +185,11 @@ impl ControllerClient {
                     zone: &node.zone,
                     may_hold_lease,
                     version: routes.map(|routes| {
-                        describe_route(routes.iter().find(|route| route.function == *function))
+                        String::from_iter(names.iter().map(|name| {
+                            describe_route(
+                                (routes.iter()).find(|route| route.function.to_string() == **name),
+                            )
+                        }))
                     }),
                 }
             });

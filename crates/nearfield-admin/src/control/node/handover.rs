@@ -1,6 +1,6 @@
 //! What `node drain` and `node remove` wait for.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::bail;
 use nearfield_daemon::monitor::poll_nodes;
@@ -10,6 +10,7 @@ use nearfield_membership::{ClusterMap, Liveness, Node, QUORUM};
 use nearfield_wire::Role;
 
 use super::{ControllerClient, count_dependent_shards};
+use crate::control::client::Progress::{Done, Waiting};
 
 /// Covers a restarted node's verification of its packages, which it reports only afterwards.
 const MISSING_PACKAGE_TIMEOUT: Duration = Duration::from_secs(15);
@@ -50,14 +51,13 @@ impl ControllerClient {
     /// Waits until no package needs the disk of the removed node `name`, which
     /// has no shard from `map_version` on. That node may have stopped without a handover.
     pub(super) async fn wait_for_copies(&self, name: &str, map_version: u64) -> anyhow::Result<()> {
-        let start = Instant::now();
-        loop {
+        self.wait_until(async |elapsed| {
             let map = self.read_map().await?;
             let missing = self.poll_missing_copies(&map, map_version).await;
             if missing.waits.is_empty() {
-                return Ok(());
+                return Ok(Done(()));
             } else if let Some(version) = missing.lost_version
-                && start.elapsed() > MISSING_PACKAGE_TIMEOUT
+                && elapsed > MISSING_PACKAGE_TIMEOUT
             {
                 bail!(
                     "the package of {version} may be only on the disk of {name}; start {name} with its disk \
@@ -65,8 +65,8 @@ impl ControllerClient {
                 );
             }
             let waits = missing.waits.join("\n  ");
-            (self.report_and_wait(format!("the disk of {name} is still needed\n  {waits}"))).await;
-        }
+            Ok(Waiting(format!("the disk of {name} is still needed\n  {waits}")))
+        }).await
     }
 
     async fn poll_missing_copies(&self, map: &ClusterMap, map_version: u64) -> MissingCopies {

@@ -7,6 +7,7 @@ use nearfield_daemon::monitor::status::{NodeStatus, RoleStatus, STATUS_PATH};
 use nearfield_membership::{ClusterMap, Node, NodeState, Operation, OperationError};
 
 use super::ControllerClient;
+use super::client::Progress::{Done, Waiting};
 
 impl ControllerClient {
     /// Drains the node `name` and waits for it to exit. Returns the number of its shards that had
@@ -24,7 +25,7 @@ impl ControllerClient {
             has_stopped_serving,
         )
         .await?;
-        loop {
+        self.wait_until(async |_| {
             let map = self.read_map().await?;
             let node = find_node(&map, name)?;
             ensure!(
@@ -32,11 +33,11 @@ impl ControllerClient {
                 "{name} restarted during the drain and is serving again"
             );
             if map.is_dead(incarnation) {
-                return Ok(count_dependent_shards(&map, node));
+                return Ok(Done(count_dependent_shards(&map, node)));
             }
-            self.report_and_wait(self.describe_handover(&map, node).await)
-                .await;
-        }
+            Ok(Waiting(self.describe_handover(&map, node).await))
+        })
+        .await
     }
 
     /// Declares the evicting incarnations of the node `name` dead, and returns their number.
@@ -106,16 +107,16 @@ impl ControllerClient {
             |map| map.find_node(name).is_none_or(|node| node.state >= state),
         )
         .await?;
-        loop {
+        self.wait_until(async |_| {
             let map = self.read_map().await?;
             let node = find_node(&map, name)?;
             if node.records.is_empty() {
                 let dependent_count = count_dependent_shards(&map, node);
                 if force {
-                    return Ok(dependent_count);
+                    return Ok(Done(dependent_count));
                 } else if dependent_count == 0 {
                     self.wait_for_copies(name, map.get_version()).await?;
-                    return Ok(0);
+                    return Ok(Done(0));
                 }
                 let blocked_count = map.count_shards(|copyset| {
                     let lacks_quorum =
@@ -130,9 +131,8 @@ impl ControllerClient {
                      start {name} with its disk to hand them over, or give them up with --force"
                 );
             }
-            self.report_and_wait(self.describe_handover(&map, node).await)
-                .await;
-        }
+            Ok(Waiting(self.describe_handover(&map, node).await))
+        }).await
     }
 }
 

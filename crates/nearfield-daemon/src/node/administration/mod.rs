@@ -22,7 +22,7 @@ use tokio::sync::oneshot;
 
 use crate::cancelled_jobs::{CANCELLED_JOBS_PATH, CancelledJobs, MAX_CANCELLATION_RECORDS};
 use crate::monitor::functions::{
-    CHUNKS_PATH, FUNCTIONS_PATH, PACKAGES_PATH, RETIREMENT_LEASE_PATH, START_WORKERS_PATH,
+    CHUNKS_PATH, FUNCTIONS_PATH, PACKAGES_PATH, RETIREMENT_LEASE_PATH,
 };
 use crate::monitor::inspection::{
     GrantSummary, HAS_RESULT_MESSAGE, INSPECT_PATH, InspectRequest, Inspection, OutcomeSummary,
@@ -32,7 +32,7 @@ use crate::monitor::saved_results::RESULT_SAMPLE_PATH;
 use crate::monitor::search::{AGE_PATH, MAP_VERSION_PATH, SEARCH_PATH};
 use crate::monitor::serve_node_endpoint;
 use crate::node::driver::Driver;
-use crate::node::functions::{FunctionHost, handle_download, handle_start_request, handle_upload};
+use crate::node::functions::{FunctionHost, handle_download, handle_upload};
 use crate::node::status::get_status;
 use crate::process::NodeContext;
 
@@ -66,7 +66,6 @@ pub(crate) async fn handle_request(
         (&Method::POST, RETIREMENT_LEASE_PATH) => handle_retirement_lease(&reactor, request).await,
         (&Method::GET, CANCELLED_JOBS_PATH) => list_cancelled_jobs(&reactor),
         (&Method::POST, CANCELLED_JOBS_PATH) => restore_cancelled_jobs(&reactor, request).await,
-        (&Method::POST, START_WORKERS_PATH) => handle_start_request(&functions, request).await,
         (&Method::POST, path) if path.starts_with(PACKAGES_PATH) => {
             handle_upload(&functions, request).await
         }

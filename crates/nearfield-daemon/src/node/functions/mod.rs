@@ -3,6 +3,7 @@
 mod download;
 mod installation;
 mod packages;
+mod readiness;
 mod requirements;
 mod sandboxed_command;
 mod standby;
@@ -21,7 +22,7 @@ use tokio::sync::oneshot;
 
 pub(crate) use self::download::handle_download;
 use self::packages::Packages;
-pub(crate) use self::standby::handle_start_request;
+use self::readiness::ReadinessReporter;
 pub(crate) use self::upload::handle_upload;
 use crate::node::driver::Driver;
 use crate::process::NodeContext;
@@ -76,17 +77,15 @@ impl FunctionHost {
             changed.notified().await;
         }
         let mut declarations = self.scan_declarations().await;
-        let mut installations = BTreeMap::new();
+        let (mut installations, mut reporter) = (BTreeMap::new(), ReadinessReporter::default());
         loop {
             let differs = self
                 .get_map()
                 .is_some_and(|map| self.apply_map(&map, &declarations, &mut installations));
+            let change = reporter.report_until_change(&self, &changed);
             if !differs {
-                changed.notified().await;
-            } else if tokio::time::timeout(RESCAN_INTERVAL, changed.notified())
-                .await
-                .is_err()
-            {
+                change.await;
+            } else if tokio::time::timeout(RESCAN_INTERVAL, change).await.is_err() {
                 // An edit must not stop the workers of a version that matched when they started.
                 for (known, scanned) in declarations.iter_mut().zip(self.scan_declarations().await)
                 {

@@ -3,9 +3,7 @@
 
 use std::time::Duration;
 
-use hyper::StatusCode;
-use nearfield_transport::http::{Request, Response, create_json_response, read_json};
-use nearfield_wire::{Failure, Time};
+use nearfield_wire::Time;
 use tokio::time::sleep;
 
 use super::FunctionHost;
@@ -22,23 +20,6 @@ impl FunctionHost {
                 .with(|driver, now, _| update_workers(driver, now, id));
         }
     }
-}
-
-/// Handles a `POST` of a function's name and version to `START_WORKERS_PATH`.
-pub(crate) async fn handle_start_request(
-    host: &FunctionHost,
-    request: Request,
-) -> Result<Response, Failure> {
-    let (function, version): (String, String) = read_json(request).await?;
-    host.reactor.with(|driver, now, _| {
-        let entries = driver.functions.entries.values();
-        let entries = entries
-            .filter(|entry| entry.status.function == function && entry.status.version == version);
-        for index in Vec::from_iter(entries.filter_map(|entry| entry.function_index)) {
-            demand_workers(driver, now, index);
-        }
-    });
-    Ok(create_json_response(StatusCode::OK, &()))
 }
 
 pub(super) fn update_workers(driver: &mut Driver, now: Time, id: u64) {

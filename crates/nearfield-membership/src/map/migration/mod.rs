@@ -172,6 +172,7 @@ impl From<released::ClusterMap> for ClusterMap {
             recovery_bases: convert_lineages(old.recovery_bases),
             merged_forks: convert_lineages(old.merged_forks),
             confirmed_declarations: old.confirmed_declarations,
+            rollouts: Vec::new(),
         };
         map.rebuild_shard_index();
         map
@@ -183,6 +184,7 @@ impl From<released::MapDelta> for MapDelta {
         Self {
             version: old.version,
             parent_branch: BranchId(old.parent_branch),
+            rollouts: None,
             branch: BranchId(old.branch),
             protocol_version: None,
             age: None,
