@@ -2,12 +2,14 @@
 
 use std::io;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConfig, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::read_ahead::ReadAhead;
+use crate::read_turn::{BytesHandler, poll_buffered_turn};
 use crate::security::{RevokedNodes, SecurityError, create_client_config};
 use crate::socket::{Socket, Stream};
 use crate::yielding_stream::BYTES_PER_TURN;
@@ -23,6 +25,14 @@ impl<S: Stream> Stream for TlsStream<S> {
 
     fn move_to_current_runtime(&mut self) {
         self.get_mut().0.get_inner_mut().move_to_current_runtime()
+    }
+
+    fn poll_read_turn(
+        &mut self,
+        context: &mut Context<'_>,
+        handle_bytes: BytesHandler<'_>,
+    ) -> Poll<io::Result<bool>> {
+        poll_buffered_turn(context, self, handle_bytes)
     }
 }
 

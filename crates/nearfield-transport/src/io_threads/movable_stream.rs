@@ -12,7 +12,6 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::task::yield_now;
 
 use super::{IoThread, Placement};
-use crate::read_turn::poll_read_turn;
 use crate::socket::{OutputState, QueuedOutput};
 use crate::yielding_stream::BYTES_PER_TURN;
 use crate::{BoxedStream, Socket, Stream, lock_mutex};
@@ -48,8 +47,10 @@ struct RemoteStream {
 #[derive(Default)]
 struct Shared {
     input: VecDeque<Bytes>,
-    /// The size of `input`.
+    /// The memory of `input`.
     input_bytes: usize,
+    /// The I/O thread has skipped a read.
+    is_input_full: bool,
     output: Vec<u8>,
     /// Makes a drain wait for `output`.
     output_guard: Option<QueuedOutput>,
@@ -136,8 +137,9 @@ impl MovableStream {
         let returned = shared.returned.take();
         if self.input.is_empty() || returned.is_some() {
             self.input.append(&mut shared.input);
+            shared.input_bytes = 0;
         }
-        match shared.input.is_empty() && std::mem::take(&mut shared.input_bytes) >= BYTES_PER_TURN {
+        match shared.input.is_empty() && std::mem::take(&mut shared.is_input_full) {
             true => remote.wake_io_task(shared),
             false => drop(shared),
         }
@@ -302,7 +304,8 @@ impl StreamTask {
         let stream = slot.as_mut().expect("the task ends without a stream");
         let mut shared = lock_mutex(&self.shared);
         shared.io_task = Some(context.waker().clone());
-        let (is_dropped, may_read) = (shared.is_dropped, shared.input_bytes < BYTES_PER_TURN);
+        shared.is_input_full = shared.input_bytes >= BYTES_PER_TURN;
+        let (is_dropped, may_read) = (shared.is_dropped, !shared.is_input_full);
         let mut has_news = false;
         if self.output.is_empty() && !shared.output.is_empty() {
             has_news = shared.output.len() >= BYTES_PER_TURN;
@@ -316,10 +319,16 @@ impl StreamTask {
         if let Poll::Ready(outcome) = write {
             (self.output_guard, self.write_error) = (None, outcome.err());
         }
-        let (mut chunk, mut has_more_input) = (Bytes::new(), false);
+        let (mut chunk, mut has_more_input) = (Vec::new(), false);
         if may_read && self.read_end.is_none() {
-            let read = poll_read_turn(context, stream, |bytes| {
-                chunk = Bytes::copy_from_slice(bytes)
+            let read = stream.poll_read_turn(context, &mut |bytes| {
+                // Several records are an upload, which doubling the capacity would copy again.
+                if !chunk.is_empty() && chunk.len() + bytes.len() > 2 * LARGE_READ_BYTES {
+                    chunk.reserve_exact(
+                        (BYTES_PER_TURN + 2 * LARGE_READ_BYTES).saturating_sub(chunk.len()),
+                    );
+                }
+                chunk.extend_from_slice(bytes)
             });
             match read {
                 Poll::Ready(Ok(true)) => has_more_input = true,
@@ -332,8 +341,8 @@ impl StreamTask {
         let mut shared = lock_mutex(&self.shared);
         if !chunk.is_empty() {
             // Tiny chunks must not escape the limit.
-            shared.input_bytes += chunk.len().max(BYTES_PER_TURN / 64);
-            shared.input.push_back(chunk);
+            shared.input_bytes += chunk.capacity().max(BYTES_PER_TURN / 64);
+            shared.input.push_back(chunk.into());
             has_news = true;
         }
         let has_more_output = is_written && !shared.output.is_empty();

@@ -10,7 +10,6 @@ use super::framer::{self, Framer, FramerEvent};
 use super::link_hasher::LinkHasher;
 use super::partial_frames::PartialFrameUsage;
 use super::slow_frames::SlowFrameDetector;
-use crate::read_turn::poll_read_turn;
 use crate::{BoxedStream, LastArrival, lock_mutex, read_clock};
 
 pub(super) enum Input {
@@ -69,12 +68,17 @@ impl FrameReader {
     ) -> Poll<bool> {
         let previous_arrival = self.last_arrival.as_ref().map(LastArrival::get_time);
         let (mut has_bytes, mut has_ended_frame) = (false, false);
-        let outcome = poll_read_turn(context, stream, |bytes| {
-            batch.arrival =
-                (self.last_arrival.as_ref()).map_or_else(read_clock, LastArrival::get_time);
-            has_bytes = !bytes.is_empty();
-            has_ended_frame = has_bytes && self.split_frames(bytes, batch);
+        let old_bytes = self.framer.get_partial_bytes();
+        let mut used_bytes = None;
+        let outcome = stream.poll_read_turn(context, &mut |bytes| {
+            let used_bytes = used_bytes.get_or_insert_with(|| {
+                lock_mutex(&self.partial_frames).get_used_bytes(self.caller)
+            });
+            has_ended_frame |= self.split_frames(bytes, used_bytes, &mut batch.inputs);
+            has_bytes = true;
         });
+        self.record_partial_bytes(old_bytes, self.framer.get_partial_bytes());
+        batch.arrival = self.get_arrival();
         let outcome = outcome.map(|has_more| has_more.unwrap_or(false));
         if let Some(hasher) = &mut self.hasher {
             hasher.has_backlog = outcome.is_ready();
@@ -92,12 +96,21 @@ impl FrameReader {
         outcome
     }
 
+    fn get_arrival(&self) -> Time {
+        (self.last_arrival.as_ref()).map_or_else(read_clock, LastArrival::get_time)
+    }
+
     /// Returns whether `bytes` end any frame.
-    fn split_frames(&mut self, bytes: &[u8], batch: &mut InputBatch) -> bool {
-        let (arrival, mut has_ended_frame) = (batch.arrival, false);
+    fn split_frames(
+        &mut self,
+        bytes: &[u8],
+        used_bytes: &mut usize,
+        inputs: &mut Vec<Input>,
+    ) -> bool {
+        let (arrival, mut has_ended_frame) = (self.get_arrival(), false);
         let handle_event = |event: FramerEvent<'_>, start: Time| {
             has_ended_frame = true;
-            batch.inputs.extend(match event {
+            inputs.extend(match event {
                 FramerEvent::Frame(frame) => {
                     let bytes = Bytes::from(Box::<[u8]>::from(frame));
                     let frame = match &mut self.hasher {
@@ -111,10 +124,7 @@ impl FrameReader {
                 }
             })
         };
-        let old_bytes = self.framer.get_partial_bytes();
-        let mut used_bytes = lock_mutex(&self.partial_frames).get_used_bytes(self.caller);
-        (self.framer).split_frames(bytes, arrival, &mut used_bytes, handle_event);
-        self.record_partial_bytes(old_bytes, self.framer.get_partial_bytes());
+        (self.framer).split_frames(bytes, arrival, used_bytes, handle_event);
         has_ended_frame
     }
 

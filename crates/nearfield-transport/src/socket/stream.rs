@@ -20,6 +20,7 @@ use super::connection_table::Entry;
 use super::last_arrival::LastArrival;
 use super::output::{OutputState, get_unacknowledged_bytes};
 use super::timestamp::{ClockSample, TimestampConverter, limit_age};
+use crate::read_turn::{BytesHandler, poll_unbuffered_turn};
 
 /// Room for one `SCM_TIMESTAMPNS` message.
 const CONTROL_BUFFER_BYTES: usize = 64;
@@ -33,6 +34,16 @@ pub trait Stream: AsyncRead + AsyncWrite + Unpin {
 
     /// Lets the calling thread's runtime wait for that socket.
     fn move_to_current_runtime(&mut self) {}
+
+    /// Reads about 128 KiB at most. Becomes ready with `false` when the stream has ended, or `true` when
+    /// it may have more.
+    fn poll_read_turn(
+        &mut self,
+        context: &mut Context<'_>,
+        handle_bytes: BytesHandler<'_>,
+    ) -> Poll<io::Result<bool>> {
+        poll_unbuffered_turn(context, self, handle_bytes)
+    }
 }
 
 pub type BoxedStream = Box<dyn Stream + Send>;
@@ -48,6 +59,14 @@ impl<S: Stream + ?Sized> Stream for Box<S> {
 
     fn move_to_current_runtime(&mut self) {
         (**self).move_to_current_runtime()
+    }
+
+    fn poll_read_turn(
+        &mut self,
+        context: &mut Context<'_>,
+        handle_bytes: BytesHandler<'_>,
+    ) -> Poll<io::Result<bool>> {
+        (**self).poll_read_turn(context, handle_bytes)
     }
 }
 
