@@ -5,6 +5,7 @@ Unknown options go to `nearfield bench`, such as --frame-share 0 or --frame-byte
 """
 
 import argparse
+import contextlib
 import functools
 import json
 import os
@@ -12,16 +13,17 @@ import shlex
 import subprocess
 import sys
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from cluster import Cluster, format_function, start_cluster
 from dense_tables import Report, format_host, format_summary, format_tables
-from thread_times import ThreadTimes, measure_host, measure_threads
+from thread_times import ThreadTimes, list_descendants, measure_host, measure_threads, read_threads
 
 DEFAULT_BINARY = Path(__file__).resolve().parents[1] / "target/release/nearfield"
 MAX_BATCH_SIZE = 128
+SOLE_EXECUTOR = "compute-0"
 RECOVERY_ACTIONS = {"kill": "restart", "isolate": "heal", "pause": "resume"}
 
 
@@ -44,6 +46,12 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     parser.add_argument("--warm-up-seconds", type=int, default=2, help="at a quarter of the rate")
     parser.add_argument("--compute-nodes", type=int, default=3)
     parser.add_argument("--edge-routers", type=int, default=6)
+    parser.add_argument(
+        "--sole-executor",
+        type=int,
+        metavar="CORES",
+        help=f"run every function on {SOLE_EXECUTOR}, which shares that many cores only with its workers",
+    )
     parser.add_argument("--up", default="", help="more options, as in --up='--zones 2'")
     parser.add_argument("--data-parent", help="on a real disk [default: TMPDIR]")
     parser.add_argument("--brief", action="store_true", help="print only the summaries")
@@ -73,6 +81,7 @@ def format_functions(
                 "max_batch_size": MAX_BATCH_SIZE,
                 "blobs": ["chunks"],
             }
+            | ({"nodes": [SOLE_EXECUTOR]} if getattr(arguments, "sole_executor", None) else {})
         )
         for rank in ranks or range(1, arguments.functions + 1)
     )
@@ -91,6 +100,23 @@ def wait_for_start(bench: subprocess.Popen[str]) -> None:
             return
         sys.stderr.write(line)
     raise SystemExit(f"`nearfield bench` exited with {bench.wait()}")
+
+
+@contextlib.contextmanager
+def reserve_cores(cluster: Cluster, core_count: int) -> Iterator[None]:
+    """Gives the sole executor's processes the first cores, and all others of this run the rest."""
+    cores = sorted(os.sched_getaffinity(0))
+    executor_pid = cluster.get_pid(SOLE_EXECUTOR)
+    executor_pids = {executor_pid, *list_descendants(executor_pid)}
+    for pid, thread_id in read_threads(os.getpid()):
+        with contextlib.suppress(ProcessLookupError):
+            is_executor = pid in executor_pids
+            os.sched_setaffinity(
+                thread_id, cores[:core_count] if is_executor else cores[core_count:]
+            )
+    os.sched_setaffinity(0, cores[core_count:])
+    yield
+    os.sched_setaffinity(0, cores)
 
 
 def disturb_cluster(arguments: argparse.Namespace, cluster: Cluster) -> str:
@@ -163,8 +189,10 @@ def main() -> int:
             data_parent=arguments.data_parent,
         ) as cluster:
             # Half of the requests are first-seen.
-            rate = 2 * node_rate * arguments.compute_nodes
-            report, threads, summary = run_load(arguments, cluster, rate, bench_options)
+            core_count = arguments.sole_executor
+            rate = 2 * node_rate * (1 if core_count else arguments.compute_nodes)
+            with reserve_cores(cluster, core_count) if core_count else contextlib.nullcontext():
+                report, threads, summary = run_load(arguments, cluster, rate, bench_options)
         if arguments.reports:
             Path(arguments.reports, f"{node_rate}.json").write_text(json.dumps(report))
         if not arguments.brief:
