@@ -3,10 +3,11 @@
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
 
-use nearfield_wire::{Channel, Endpoint, FaceId, InputHasher, Outbox, Peer};
+use nearfield_wire::{Channel, Endpoint, FaceId, Outbox, Peer};
 
 use super::Links;
 use super::frame_reader::{FrameReader, Input, InputBatch};
+use super::link_hasher::LinkHasher;
 use super::partial_frames::PartialFrameUsage;
 use super::remote::Connection;
 use super::timer::Timer;
@@ -50,7 +51,7 @@ impl<E: Endpoint> Core<E> {
                 .get_socket()
                 .map(|socket| socket.last_arrival.clone())
         });
-        let hasher = E::VERIFIES_INPUTS.then(InputHasher::default);
+        let hasher = E::VERIFIES_INPUTS.then(LinkHasher::default);
         let partial_frames = self.partial_frames.clone();
         let reader = FrameReader::new(peer, is_node, last_arrival, partial_frames, hasher);
         let (connection, node) = (Connection { stream, reader }, is_node.then(|| peer.clone()));

@@ -45,7 +45,7 @@ impl FrameReader {
         is_node: bool,
         last_arrival: Option<LastArrival>,
         partial_frames: Arc<Mutex<PartialFrameUsage>>,
-        hasher: Option<nearfield_wire::InputHasher>,
+        hasher: Option<LinkHasher>,
     ) -> Self {
         Self {
             caller: matches!(peer.role, Role::Device | Role::Admin)
@@ -54,7 +54,7 @@ impl FrameReader {
             slow_frames: SlowFrameDetector::default(),
             last_arrival,
             partial_frames,
-            hasher: hasher.map(|_| LinkHasher::default()),
+            hasher,
         }
     }
 
