@@ -24,7 +24,6 @@ mod io_threads;
 mod node;
 mod offload;
 mod reactor;
-mod read_ahead;
 mod read_turn;
 #[cfg(feature = "server")]
 mod refusal;
