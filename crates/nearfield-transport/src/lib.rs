@@ -24,6 +24,7 @@ mod io_threads;
 mod node;
 mod offload;
 mod reactor;
+mod read_ahead;
 mod read_turn;
 #[cfg(feature = "server")]
 mod refusal;

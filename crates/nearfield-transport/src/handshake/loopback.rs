@@ -13,7 +13,6 @@ use crate::BoxedStream;
 use crate::security::{NodeTls, SecurityError};
 use crate::socket::{Acceptor, DEVICE_TCP_SETTINGS};
 use crate::tls::accept_tls;
-use crate::tls::https::accept_https_with;
 
 /// Listens on a port that the kernel chooses.
 pub struct LoopbackListener(Acceptor);
@@ -49,7 +48,7 @@ impl LoopbackTls {
     }
 
     pub async fn accept_https(&self, stream: BoxedStream) -> io::Result<BoxedStream> {
-        let accept = accept_https_with(self.0.http_server.clone(), stream);
+        let accept = accept_tls(self.0.http_server.clone(), stream);
         Ok(Box::new(timeout(HANDSHAKE_TIMEOUT, accept).await??))
     }
 

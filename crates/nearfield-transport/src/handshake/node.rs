@@ -12,7 +12,7 @@ use super::Hello;
 use crate::authenticator::Authenticator;
 use crate::security::{NodeCertificate, get_role_name};
 use crate::socket::{NODE_TCP_SETTINGS, connect_stream};
-use crate::tls::{TlsStream, accept_tls, connect_tls};
+use crate::tls::{TlsStream, accept_tls, connect_tls, get_peer_certificates};
 use crate::{BoxedStream, LocalNode, Socket, Stream};
 
 /// Shorter than TCP's first SYN retransmission, so that a healed link is found sooner.
@@ -115,7 +115,7 @@ async fn exchange_tls_hellos(
 ) -> io::Result<NodeConnection> {
     let certificate = authenticator
         .get_revoked_nodes()
-        .check_chain(stream.get_peer_certificates())
+        .check_chain(get_peer_certificates(&stream))
         .map_err(io::Error::other)?;
     let (peer, revocations_digest) = exchange_hellos(context, &mut stream).await?;
     certificate

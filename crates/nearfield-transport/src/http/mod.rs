@@ -41,7 +41,7 @@ use crate::handshake::HANDSHAKE_TIMEOUT;
 use crate::io_threads::MovableStream;
 use crate::security::{Grant, read_client_grant};
 use crate::socket::{FlushTracker, OutputState, QueuedOutput};
-use crate::tls::https::{accept_https, get_peer_certificates};
+use crate::tls::{accept_https, get_peer_certificates};
 use crate::{BoxedStream, Caller, LastArrival, LocalNode, spawn_scoped_task, spawn_task};
 
 /// `POST` takes a JSON array of signed revocations, and `GET` returns those that the node has.

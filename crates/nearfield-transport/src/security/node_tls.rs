@@ -14,7 +14,7 @@ use rustls::version::TLS13;
 use rustls::{CertificateError, ClientConfig, ServerConfig};
 
 use super::certificates::{create_authority, create_node_certificate};
-use super::tls::{build_client_config, create_link_provider, load_roots};
+use super::tls::{create_link_provider, load_roots, start_client_config};
 use super::{NodeCertificate, SecurityError};
 
 /// The TLS configurations of one node.
@@ -67,13 +67,15 @@ impl NodeTls {
         let create_link_server = |verifier| {
             create_server(create_link_provider(), verifier).map(|mut config| {
                 config.send_tls13_tickets = 0;
-                config.enable_secret_extraction = true;
                 Arc::new(config)
             })
         };
         let no_verifier = WebPkiClientVerifier::no_client_auth();
+        let client = start_client_config(roots)?;
         Ok(Self {
-            node_client: build_client_config(roots, Some((certificate.clone(), key.clone_key())))?,
+            node_client: Arc::new(
+                client.with_client_auth_cert(vec![certificate.clone()], key.clone_key())?,
+            ),
             node_server: create_link_server(verifier?)?,
             device_server: create_link_server(no_verifier.clone())?,
             http_server: create_server(default_provider().into(), no_verifier)?.into(),

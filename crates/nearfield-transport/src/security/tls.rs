@@ -4,13 +4,13 @@ use std::fmt::Display;
 use std::sync::Arc;
 
 use nearfield_wire::Role;
-use rustls::client::Resumption;
+use rustls::client::WantsClientCert;
 use rustls::crypto::CryptoProvider;
 use rustls::crypto::aws_lc_rs::{cipher_suite, default_provider};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::version::TLS13;
-use rustls::{ClientConfig, RootCertStore};
+use rustls::{ClientConfig, ConfigBuilder, RootCertStore};
 
 use super::SecurityError;
 
@@ -28,25 +28,20 @@ pub(super) fn load_roots(authority_pem: &str) -> Result<Arc<RootCertStore>, Secu
     Ok(Arc::new(roots))
 }
 
-pub(super) fn build_client_config(
+pub(super) fn start_client_config(
     roots: Arc<RootCertStore>,
-    identity: Option<(CertificateDer<'static>, PrivateKeyDer<'static>)>,
-) -> Result<Arc<ClientConfig>, SecurityError> {
-    let builder = ClientConfig::builder_with_provider(create_link_provider())
+) -> Result<ConfigBuilder<ClientConfig, WantsClientCert>, rustls::Error> {
+    let builder = ClientConfig::builder_with_provider(create_link_provider());
+    Ok(builder
         .with_protocol_versions(&[&TLS13])?
-        .with_root_certificates(roots);
-    let mut config = match identity {
-        Some((certificate, key)) => builder.with_client_auth_cert(vec![certificate], key)?,
-        None => builder.with_no_client_auth(),
-    };
-    // `TlsStream` takes the keys over after the handshake, and ignores session tickets.
-    (config.enable_secret_extraction, config.resumption) = (true, Resumption::disabled());
-    Ok(Arc::new(config))
+        .with_root_certificates(roots))
 }
 
 /// Creates the configuration of a client that trusts only the cluster's authority.
 pub fn create_client_config(authority_pem: &str) -> Result<Arc<ClientConfig>, SecurityError> {
-    build_client_config(load_roots(authority_pem)?, None)
+    Ok(Arc::new(
+        start_client_config(load_roots(authority_pem)?)?.with_no_client_auth(),
+    ))
 }
 
 /// Creates the configuration of a client that presents the certificate and key in `operator_pem`.
@@ -56,7 +51,10 @@ pub fn create_operator_config(
 ) -> Result<Arc<ClientConfig>, SecurityError> {
     let certificate = CertificateDer::from_pem_slice(operator_pem.as_bytes())?;
     let key = PrivateKeyDer::from_pem_slice(operator_pem.as_bytes())?;
-    build_client_config(load_roots(authority_pem)?, Some((certificate, key)))
+    let builder = start_client_config(load_roots(authority_pem)?)?;
+    Ok(Arc::new(
+        builder.with_client_auth_cert(vec![certificate], key)?,
+    ))
 }
 
 /// Returns whether `server_name` is one of the names below, rather than a host's.

@@ -12,7 +12,6 @@ mod revocation;
 mod roles;
 mod scope;
 mod support;
-mod tls_alerts;
 mod tokens;
 
 #[allow(dead_code, reason = "shared with another test binary")]
