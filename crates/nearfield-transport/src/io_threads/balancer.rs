@@ -17,6 +17,13 @@ const MAX_LOAD: f32 = 0.7;
 /// A move between I/O threads must lower the higher load of the two by this much.
 const MIN_GAIN: f32 = 0.1;
 
+/// After this long without an overloaded thread, the connections gather on as many threads as have
+/// an average of `MIN_LOAD` each.
+const GATHER_DELAY: Duration = Duration::from_secs(1);
+const MIN_LOAD: f32 = 0.25;
+/// The weight of one interval in the average load.
+const AVERAGE_WEIGHT: f32 = 0.05;
+
 /// A connection that was active in the last interval.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct ConnectionLoad {
@@ -29,6 +36,9 @@ pub(super) struct ConnectionLoad {
 pub(super) struct Balancer {
     /// The I/O threads are in use until then.
     stop_time: Time,
+    gather_time: Time,
+    /// Of all I/O threads together.
+    average_load: f32,
 }
 
 impl Balancer {
@@ -46,14 +56,26 @@ impl Balancer {
                 thread_loads[index] += connection.load;
             }
         }
-        let total_load = protocol_load + thread_loads.iter().sum::<f32>();
+        let io_load: f32 = thread_loads.iter().sum();
+        self.average_load += AVERAGE_WEIGHT * (io_load - self.average_load);
+        let total_load = protocol_load + io_load;
         if protocol_load >= START_LOAD || now < self.stop_time && total_load >= STOP_LOAD {
             self.stop_time = now + STOP_DELAY;
         }
         if now >= self.stop_time {
             return false;
         }
+        if thread_loads.iter().any(|&load| load > MAX_LOAD) {
+            self.gather_time = now + GATHER_DELAY;
+        }
+        let needed_count = match now < self.gather_time {
+            true => thread_count,
+            false => (self.average_load.max(io_load) / MIN_LOAD).ceil() as usize,
+        };
         for ConnectionLoad { thread_index, load } in connections {
+            if let Some(index) = thread_index.take_if(|index| *index >= needed_count) {
+                thread_loads[index] -= *load;
+            }
             if thread_index.is_some_and(|index| thread_loads[index] <= MAX_LOAD) {
                 continue;
             }
@@ -120,6 +142,17 @@ mod tests {
     fn connections_fill_as_few_threads_as_their_load_needs() {
         let threads = assign_threads(&mut Balancer::default(), 0, 1.0, &[(None, 0.2); 4]);
         assert_eq!(threads.unwrap(), [0, 0, 1, 1]);
+    }
+
+    #[test]
+    fn connections_gather_some_time_after_an_overload() {
+        let balancer = &mut Balancer::default();
+        let idle_connections = [(Some(0), 0.1), (Some(2), 0.1)];
+        assign_threads(balancer, 0, 1.0, &[(Some(0), 0.9)]);
+        for (now_ms, expected) in [(500, [0, 2]), (1500, [0, 0])] {
+            let threads = assign_threads(balancer, now_ms, 1.0, &idle_connections);
+            assert_eq!(threads.unwrap(), expected);
+        }
     }
 
     #[test]

@@ -4,6 +4,7 @@
 //! of each turn, and moves it to the thread that its [`Placement`] names. See `journal/io-threads.md`.
 
 mod balancer;
+mod cpu_meter;
 #[cfg(feature = "server")]
 mod movable_stream;
 mod thread;
@@ -15,10 +16,10 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use nearfield_wire::Time;
-use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle};
 
 use self::balancer::{Balancer, ConnectionLoad};
+use self::cpu_meter::CpuMeter;
 #[cfg(feature = "server")]
 pub(crate) use self::movable_stream::MovableStream;
 pub(crate) use self::thread::IoThread;
@@ -52,8 +53,7 @@ pub struct IoThreads {
 struct Interval {
     /// [`Time::MAX`] after a stop.
     start: Time,
-    /// The protocol thread's CPU time at `start`.
-    start_cpu_time: Duration,
+    protocol_thread: CpuMeter,
     balancer: Balancer,
 }
 
@@ -82,7 +82,7 @@ impl IoThreads {
             active_placements: Mutex::default(),
             interval: Mutex::new(Interval {
                 start: read_clock(),
-                start_cpu_time: read_thread_cpu_time(),
+                protocol_thread: CpuMeter::for_current_thread(),
                 balancer: Balancer::default(),
             }),
         })
@@ -114,14 +114,14 @@ impl IoThreads {
         if elapsed < BALANCE_INTERVAL || self.threads.is_empty() {
             return;
         }
-        let cpu_time = read_thread_cpu_time();
-        let protocol_load = (cpu_time - interval.start_cpu_time).div_duration_f32(elapsed);
-        (interval.start, interval.start_cpu_time) = (now, cpu_time);
+        let protocol_load = (interval.protocol_thread.take_cpu_time()).div_duration_f32(elapsed);
+        interval.start = now;
         let placements = std::mem::take(&mut *lock_mutex(&self.active_placements));
         let mut connections = Vec::from_iter(placements.iter().map(|state| ConnectionLoad {
             thread_index: state.get_thread_index(),
             load: Duration::from_nanos(state.busy_nanos.swap(0, Relaxed)).div_duration_f32(elapsed),
         }));
+        self.limit_to_cpu_time(&mut connections, elapsed);
         let thread_count = self.threads.len();
         let is_in_use = if self.is_random {
             for connection in &mut connections {
@@ -135,6 +135,27 @@ impl IoThreads {
             (state.thread_index).store(connection.thread_index.unwrap_or(NO_THREAD), Relaxed);
         }
         self.is_in_use.store(is_in_use, Relaxed);
+    }
+
+    /// A turn's duration includes any wait for a core, which further threads would only lengthen.
+    fn limit_to_cpu_time(&self, connections: &mut [ConnectionLoad], elapsed: Duration) {
+        for (index, thread) in self.threads.iter().enumerate() {
+            let Some(Some(thread)) = thread.get().filter(|_| self.is_in_use()) else {
+                continue;
+            };
+            let is_on_thread = |connection: &ConnectionLoad| connection.thread_index == Some(index);
+            let loads = connections
+                .iter()
+                .filter(|&connection| is_on_thread(connection));
+            let turn_load: f32 = loads.map(|connection| connection.load).sum();
+            let factor = (thread.take_cpu_time().div_duration_f32(elapsed) / turn_load).min(1.0);
+            for connection in connections
+                .iter_mut()
+                .filter(|connection| is_on_thread(connection))
+            {
+                connection.load *= factor;
+            }
+        }
     }
 
     pub(crate) fn is_in_use(&self) -> bool {
@@ -156,11 +177,6 @@ impl IoThreads {
     pub(crate) async fn poll_sockets(&self) {
         join_all(self.list_busy_threads().map(|thread| thread.poll_sockets())).await;
     }
-}
-
-fn read_thread_cpu_time() -> Duration {
-    let time = clock_gettime(ClockId::ThreadCPUTime);
-    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
 /// One connection's load, and the thread that should serve it.

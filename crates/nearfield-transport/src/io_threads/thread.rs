@@ -5,9 +5,11 @@ use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use tokio::runtime::{Builder, Handle};
 
+use super::cpu_meter::CpuMeter;
 use crate::{lock_mutex, request_short_time_slice};
 
 /// The thread runs until the process exits.
@@ -15,6 +17,8 @@ pub(crate) struct IoThread {
     runtime: Handle,
     wake_list: Arc<Mutex<WakeList>>,
     connection_count: AtomicUsize,
+    /// `None` until the thread runs.
+    cpu_meter: Mutex<Option<CpuMeter>>,
 }
 
 /// tokio makes a system call for each task that another thread wakes.
@@ -32,6 +36,7 @@ impl IoThread {
             runtime: runtime.handle().clone(),
             wake_list: Arc::default(),
             connection_count: AtomicUsize::new(0),
+            cpu_meter: Mutex::default(),
         });
         let (wake_list, mut tasks) = (thread.wake_list.clone(), Vec::new());
         runtime.spawn(poll_fn(move |context: &mut Context<'_>| {
@@ -43,7 +48,9 @@ impl IoThread {
             Poll::<()>::Pending
         }));
         let builder = std::thread::Builder::new().name(format!("io-{index}"));
+        let this = thread.clone();
         builder.spawn(move || {
+            *lock_mutex(&this.cpu_meter) = Some(CpuMeter::for_current_thread());
             request_short_time_slice();
             runtime.block_on(pending::<()>())
         })?;
@@ -62,6 +69,11 @@ impl IoThread {
 
     pub(super) fn has_connections(&self) -> bool {
         self.connection_count.load(Ordering::Acquire) > 0
+    }
+
+    /// Returns the thread's CPU time since the last call.
+    pub(super) fn take_cpu_time(&self) -> Duration {
+        (lock_mutex(&self.cpu_meter).as_mut()).map_or(Duration::ZERO, CpuMeter::take_cpu_time)
     }
 
     /// Wakes a `task` of this thread.
