@@ -23,8 +23,8 @@ pub(super) struct Call {
     pub started_at: Time,
     pub deadline: Time,
     pub last_progress: Time,
-    /// When a slow link to `edge` last carried bytes, behind which the call's packets may be queued.
-    pub last_slow_activity: Time,
+    /// When the link to `edge` last carried bytes that were delaying the call's packets.
+    pub last_delayed_at: Time,
     pub fraction: Option<f32>,
     /// The edge that was asked last. Earlier ones may still supply the result.
     pub edge: usize,
@@ -73,7 +73,7 @@ impl Call {
             deadline: now + request.get_deadline(),
             request,
             last_progress: now,
-            last_slow_activity: Time::ZERO,
+            last_delayed_at: Time::ZERO,
             fraction: None,
             edge: 0,
             pending_edges: 0,
@@ -114,7 +114,7 @@ impl Call {
     pub fn may_delay_probe(&self, open: &Connection, probe_time: Time) -> bool {
         self.download.is_some()
             || self.is_pulled
-            || self.last_slow_activity > self.sent_at
+            || open.last_slow_activity > self.sent_at
             || (self.sent_at < probe_time
                 && self.uploaded_bytes > MAX_URGENT_BYTES.max(open.backlog_bytes))
     }
@@ -122,6 +122,11 @@ impl Call {
     /// Whether the last Interest was sent at low priority.
     pub fn has_bulk_interest(&self) -> bool {
         self.uploaded_bytes > MAX_URGENT_BYTES
+    }
+
+    /// Whether the last Interest was sent at low priority, and nothing has shown its arrival.
+    pub fn may_have_queued_interest(&self) -> bool {
+        self.has_bulk_interest() && self.last_progress <= self.sent_at
     }
 
     pub fn remove_edge(&mut self, edge: usize) {
@@ -151,7 +156,7 @@ impl Call {
     }
 
     pub fn get_expiry(&self) -> Time {
-        let last_activity = self.last_progress.max(self.last_slow_activity);
+        let last_activity = self.last_progress.max(self.last_delayed_at);
         if self.is_displaced {
             self.get_reply_time().min(last_activity + PROGRESS_TIMEOUT)
         } else {

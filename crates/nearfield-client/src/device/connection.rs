@@ -6,6 +6,8 @@ use nearfield_wire::link::LinkMessage;
 use nearfield_wire::transfer::{ActivityLimiter, round_upload_window};
 use nearfield_wire::{FaceId, Outbox, SilenceDetector, SilenceEvent, Time};
 
+use super::slow_link::BacklogProbe;
+
 /// An Interest with more attached bytes is sent at low priority.
 pub(super) const MAX_URGENT_BYTES: usize = 8 << 10;
 
@@ -69,6 +71,9 @@ pub(super) struct Connection {
     pub slow_until: Time,
     redial_time: Time,
     pub activity_limiter: ActivityLimiter,
+    /// When the link was last slow and active.
+    pub last_slow_activity: Time,
+    pub backlog_probe: BacklogProbe,
 }
 
 impl Connection {
@@ -91,6 +96,8 @@ impl Connection {
             slow_until: Time::ZERO,
             redial_time: Time::MAX,
             activity_limiter: ActivityLimiter::default(),
+            last_slow_activity: Time::ZERO,
+            backlog_probe: BacklogProbe::default(),
         }
     }
 

@@ -15,6 +15,7 @@ use nearfield_wire::{
 
 use super::call::{Call, Download, NOTICE_MARGIN};
 use super::connection::{Connection, LATE_CONFIRMATION_DELAY};
+use super::slow_link::BACKLOG_PROBE_VALUE;
 use super::{Device, Event, ReplyOrigin, send_withdrawal};
 use crate::{CallResult, Progress, RequestStatus, VersionedStatus};
 
@@ -243,6 +244,10 @@ impl Device {
         match message {
             LinkMessage::Announcement(announcement) => open.is_draining = announcement.draining,
             LinkMessage::NotReady => open.has_not_ready_notice = true,
+            LinkMessage::ProbeReply(BACKLOG_PROBE_VALUE) => {
+                open.has_not_ready_notice = false;
+                open.backlog_probe.handle_reply(now, source.face, out)
+            }
             LinkMessage::ProbeReply(sent_at) => {
                 self.handle_probe_reply(now, source.edge, Time::from_nanos(sent_at), out)
             }

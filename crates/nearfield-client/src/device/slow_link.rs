@@ -1,14 +1,50 @@
 //! Keeps calls and downloads from timing out while a slow link carries bytes.
 //!
 //! Each direction of a connection is one queue. While its bytes flow, a missing segment, reply or
-//! progress report may only be queued. See `journal/slow-link-transfers.md`.
+//! progress report may only be queued. Packet loss causes the same activity without a queue, so a probe
+//! measures the queue before any call's timeout is postponed. See `journal/slow-link-transfers.md`.
+
+use std::time::Duration;
 
 use nearfield_wire::link::LinkMessage;
 use nearfield_wire::transfer::LinkActivity;
-use nearfield_wire::{Outbox, Time};
+use nearfield_wire::{FaceId, Outbox, Time};
 
 use super::Device;
 use super::replies::Source;
+
+/// The value of a [`BacklogProbe`]. Every other probe carries its time.
+pub(super) const BACKLOG_PROBE_VALUE: u64 = u64::MAX;
+
+/// Behind a shorter queue, a call's Interest and its progress reports arrive well within its timeout.
+const MIN_BACKLOG_DELAY: Duration = Duration::from_secs(1);
+
+/// Measures the queues of one connection while it is slow and active. It is apart from the other probes,
+/// since a delay behind the device's own transfers says nothing about the edge router.
+#[derive(Default)]
+pub(super) struct BacklogProbe {
+    /// While a probe is unanswered: when it was sent, and from when the link counts as backlogged.
+    pending: Option<(Time, Time)>,
+}
+
+impl BacklogProbe {
+    /// Sends a probe unless one is pending, and returns whether the link is backlogged.
+    fn check_backlog(&mut self, now: Time, face: FaceId, out: &mut impl Outbox) -> bool {
+        let (_, backlog_start) = *self.pending.get_or_insert_with(|| {
+            LinkMessage::Probe(BACKLOG_PROBE_VALUE).send(face, out);
+            (now, now + MIN_BACKLOG_DELAY)
+        });
+        backlog_start <= now
+    }
+
+    /// After a late reply, the link stays backlogged until the next probe is answered.
+    pub fn handle_reply(&mut self, now: Time, face: FaceId, out: &mut impl Outbox) {
+        if (self.pending.take()).is_some_and(|(sent_at, _)| now - sent_at >= MIN_BACKLOG_DELAY) {
+            LinkMessage::Probe(BACKLOG_PROBE_VALUE).send(face, out);
+            self.pending = Some((now, now));
+        }
+    }
+}
 
 impl Device {
     pub(super) fn record_link_activity(
@@ -30,8 +66,17 @@ impl Device {
         if activity == LinkActivity::Segment && !has_queued_download {
             return;
         }
+        let Some(open) = self.links.pool.get_connection_mut(source.edge) else {
+            return;
+        };
+        open.last_slow_activity = now;
+        // A probe overtakes the Interests that wait in the send queue at low priority.
+        let has_queued_output = out.get_queued_bytes(source.face) > 0;
+        let is_backlogged = open.backlog_probe.check_backlog(now, source.face, out);
         for call in (self.calls.values_mut()).filter(|call| call.edge == source.edge) {
-            call.last_slow_activity = now;
+            if is_backlogged || (has_queued_output && call.may_have_queued_interest()) {
+                call.last_delayed_at = now;
+            }
         }
         if activity != LinkActivity::PeerReport {
             LinkMessage::Receiving.send(source.face, out);

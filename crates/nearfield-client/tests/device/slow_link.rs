@@ -216,6 +216,48 @@ fn keeps_its_only_connection_if_every_probe_takes_over_a_second() {
     assert_eq!(harness.out.closed, []);
 }
 
+/// Packet loss makes the link look slow, and then delays the edge router's own notice.
+#[test]
+fn brief_packet_loss_does_not_delay_the_failure_of_a_call() {
+    let (mut harness, face) = Harness::start_with_edges(&["a"]);
+    harness.submit(1, build_request());
+    harness.advance_with_delays(&[(face, 0)], 1_500);
+    harness.send_message(face, LinkMessage::Receiving);
+    harness.advance_with_delays(&[(face, 0)], 3_200);
+    assert!(harness.take_reply().is_some(), "the failure notice is late");
+}
+
+#[test]
+fn lasting_activity_delays_the_failure_of_a_call_only_behind_a_queue_of_a_second() {
+    for (round_trip_ms, is_delayed) in [(10, false), (900, false), (1_100, true), (4_000, true)] {
+        let (mut harness, face) = Harness::start_with_edges(&["a"]);
+        harness.submit(1, build_request());
+        for millis in (50..=10_000).step_by(50) {
+            harness.advance_with_delays(&[(face, round_trip_ms)], millis);
+            (harness.device).handle_slow_frame(harness.now, face, &mut harness.out);
+            if millis == 3_200 || (millis == 10_000 && is_delayed) {
+                assert_eq!(
+                    harness.take_reply().is_none(),
+                    is_delayed,
+                    "{round_trip_ms} ms"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn call_outlasts_the_uploads_that_its_interest_is_queued_behind() {
+    let (mut harness, face) = Harness::start_with_edges(&["a"]);
+    let blob = Blob::new(vec![7; 64 << 10]).unwrap();
+    harness.submit(1, build_request().with_blob(blob).unwrap());
+    for millis in (50..=5_000).step_by(50) {
+        harness.advance_with_delays(&[(face, 10)], millis);
+        harness.send_message(face, LinkMessage::Receiving);
+    }
+    assert_eq!(harness.take_reply(), None);
+}
+
 mod known_issues {
     use super::*;
 
@@ -236,18 +278,6 @@ mod known_issues {
         for &value in &probes[1..] {
             harness.send_message(face, LinkMessage::ProbeReply(value));
         }
-        harness.advance_with_delays(&[(face, 0)], 3_200);
-        assert!(harness.take_reply().is_some(), "the failure notice is late");
-    }
-
-    /// Packet loss makes the link look slow, and then delays the edge router's own notice.
-    #[test]
-    #[should_panic(expected = "the failure notice is late")]
-    fn brief_packet_loss_does_not_delay_the_failure_of_a_call() {
-        let (mut harness, face) = Harness::start_with_edges(&["a"]);
-        harness.submit(1, build_request());
-        harness.advance_with_delays(&[(face, 0)], 1_500);
-        harness.send_message(face, LinkMessage::Receiving);
         harness.advance_with_delays(&[(face, 0)], 3_200);
         assert!(harness.take_reply().is_some(), "the failure notice is late");
     }
