@@ -25,6 +25,8 @@ pub(super) struct Call {
     pub last_progress: Time,
     /// When the link to `edge` last carried bytes that were delaying the call's packets.
     pub last_delayed_at: Time,
+    /// When a cancel was confirmed on a link whose round trip seems long. Its reply takes another.
+    pub late_confirmation_at: Time,
     pub fraction: Option<f32>,
     /// The edge that was asked last. Earlier ones may still supply the result.
     pub edge: usize,
@@ -74,6 +76,7 @@ impl Call {
             request,
             last_progress: now,
             last_delayed_at: Time::ZERO,
+            late_confirmation_at: Time::ZERO,
             fraction: None,
             edge: 0,
             pending_edges: 0,
@@ -156,7 +159,10 @@ impl Call {
     }
 
     pub fn get_expiry(&self) -> Time {
-        let last_activity = self.last_progress.max(self.last_delayed_at);
+        let last_activity = self
+            .last_progress
+            .max(self.last_delayed_at)
+            .max(self.late_confirmation_at);
         if self.is_displaced {
             self.get_reply_time().min(last_activity + PROGRESS_TIMEOUT)
         } else {

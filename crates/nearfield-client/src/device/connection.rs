@@ -23,7 +23,7 @@ const REDIAL_TIMEOUT: Duration = Duration::from_secs(5);
 const TRANSFER_PROBE_TIMEOUT: Duration = Duration::from_millis(2_400);
 /// A cancel on a new connection takes five round trips. At this length they leave the cluster only a
 /// third of the progress timeout.
-const LONG_ROUND_TRIP: Duration = Duration::from_millis(400);
+pub(super) const LONG_ROUND_TRIP: Duration = Duration::from_millis(400);
 /// An earlier query for a cancel's confirmation leaves time for the reply.
 pub(super) const LATE_CONFIRMATION_DELAY: Duration = Duration::from_secs(1);
 /// A round trip is slow if it exceeds twice that to another edge router by this much.

@@ -245,8 +245,7 @@ impl Device {
             LinkMessage::Announcement(announcement) => open.is_draining = announcement.draining,
             LinkMessage::NotReady => open.has_not_ready_notice = true,
             LinkMessage::ProbeReply(BACKLOG_PROBE_VALUE) => {
-                open.has_not_ready_notice = false;
-                open.backlog_probe.handle_reply(now, source.face, out)
+                self.handle_backlog_reply(now, source, out)
             }
             LinkMessage::ProbeReply(sent_at) => {
                 self.handle_probe_reply(now, source.edge, Time::from_nanos(sent_at), out)
@@ -263,7 +262,8 @@ impl Device {
                         && now - call.started_at >= LATE_CONFIRMATION_DELAY
                         && open.may_have_long_round_trip(now)
                     {
-                        call.last_progress = now;
+                        call.late_confirmation_at = now;
+                        open.backlog_probe.check_backlog(now, source.face, out);
                     }
                     let pending_call = PendingCall {
                         started_at_ns: call.started_at.as_nanos(),

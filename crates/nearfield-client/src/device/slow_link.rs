@@ -11,6 +11,7 @@ use nearfield_wire::transfer::LinkActivity;
 use nearfield_wire::{FaceId, Outbox, Time};
 
 use super::Device;
+use super::connection::LONG_ROUND_TRIP;
 use super::replies::Source;
 
 /// The value of a [`BacklogProbe`]. Every other probe carries its time.
@@ -29,7 +30,7 @@ pub(super) struct BacklogProbe {
 
 impl BacklogProbe {
     /// Sends a probe unless one is pending, and returns whether the link is backlogged.
-    fn check_backlog(&mut self, now: Time, face: FaceId, out: &mut impl Outbox) -> bool {
+    pub fn check_backlog(&mut self, now: Time, face: FaceId, out: &mut impl Outbox) -> bool {
         let (_, backlog_start) = *self.pending.get_or_insert_with(|| {
             LinkMessage::Probe(BACKLOG_PROBE_VALUE).send(face, out);
             (now, now + MIN_BACKLOG_DELAY)
@@ -37,16 +38,39 @@ impl BacklogProbe {
         backlog_start <= now
     }
 
-    /// After a late reply, the link stays backlogged until the next probe is answered.
-    pub fn handle_reply(&mut self, now: Time, face: FaceId, out: &mut impl Outbox) {
-        if (self.pending.take()).is_some_and(|(sent_at, _)| now - sent_at >= MIN_BACKLOG_DELAY) {
+    /// Returns the probe's round trip. After a late reply, the link stays backlogged until the next one.
+    fn handle_reply(&mut self, now: Time, face: FaceId, out: &mut impl Outbox) -> Option<Duration> {
+        let round_trip = now - self.pending.take()?.0;
+        if round_trip >= MIN_BACKLOG_DELAY {
             LinkMessage::Probe(BACKLOG_PROBE_VALUE).send(face, out);
             self.pending = Some((now, now));
         }
+        Some(round_trip)
     }
 }
 
 impl Device {
+    pub(super) fn handle_backlog_reply(
+        &mut self,
+        now: Time,
+        source: Source,
+        out: &mut impl Outbox,
+    ) {
+        let Some(open) = self.links.pool.get_connection_mut(source.edge) else {
+            return;
+        };
+        open.has_not_ready_notice = false;
+        let round_trip = open.backlog_probe.handle_reply(now, source.face, out);
+        if round_trip.is_none_or(|round_trip| round_trip >= LONG_ROUND_TRIP) {
+            return;
+        }
+        // An outage had delayed the earlier probes, and the link is fast.
+        for call in (self.calls.values_mut()).filter(|call| call.edge == source.edge) {
+            call.late_confirmation_at = Time::ZERO;
+            self.next_expiry = self.next_expiry.min(call.get_expiry());
+        }
+    }
+
     pub(super) fn record_link_activity(
         &mut self,
         now: Time,

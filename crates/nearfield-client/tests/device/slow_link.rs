@@ -258,27 +258,22 @@ fn call_outlasts_the_uploads_that_its_interest_is_queued_behind() {
     assert_eq!(harness.take_reply(), None);
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "the failure notice is late")]
-    fn outage_of_a_fast_link_does_not_delay_the_failure_of_a_cancellation() {
-        let (mut harness, face) = Harness::start_with_edges(&["a"]);
-        harness.submit(
-            1,
-            build_request().with_method(nearfield_wire::Method::Cancel),
-        );
-        harness.advance_to(100);
-        harness.advance_to(2_000);
-        // The link delivers its backlog at once, and is fast again.
-        let probes = harness.take_probes(face);
-        harness.send_message(face, LinkMessage::ProbeReply(probes[0]));
-        harness.send_message(face, LinkMessage::CheckWaiter(1));
-        for &value in &probes[1..] {
-            harness.send_message(face, LinkMessage::ProbeReply(value));
-        }
-        harness.advance_with_delays(&[(face, 0)], 3_200);
-        assert!(harness.take_reply().is_some(), "the failure notice is late");
+#[test]
+fn outage_of_a_fast_link_does_not_delay_the_failure_of_a_cancellation() {
+    let (mut harness, face) = Harness::start_with_edges(&["a"]);
+    harness.submit(
+        1,
+        build_request().with_method(nearfield_wire::Method::Cancel),
+    );
+    harness.advance_to(100);
+    harness.advance_to(2_000);
+    // The link delivers its backlog at once, and is fast again.
+    let probes = harness.take_probes(face);
+    harness.send_message(face, LinkMessage::ProbeReply(probes[0]));
+    harness.send_message(face, LinkMessage::CheckWaiter(1));
+    for &value in &probes[1..] {
+        harness.send_message(face, LinkMessage::ProbeReply(value));
     }
+    harness.advance_with_delays(&[(face, 0)], 3_200);
+    assert!(harness.take_reply().is_some(), "the failure notice is late");
 }
