@@ -114,6 +114,26 @@ fn an_edge_that_missed_the_activation_does_not_serve_its_cache() -> Result<()> {
 }
 
 #[test]
+fn an_activation_beside_a_silent_edge_and_zone_router_needs_them_named_as_offline() -> Result<()> {
+    let (_directory, cluster) = start_versioned_cluster()?;
+    let zone = cluster.get_node(EDGES[0])?.zone;
+    let nodes = cluster.load_inventory()?.nodes;
+    let mut routers = nodes.iter().filter(|node| node.role == Role::ZoneRouter);
+    let router = &routers.find(|node| node.zone == zone).unwrap().name;
+    for name in [EDGES[0], router] {
+        cluster.apply_fault(Pause, name)?;
+    }
+    let activate = ["function", "activate", FUNCTION, "new"];
+    let options = ["--offline", EDGES[0], "--offline", router];
+    assert_command_fails(&cluster, &activate, &options.join(" "));
+    for version in ["new", "old"] {
+        cluster.run_command(&[&activate[..3], &[version], &options].concat())?;
+        assert_serves_version(&cluster, EDGES[1], "{}", version)?;
+    }
+    Ok(())
+}
+
+#[test]
 fn activation_waits_for_a_compute_node_that_has_missed_it() -> Result<()> {
     let (_directory, cluster) = start_versioned_cluster()?;
     // Isolation leaves the node's status reachable.

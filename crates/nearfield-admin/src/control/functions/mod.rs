@@ -27,7 +27,7 @@ use nearfield_wire::{FunctionName, Role};
 
 pub use self::catalog::Catalog;
 pub use self::download::PackageDownloader;
-use super::{ControllerClient, run_with_client};
+use super::{ControllerClient, run_with_client, run_without_nodes};
 
 #[derive(clap::Subcommand)]
 pub enum FunctionCommand {
@@ -42,7 +42,7 @@ pub enum FunctionCommand {
         #[arg(long)]
         activate: bool,
         #[command(flatten)]
-        cluster: ClusterArguments,
+        cluster: ChangeArguments,
     },
     /// Show each version's digest, ready workers, share, error rate, p99 runtime and saved results
     List {
@@ -65,7 +65,7 @@ pub enum FunctionCommand {
         #[arg(long)]
         force: bool,
         #[command(flatten)]
-        cluster: ClusterArguments,
+        cluster: ChangeArguments,
     },
     /// Let a version finish its work and stop its workers; its results stay saved
     Retire {
@@ -78,8 +78,18 @@ pub enum FunctionCommand {
         #[arg(long)]
         force: bool,
         #[command(flatten)]
-        cluster: ClusterArguments,
+        cluster: ChangeArguments,
     },
+}
+
+/// The options of the commands that wait for routers.
+#[derive(clap::Args)]
+pub struct ChangeArguments {
+    /// Confirm that this node's machine is off, so that it need not answer (repeatable)
+    #[arg(long, value_name = "NODE")]
+    offline: Vec<String>,
+    #[command(flatten)]
+    cluster: ClusterArguments,
 }
 
 /// Returns parts per million. A bare number is refused, since 0.5 could mean either 50% or 0.5%.
@@ -107,7 +117,7 @@ impl FunctionCommand {
                 file,
                 activate,
                 cluster,
-            } => run_with_client(&cluster, async |client| {
+            } => run_without_nodes(&cluster.cluster, &cluster.offline, async |client| {
                 client.deploy_functions(&file, activate).await
             }),
             Self::List { json, cluster } => {
@@ -119,7 +129,7 @@ impl FunctionCommand {
                 share,
                 force,
                 cluster,
-            } => run_with_client(&cluster, async |client| {
+            } => run_without_nodes(&cluster.cluster, &cluster.offline, async |client| {
                 let activation = Activation::new(&name.to_string(), &version, share);
                 (client.activate_version(Activation {
                     force,
@@ -139,7 +149,7 @@ impl FunctionCommand {
                 version,
                 force,
                 cluster,
-            } => run_with_client(&cluster, async |client| {
+            } => run_without_nodes(&cluster.cluster, &cluster.offline, async |client| {
                 client
                     .retire_function(&name, &version, force, !force)
                     .await?;

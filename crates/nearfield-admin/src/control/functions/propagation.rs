@@ -3,7 +3,7 @@
 use std::fmt::Display;
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use nearfield_daemon::monitor::functions::{FUNCTIONS_PATH, FunctionsStatus};
 use nearfield_daemon::monitor::poll_nodes;
 use nearfield_daemon::monitor::status::{NodeStatus, RoleStatus, STATUS_PATH};
@@ -60,6 +60,15 @@ fn describe_map(map: &ClusterMap, name: &str) -> String {
         active.map(|active| function.qualify_version(active)),
         others,
     )
+}
+
+fn suggest_offline_options(reports: &[VersionReport]) -> String {
+    let silent_nodes = reports.iter().filter(|report| report.version.is_none());
+    let options = String::from_iter(silent_nodes.map(|node| format!(" --offline {}", node.name)));
+    match options.is_empty() {
+        true => options,
+        false => format!("\nIf these nodes' machines are off, repeat the command with{options}"),
+    }
 }
 
 impl ControllerClient {
@@ -124,10 +133,10 @@ impl ControllerClient {
                      they can serve the previous version until it heals"
                 )),
             };
-            if let Some(problem) = problem {
-                ensure!(
-                    elapsed < PROPAGATION_TIMEOUT,
-                    "the change is in the cluster map, but after {PROPAGATION_TIMEOUT:?} {problem}"
+            if let Some(problem) = problem.filter(|_| elapsed >= PROPAGATION_TIMEOUT) {
+                bail!(
+                    "the change is in the cluster map, but after {PROPAGATION_TIMEOUT:?} {problem}{}",
+                    suggest_offline_options(&reports)
                 );
             }
             let unconfirmed = reports
