@@ -65,6 +65,10 @@ if __name__ == "__main__":
     match sys.argv[1]:
         case "sleep":
             sleep.serve()
+        case "model":
+            model = b"w" * (int(os.environ["MODEL_MIB"]) << 20)
+            time.sleep(float(os.environ["LOAD_SECONDS"]))
+            sleep.serve()
         case "parent":
             call_child.serve()
         case "accelerator":

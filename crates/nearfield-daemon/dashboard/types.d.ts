@@ -82,6 +82,7 @@ interface VersionSummary {
   ready_workers: number;
   expected_workers: number;
   dead_workers: number;
+  starts_on_demand: boolean;
   running: number;
   queued: number;
 }

@@ -17,6 +17,12 @@ pub enum Action {
     StartBatch(Vec<Execution>),
     /// Stop the execution with this identifier, and spare its batch mates. Its [`ExecutionResult`] follows.
     CancelExecution(u64),
+    /// Start workers until the function has `worker_count` that are ready or starting. It follows only
+    /// [`Executor::set_pool_state`](crate::Executor::set_pool_state).
+    StartWorkers {
+        function_index: usize,
+        worker_count: u32,
+    },
     /// Call [`Task::run`] on another thread, and pass the output to
     /// [`Executor::handle_task_output`](crate::Executor::handle_task_output).
     RunTask(Task),

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cancellations::{Cancellation, Fence};
 use crate::queries::{JobQuery, QueryResult};
+use crate::scaler::PoolReport;
 use crate::submissions::SubmissionMessage;
 
 /// A function's qualified version. Its index differs between nodes.
@@ -116,6 +117,25 @@ pub(crate) enum PeerMessage<'a> {
     RerunAnswer {
         key: Key,
         is_offer: bool,
+    },
+    /// Begins a survey of a function's demand and workers. The answer repeats the sender's `index`.
+    PoolQuery {
+        #[serde(borrow)]
+        name: VersionName<'a>,
+        index: usize,
+    },
+    /// Has no `report` if the sender does not serve the version.
+    PoolAnswer {
+        index: usize,
+        report: Option<PoolReport>,
+    },
+    /// Ends a survey. The receiver should have at least `worker_count` workers.
+    PoolPlan {
+        #[serde(borrow)]
+        name: VersionName<'a>,
+        worker_count: u32,
+        /// Some node is starting a worker, or could.
+        can_grow: bool,
     },
 }
 

@@ -32,6 +32,9 @@ pub struct ComputeSettings {
     pub submission_memory_bytes: u64,
     /// Memory for blobs that later requests may name again.
     pub blob_cache_bytes: u64,
+    /// Idle workers above their function's `min_workers` stop while less than this percentage of the
+    /// host's memory, or of the node's cgroup limit, is available.
+    pub memory_reserve_percent: u8,
     /// Whether functions are kept from the credentials and the stores, and their daemons from
     /// outliving a killed node.
     pub sandbox: bool,
@@ -53,6 +56,7 @@ impl Default for ComputeSettings {
             result_memory_bytes: 512 << 20,
             submission_memory_bytes: 512 << 20,
             blob_cache_bytes: 128 << 20,
+            memory_reserve_percent: 10,
             sandbox: true,
             hedge_delay: Duration::from_millis(4),
         }
@@ -61,6 +65,11 @@ impl Default for ComputeSettings {
 
 impl ComputeSettings {
     pub fn validate(&self) -> Result<(), InvalidKey> {
+        require(
+            self.memory_reserve_percent <= 100,
+            "memory_reserve_percent",
+            "must be from 0 to 100",
+        )?;
         let largest_input_bytes = (MAX_PARAMS_BYTES + MAX_BLOB_BYTES) as u64;
         [
             ("slots", self.slots.into(), 1),

@@ -68,6 +68,7 @@ async fn measure_overhead(kind: FunctionKind, command: &[&str], blob_bytes: usiz
         homes_directory: directory.path().join("homes"),
         gpus: Vec::new(),
         reaper_executable: "/proc/self/exe".into(),
+        memory_reserve_percent: 0,
         slot_count: 1,
         environment: Vec::new(),
         sandbox: Some(Sandbox {

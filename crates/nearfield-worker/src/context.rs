@@ -9,6 +9,7 @@ use std::rc::Rc;
 use nearfield_membership::function::FunctionConfig;
 
 use crate::gateway::Gateway;
+use crate::process::IdleWorkers;
 use crate::process::ResourceMonitor;
 use crate::startup::StartupLimiter;
 use crate::{Event, FunctionCounters, Sandbox, SandboxMechanism, WorkerStatus};
@@ -25,6 +26,8 @@ pub struct RunnerOptions {
     pub reaper_executable: PathBuf,
     /// How many executions the node runs at once. They share its cores.
     pub slot_count: u32,
+    /// Idle workers give way while a smaller percentage of the memory is available.
+    pub memory_reserve_percent: u8,
     /// The node's devices, as `CUDA_VISIBLE_DEVICES` names them.
     pub gpus: Vec<String>,
     /// Variables for every function. A function's own `environment` overrides them.
@@ -41,6 +44,7 @@ pub(crate) struct RunnerContext {
     /// Has an entry for each execution that has not ended.
     pub is_cancelled_by_id: RefCell<HashMap<u64, bool>>,
     pub startup_limiter: StartupLimiter,
+    pub idle_workers: Rc<IdleWorkers>,
     pub resource_monitor: Rc<ResourceMonitor>,
     /// For each of the node's GPUs, the function index of each process that has it.
     pub gpu_users: RefCell<Vec<Vec<usize>>>,

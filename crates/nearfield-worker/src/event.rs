@@ -60,12 +60,20 @@ pub struct WorkerStatus {
     /// Being replaced, and expected to be ready so soon that a request should wait for them.
     pub restarting: u32,
     pub starting: u32,
+    /// Starting because requests wait. The function is healthy without them.
+    pub starting_on_demand: u32,
+    /// Not running, since no request needs them.
+    pub stopped: u32,
     /// Their last start failed. The runner keeps trying.
     pub dead: u32,
     /// Why a start failed, with the process's own output, while any worker is dead.
     pub error: Option<String>,
     /// Whether the workers take several requests at once.
     pub accepts_batches: bool,
+    /// How long the last successful start took.
+    pub startup_duration: Duration,
+    /// The node's available memory is below its reserve.
+    pub is_memory_short: bool,
 }
 
 impl WorkerStatus {

@@ -20,6 +20,6 @@ pub use event::{Event, ExecutionResult, FunctionCounters, StartError, WorkerStat
 pub use process::launch::NOTIFY_SOCKET_VARIABLE;
 pub use process::reaper::{Command, kill_descendants};
 pub use run::Execution;
-pub use runner::{Runner, RunnerError};
+pub use runner::{Runner, RunnerError, StartCause};
 pub use sandbox::{Sandbox, SandboxMechanism};
 pub use stand_in::ocr::derive_container_number;

@@ -10,7 +10,7 @@ use nearfield_membership::function::{FunctionConfig, FunctionKind};
 use nearfield_transport::{Task, spawn_scoped_task, spawn_task};
 
 use crate::context::{FunctionContext, RunnerContext, RunnerOptions};
-use crate::process::{Program, WorkerPool};
+use crate::process::{IdleWorkers, Program, WorkerPool};
 use crate::run::{Execution, Run};
 use crate::stand_in::{self, StandIn, StandInHost};
 use crate::startup::StartupLimiter;
@@ -21,6 +21,15 @@ use crate::{Event, FunctionCounters, WorkerStatus};
 pub struct RunnerError {
     path: PathBuf,
     error: std::io::Error,
+}
+
+/// Why a function gets more workers than its `min_workers`.
+#[derive(Clone, Copy)]
+pub enum StartCause {
+    /// Requests are waiting.
+    Requests,
+    /// It is about to take over another version's requests, so commands wait for these workers.
+    Deployment,
 }
 
 enum Implementation {
@@ -58,6 +67,7 @@ impl Runner {
         Ok(Self {
             context: Rc::new(RunnerContext {
                 gpu_users: RefCell::new(vec![Vec::new(); options.gpus.len()]),
+                idle_workers: IdleWorkers::new(options.memory_reserve_percent),
                 options,
                 on_event: Box::new(on_event),
                 is_cancelled_by_id: RefCell::default(),
@@ -119,6 +129,15 @@ impl Runner {
         Ok(())
     }
 
+    /// Starts workers until the function has `worker_count` or `concurrency` of them.
+    pub fn start_workers(&self, function_index: usize, worker_count: u32, cause: StartCause) {
+        if let Some(function) = self.functions.get(&function_index)
+            && let Implementation::Workers(pool) = &function.implementation
+        {
+            pool.start_workers(worker_count as usize, cause);
+        }
+    }
+
     /// Kills the workers of a function, all of whose executions must have ended.
     pub fn remove_function(&mut self, function_index: usize) {
         self.functions.remove(&function_index);
@@ -128,7 +147,11 @@ impl Runner {
     pub fn get_status(&self, function_index: usize) -> WorkerStatus {
         let function = self.functions.get(&function_index);
         function.map_or_else(Default::default, |function| {
-            function.context.status.borrow().clone()
+            match &function.implementation {
+                // The workers that `start_workers` has just added have not been reported yet.
+                Implementation::Workers(pool) => pool.compute_status(),
+                _ => function.context.status.borrow().clone(),
+            }
         })
     }
 

@@ -41,6 +41,7 @@ fn run_stand_in(function_index: usize, cpu_share: f64, params: Value) -> Observa
         homes_directory: directory.path().join("homes"),
         gpus: Vec::new(),
         reaper_executable: "unused".into(),
+        memory_reserve_percent: 0,
         slot_count: 1,
         environment: Vec::new(),
         sandbox: None,

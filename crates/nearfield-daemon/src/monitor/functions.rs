@@ -43,6 +43,7 @@ pub struct VersionStatus {
     pub phase: VersionPhase,
     /// A function without persistent workers counts as one worker.
     pub ready_workers: u32,
+    /// The ready workers and those that should be. With `min_workers = 0` it may be zero.
     pub expected_workers: u32,
     /// Nothing uses the version, so its workers start only on demand.
     pub is_stopped: bool,
@@ -88,6 +89,14 @@ pub enum VersionPhase {
 }
 
 impl VersionStatus {
+    /// Returns the share of the expected workers that is ready, from 0 to 1.
+    pub fn compute_ready_fraction(&self) -> f64 {
+        match self.expected_workers {
+            0 => 1.0,
+            expected_count => f64::from(self.ready_workers) / f64::from(expected_count),
+        }
+    }
+
     pub fn describe_missing_workers(&self) -> String {
         let cause = self.error.as_deref().unwrap_or("they are starting");
         format!(
@@ -117,8 +126,8 @@ impl FunctionsStatus {
             let statuses =
                 statuses.filter(|status| status.function == function && status.version == *version);
             statuses
-                .max_by_key(|status| status.ready_workers)
-                .filter(|status| status.ready_workers == 0)
+                .max_by_key(|status| (status.ready_workers, status.expected_workers == 0))
+                .filter(|status| status.compute_ready_fraction() == 0.0)
         });
         unready.min_by_key(|status| status.error.is_some())
     }
@@ -141,7 +150,7 @@ impl FunctionsStatus {
     pub fn find_usable_version(&self, function: &str, version: &str) -> Option<&VersionStatus> {
         let installations = self.iter_installations(function, version);
         (installations.max_by_key(|status| {
-            let ready_percentage = 100 * status.ready_workers / status.expected_workers.max(1);
+            let ready_percentage = (100.0 * status.compute_ready_fraction()) as u32;
             (ready_percentage, status.is_fallback)
         }))
         .or_else(|| self.find_version(function, version))

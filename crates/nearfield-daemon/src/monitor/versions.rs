@@ -22,6 +22,8 @@ pub struct VersionSummary {
     pub ready_workers: u32,
     pub expected_workers: u32,
     pub dead_workers: u32,
+    /// Some node has no worker only because no request needs one.
+    pub starts_on_demand: bool,
     pub running: u64,
     pub queued: u64,
     /// Its last [`FAILED_RUN_COUNT`] runs or [`FAILED_CALL_COUNT`] calls in the cluster have failed.
@@ -65,6 +67,7 @@ impl VersionSummary {
         self.ready_workers += status.ready_workers;
         self.expected_workers += status.expected_workers;
         self.dead_workers += status.dead_workers;
+        self.starts_on_demand |= status.expected_workers == 0;
         self.running += status.running;
         self.queued += status.queued;
         self.runs

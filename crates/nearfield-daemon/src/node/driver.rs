@@ -12,7 +12,7 @@ use nearfield_store::DiskStorage;
 use nearfield_transport::{Links, Reactor, offload_work, spawn_task};
 use nearfield_wire::{Endpoint, FaceId, Failure, Frame, Key, Lineage, Outbox, Peer, Time};
 use nearfield_worker::gateway::{Gateway, ParentRun};
-use nearfield_worker::{Execution, Runner};
+use nearfield_worker::{Execution, Runner, StartCause};
 use tokio::sync::oneshot;
 
 use super::function_table::FunctionTable;
@@ -70,6 +70,13 @@ impl Driver {
                 demand_workers(self, now, index);
                 let record_start = |execution| record_start(&mut self.functions, now, execution);
                 (self.runner).start(index, executions.into_iter().map(record_start))
+            }
+            Action::StartWorkers {
+                function_index,
+                worker_count,
+            } => {
+                demand_workers(self, now, function_index);
+                (self.runner).start_workers(function_index, worker_count, StartCause::Requests);
             }
             Action::CancelExecution(id) => self.runner.cancel(id),
             Action::RunTask(task) => {

@@ -26,6 +26,7 @@ pub(crate) fn create_runner_options(
         reaper_executable: "/proc/self/exe".into(),
         slot_count: node.slots.unwrap_or(config.compute.slots)
             + node.long_slots.unwrap_or(config.compute.long_slots),
+        memory_reserve_percent: config.compute.memory_reserve_percent,
         environment: list_variables(context)?,
         sandbox: (config.compute.sandbox)
             .then(|| create_sandbox(context))

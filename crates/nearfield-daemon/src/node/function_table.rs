@@ -18,6 +18,7 @@ use tokio::sync::Notify;
 
 use super::hints::append_files_hint;
 use super::warm_versions::WarmVersions;
+use super::worker_pools::count_expected_workers;
 use crate::monitor::functions::{FAILED_RUN_COUNT, FunctionsStatus, VersionPhase, VersionStatus};
 use crate::monitor::requests::{MAX_MESSAGE_BYTES, RequestRecord, read_unix_ms};
 use crate::monitor::status::RECENT_FAILURES_PER_FUNCTION;
@@ -136,6 +137,9 @@ impl FunctionTable {
                 && map.is_some_and(|map| map.gets_requests(&status.function, &status.version));
             if let Some(index) = entry.function_index {
                 let (workers, counters) = (runner.get_status(index), runner.get_counters(index));
+                if entry.config.follows_demand() && !status.is_stopped {
+                    status.expected_workers = count_expected_workers(&entry.config, &workers);
+                }
                 status.ready_workers = workers.count_usable().min(status.expected_workers);
                 status.dead_workers = workers.dead;
                 status.error = workers.error.map(append_files_hint).or(status.error);
@@ -207,10 +211,10 @@ impl FunctionTable {
             function: config.name.to_string(),
             version: config.version.clone(),
             digest: hex::encode(digest),
-            expected_workers: config
-                .concurrency
-                .filter(|_| config.kind == FunctionKind::Worker)
-                .unwrap_or(1),
+            expected_workers: match config.kind {
+                FunctionKind::Worker => config.get_min_workers().max(1),
+                _ => 1,
+            },
             phase: VersionPhase::Fetching,
             ..VersionStatus::default()
         };
@@ -260,8 +264,10 @@ impl FunctionTable {
         if entry.awaits_confirmation {
             return false;
         }
-        let is_ready =
-            get_workers(entry).is_some_and(|workers| workers.ready > 0 && workers.starting == 0);
+        let is_ready = get_workers(entry).is_some_and(|workers| {
+            let is_unloaded = workers.stopped > 0 && workers.dead == 0;
+            (workers.ready > 0 || is_unloaded) && workers.starting == 0
+        });
         let mut predecessors = (self.entries.range(..id).map(|(_, other)| other)).filter(|other| {
             other.status.phase != VersionPhase::Draining && other.is_version_of(&entry.status)
         });
@@ -284,6 +290,10 @@ impl FunctionTable {
 impl Entry {
     pub fn has_workers(&self) -> bool {
         self.config.kind == FunctionKind::Worker
+    }
+
+    pub fn has_served(&self) -> bool {
+        self.last_success.is_some()
     }
 
     fn record_failure(&mut self, identity: &Identity, attempt: u8, result: &ExecutionResult) {

@@ -21,6 +21,7 @@ mod store;
 mod supervisor;
 mod systemd;
 mod warm_versions;
+mod worker_pools;
 
 use std::process::ExitCode;
 

@@ -16,6 +16,7 @@ use nearfield_worker::{Event, ExecutionResult, Runner, StartError};
 use super::function_table::FunctionTable;
 use super::hints::append_files_hint;
 use super::package_relay::PackageRelay;
+use super::worker_pools::report_workers;
 use crate::cancelled_jobs::CancelledJobs;
 use crate::node::administration::handle_request;
 use crate::node::calls;
@@ -166,15 +167,7 @@ fn handle_runner_event(reactor: &Reactor<Driver>, event: Event) {
         Event::Workers {
             function_index,
             status,
-        } => reactor.with(|driver, _, _| {
-            let usable_count = status.count_usable();
-            let start_error = status
-                .error
-                .filter(|_| usable_count == 0)
-                .map(append_files_hint);
-            driver.node.set_start_error(function_index, start_error);
-            (driver.node).set_ready_workers(function_index, usable_count, status.accepts_batches);
-        }),
+        } => reactor.with(|driver, _, _| report_workers(driver, function_index, status)),
     }
 }
 

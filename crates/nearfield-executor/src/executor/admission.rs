@@ -236,7 +236,6 @@ impl<S: Storage> Executor<S> {
             work = self.assemble_work(key, Attachments::default());
         }
 
-        let config = self.catalog.get_installed(index);
         // Workers of other nodes that serve this queue lengthen it like this node's own. A job that
         // this node or a draining one has already accepted needs no space.
         let was_moved = (self.jobs.get_job(key).waiters.iter_calls())
@@ -249,8 +248,14 @@ impl<S: Storage> Executor<S> {
                 true => usize::MAX,
                 false => self.work_stealer.get_donor(index).handoff_count,
             };
-        let admission =
-            (self.scheduler).decide_admission(now, index, config, &options, remote_count);
+        if let Some(pool) = self.scaler.pools.get_mut(&index)
+            && preparation == Preparation::None
+            && !job.waiters.has_handoff()
+        {
+            pool.record_arrival(now);
+        }
+        let admission = self.decide_admission(now, index, &options, remote_count);
+        let job = self.jobs.get_job(key);
         let is_table_full = self.jobs.is_full_for_queueing();
         let lacks_submission_memory = !was_admitted
             && !is_accepted

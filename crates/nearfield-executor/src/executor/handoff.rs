@@ -171,6 +171,19 @@ impl<S: Storage> Executor<S> {
             PeerMessage::RerunAnswer { key, is_offer } => {
                 self.handle_rerun_answer(now, face, key, is_offer, out)
             }
+            PeerMessage::PoolQuery { name, index } => {
+                self.answer_pool_query(now, face, name, index, out)
+            }
+            PeerMessage::PoolAnswer { index, report } => {
+                if let Some(pool) = self.scaler.pools.get_mut(&index) {
+                    pool.record_answer(face, report);
+                }
+            }
+            PeerMessage::PoolPlan {
+                name,
+                worker_count,
+                can_grow,
+            } => self.handle_pool_plan(now, name, worker_count, can_grow),
             PeerMessage::PackageQuery => self.packages.send_report(face, out),
             PeerMessage::PackageReport { digests, is_stored } => {
                 self.packages.handle_report(face, &digests, is_stored)

@@ -1,7 +1,7 @@
 //! Tells routers how long a new request would wait on this node.
 
 use nearfield_replication::Storage;
-use nearfield_wire::link::CANNOT_SERVE;
+use nearfield_wire::link::{CANNOT_SERVE, STARTS_ON_DEMAND};
 use nearfield_wire::{Outbox, Time};
 use smallvec::SmallVec;
 
@@ -14,6 +14,9 @@ impl<S: Storage> Executor<S> {
             && self.catalog.is_runnable(index)
             && self.find_refusal(now).is_none();
         let wait = self.scheduler.predict_lasting_wait(now, index);
+        if can_serve && wait.is_none() && self.scaler.pools.contains_key(&index) {
+            return STARTS_ON_DEMAND;
+        }
         wait.filter(|_| can_serve).map_or(CANNOT_SERVE, |wait| {
             let delay = wait + self.load.get_overhead(now);
             delay.as_millis().min(u128::from(CANNOT_SERVE / 4)) as u32

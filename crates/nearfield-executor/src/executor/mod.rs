@@ -23,6 +23,7 @@ mod redundancy;
 mod references;
 mod reruns;
 mod routers;
+mod scaling;
 mod stealing;
 mod submitted_jobs;
 mod sweep;
@@ -49,6 +50,7 @@ use crate::package_directory::PackageDirectory;
 use crate::queries::Queries;
 use crate::reply::Replier;
 use crate::rerun_gate::RerunGate;
+use crate::scaler::Scaler;
 use crate::scheduler::Scheduler;
 use crate::submissions::Submissions;
 use crate::work_stealer::WorkStealer;
@@ -67,6 +69,7 @@ pub struct Executor<S> {
     reads: SharedReads,
     replier: Replier,
     work_stealer: WorkStealer,
+    scaler: Scaler,
     queries: Queries,
     cancellations: CancellationTable,
     submissions: Submissions,
@@ -106,6 +109,7 @@ impl<S: Storage> Executor<S> {
             inputs: InputStore::new(settings, config.work_spawner.clone()),
             replier: Replier::new(descriptor.name.clone(), settings.result_memory_bytes),
             work_stealer: WorkStealer::new(descriptor.name.clone(), descriptor.zone.clone()),
+            scaler: Scaler::default(),
             reads: SharedReads::default(),
             queries: Queries::default(),
             cancellations: CancellationTable::default(),
@@ -217,6 +221,7 @@ impl<S: Storage> Executor<S> {
             self.next_sweep,
             self.scheduler.poll_timeout(self.last_batch_at),
             Some(self.work_stealer.get_balancing_time()),
+            self.scaler.next_check,
             self.queries.poll_timeout(),
             self.lookup_batches.poll_timeout(),
             self.rerun_gate.poll_timeout(),
@@ -268,6 +273,7 @@ impl<S: Storage> Executor<S> {
         self.balance_load(now, out);
         self.answer_submitters(now, out);
         self.process_events(now, out);
+        self.scale_pools(now, out);
         self.report_load(now, out);
         self.send_fences_to_requesters(out);
         self.engine.handle_batch_end(now, out);

@@ -58,6 +58,7 @@ impl<S: Storage> Executor<S> {
         {
             return true;
         }
+        self.scaler.record_miss(index);
         let runtime = self.scheduler.get_runtime(index).unwrap_or_default();
         let is_long = self.catalog.get_installed(index).class == FunctionClass::Long
             || runtime >= MIN_LONG_RUNTIME;

@@ -203,6 +203,10 @@ impl InputStore {
         self.budget.get_used_bytes() + self.fetcher.get_reserved_bytes()
     }
 
+    pub fn is_half_full(&self) -> bool {
+        self.budget.get_used_bytes() >= self.budget.capacity_bytes / 2
+    }
+
     /// Fails if one device's incomplete `uploads` hold over half of the budget. They hold their complete
     /// parts for as long as its link needs for the rest.
     pub fn check_device_share<'a>(

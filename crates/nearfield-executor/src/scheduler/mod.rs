@@ -5,6 +5,7 @@
 //! be, so that the claim's round trip overlaps the previous run.
 
 mod admission;
+mod demand;
 mod dispatch;
 mod function;
 mod queue;

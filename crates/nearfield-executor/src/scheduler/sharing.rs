@@ -47,6 +47,18 @@ impl<'a> Share<'a> {
         rank: Rank,
         count_used: impl Fn(&FunctionState) -> usize,
     ) -> usize {
+        match (self.function.get_slot_limit()).saturating_sub(count_used(self.function)) {
+            0 => 0,
+            free_worker_count => free_worker_count.min(self.count_pool_slots(rank, count_used)),
+        }
+    }
+
+    /// Like [`Self::count_available_slots`], if the function had any number of workers.
+    pub fn count_pool_slots(
+        &self,
+        rank: Rank,
+        count_used: impl Fn(&FunctionState) -> usize,
+    ) -> usize {
         let own_count = count_used(self.function);
         let (mut used_count, mut reserved_count) = (own_count, 0);
         for other in self.iter_other_functions() {
@@ -77,8 +89,7 @@ impl<'a> Share<'a> {
         let needs_first_slot = pool_count == 0
             && own_count == 0
             && (rank.is_child || self.function.has_waiting_child());
-        let pool_count = pool_count + usize::from(needs_first_slot);
-        pool_count.min(self.function.get_slot_limit().saturating_sub(own_count))
+        pool_count + usize::from(needs_first_slot)
     }
 
     /// A parent computes nothing while it waits, so each slot admits one child as well.

@@ -53,6 +53,8 @@ pub struct Host {
     pub executions: Vec<Execution>,
     pub batch_sizes: Vec<usize>,
     pub cancelled_ids: Vec<u64>,
+    /// The count in the latest `Action::StartWorkers`.
+    pub requested_workers: Option<u32>,
     /// Whether a device still waits for each cancellation.
     pub confirms_cancellations: bool,
     /// How often the node has asked for a confirmation.
@@ -143,6 +145,7 @@ impl Host {
             executions: Vec::new(),
             batch_sizes: Vec::new(),
             cancelled_ids: Vec::new(),
+            requested_workers: None,
             confirms_cancellations: true,
             status_version: String::new(),
             check_count: 0,
@@ -233,6 +236,9 @@ impl Host {
                 Action::StartExecution(execution) => self.start_batch(vec![execution]),
                 Action::StartBatch(executions) => self.start_batch(executions),
                 Action::CancelExecution(id) => self.cancelled_ids.push(id),
+                Action::StartWorkers { worker_count, .. } => {
+                    self.requested_workers = Some(worker_count)
+                }
                 Action::FinishReset { .. } => {}
                 action => panic!("unexpected action {action:?}"),
             }

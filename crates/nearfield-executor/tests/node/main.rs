@@ -21,6 +21,7 @@ mod redundancy;
 mod references;
 mod returning_holders;
 mod saved_outcomes;
+mod scaling;
 mod scheduling;
 mod successors;
 mod transfers;

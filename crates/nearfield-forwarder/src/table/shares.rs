@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use nearfield_wire::FunctionName;
 use nearfield_wire::link::{
-    CANNOT_SERVE, FunctionClass, FunctionLoad, FunctionShares, LoadReport, ZoneLoad,
+    CANNOT_SERVE, FunctionClass, FunctionLoad, FunctionShares, LoadReport, STARTS_ON_DEMAND,
+    ZoneLoad,
 };
 
 use super::fib::Fib;
@@ -24,8 +25,8 @@ const RISE_DURATION: Duration = Duration::from_secs(2);
 /// Replaces the loads of `hop`, and returns whether it can serve other versions than before.
 pub fn record_load_report(hop: &mut NextHop, report: LoadReport) -> bool {
     let count_served = |loads: &[NodeLoad]| {
-        let is_served = |load: &&NodeLoad| load.report.delay_ms != CANNOT_SERVE;
-        loads.iter().filter(is_served).count()
+        [STARTS_ON_DEMAND, CANNOT_SERVE]
+            .map(|bound| (loads.iter().filter(|load| load.report.delay_ms < bound)).count())
     };
     let previous = std::mem::take(&mut hop.loads);
     let keep_share = |report: FunctionLoad| {
@@ -72,6 +73,7 @@ pub fn advance_shares(fib: &mut Fib, elapsed: Duration, node_count: usize) -> (Z
     };
     let mut is_changing = false;
     for ((function, version), (class, mut nodes)) in versions {
+        exclude_unloaded_nodes(&mut nodes);
         is_changing |= advance_version(class, &mut nodes, elapsed);
         let shares = list_reduced_shares(class, &nodes);
         if !shares.is_empty() {
@@ -91,6 +93,16 @@ struct NodeShare<'a> {
     /// `None` if the node cannot serve.
     delay_ms: Option<u64>,
     share: &'a mut f32,
+}
+
+/// Leaves a version to the nodes that have a worker for it, if there are any.
+fn exclude_unloaded_nodes(nodes: &mut [NodeShare<'_>]) {
+    let unloaded_ms = u64::from(STARTS_ON_DEMAND);
+    if (nodes.iter().filter_map(|node| node.delay_ms)).any(|delay_ms| delay_ms < unloaded_ms) {
+        for node in nodes {
+            node.delay_ms.take_if(|delay_ms| *delay_ms == unloaded_ms);
+        }
+    }
 }
 
 /// Returns whether some share has yet to reach its bound.

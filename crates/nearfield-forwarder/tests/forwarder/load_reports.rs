@@ -1,7 +1,7 @@
 //! Selection from the delays that compute nodes report, and the readiness of a zone.
 
 use nearfield_wire::ErrorCode;
-use nearfield_wire::link::{CANNOT_SERVE, LinkMessage};
+use nearfield_wire::link::{CANNOT_SERVE, LinkMessage, STARTS_ON_DEMAND};
 
 use crate::direct::create_direct_zone;
 use crate::network::{Network, NodeId, parse_link_message};
@@ -99,6 +99,18 @@ fn long_function_goes_to_the_only_node_with_a_free_slot() {
     network.advance_ms(200);
     let counts = count_jobs(&mut network, &zone, Call::new_long);
     assert!(counts[2] >= CALL_COUNT - 10, "{counts:?}");
+}
+
+#[test]
+fn node_without_workers_gets_requests_only_while_no_node_of_its_zone_has_one() {
+    let (mut network, zone) = create_serving_zone(true);
+    report_delays(&mut network, &zone, &[STARTS_ON_DEMAND; 4]);
+    let counts = count_jobs(&mut network, &zone, Call::new);
+    assert!(counts.iter().all(|count| *count >= 75), "{counts:?}");
+    assert!(is_ready(&mut network, zone.devices[0]));
+    report_delays(&mut network, &zone, &[10]);
+    assert_eq!(count_jobs(&mut network, &zone, Call::new)[0], CALL_COUNT);
+    assert!(is_ready(&mut network, zone.devices[0]));
 }
 
 #[test]

@@ -17,6 +17,7 @@ pub const OCR_STAND_IN_NAME: &str = "/port/ocr-container-id";
 pub const STACK_PLAN_STAND_IN_NAME: &str = "/port/stack-plan";
 /// The node sets it for a function with the key `gpus`.
 pub const GPU_VARIABLE: &str = "CUDA_VISIBLE_DEVICES";
+const DEFAULT_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 const STAND_IN_MAX_RUNTIME: Duration = Duration::from_secs(3600);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -120,6 +121,12 @@ pub struct FunctionConfig {
     /// The most executions at once on one node. With `None`, only the node's slots limit them.
     /// Loading sets it for every worker function.
     pub concurrency: Option<u32>,
+    /// The workers that each node keeps without demand, or `None` for `concurrency`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub min_workers: Option<u32>,
+    /// How long a worker above `min_workers` stays without being needed.
+    #[serde(default, with = "duration", skip_serializing_if = "Option::is_none")]
+    pub idle_timeout: Option<Duration>,
     #[serde(default)]
     pub class: FunctionClass,
     #[serde(default = "get_default_timeout", with = "duration")]
@@ -209,6 +216,8 @@ impl FunctionConfig {
             requirements: None,
             environment: BTreeMap::new(),
             concurrency: None,
+            min_workers: None,
+            idle_timeout: None,
             class: FunctionClass::default(),
             max_runtime: get_default_timeout(),
             startup_timeout: get_default_timeout(),
@@ -226,6 +235,23 @@ impl FunctionConfig {
             max_requests_per_worker: None,
             max_batch_size: get_default_batch_size(),
         }
+    }
+
+    pub fn get_max_workers(&self) -> u32 {
+        self.concurrency.unwrap_or(1)
+    }
+
+    pub fn get_min_workers(&self) -> u32 {
+        self.min_workers.unwrap_or(self.get_max_workers())
+    }
+
+    pub fn get_idle_timeout(&self) -> Duration {
+        self.idle_timeout.unwrap_or(DEFAULT_IDLE_TIMEOUT)
+    }
+
+    /// Returns whether nodes start and stop the function's workers as its demand changes.
+    pub fn follows_demand(&self) -> bool {
+        self.get_min_workers() < self.get_max_workers()
     }
 
     pub fn runs_on_node(&self, node_name: &str) -> bool {

@@ -57,6 +57,7 @@ impl FunctionConfig {
         for (key, duration) in [
             ("max_runtime", Some(self.max_runtime)),
             ("startup_timeout", Some(self.startup_timeout)),
+            ("idle_timeout", self.idle_timeout),
             ("retention", self.retention),
             (
                 "error_retention",
@@ -172,6 +173,8 @@ impl FunctionConfig {
             "must be at least 1; omit the key to keep workers running",
         )?;
         [
+            ("min_workers", self.min_workers.is_some()),
+            ("idle_timeout", self.idle_timeout.is_some()),
             ("max_batch_size", self.max_batch_size > 1),
             (
                 "max_requests_per_worker",
@@ -185,7 +188,15 @@ impl FunctionConfig {
                 key,
                 "applies only to kind \"worker\"",
             )
-        })
+        })?;
+        require(
+            self.get_min_workers() <= self.get_max_workers(),
+            "min_workers",
+            format!(
+                "must be at most `concurrency`, which is {}",
+                self.get_max_workers()
+            ),
+        )
     }
 
     fn validate_command(&self) -> Result<(), InvalidKey> {

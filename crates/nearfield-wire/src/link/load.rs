@@ -8,6 +8,10 @@ use crate::FunctionName;
 /// from saved outcomes.
 pub const CANNOT_SERVE: u32 = u32::MAX;
 
+/// The expected delay of a node that has no worker for a function, but would start one or hand the
+/// request to a node that has one.
+pub const STARTS_ON_DEMAND: u32 = CANNOT_SERVE - 1;
+
 /// The expected delays of a compute node.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LoadReport {
@@ -23,7 +27,7 @@ pub struct FunctionLoad {
     /// The version.
     pub version: String,
     /// The time that a new request would spend in the queue, its claim and its store, or
-    /// [`CANNOT_SERVE`].
+    /// [`STARTS_ON_DEMAND`] or [`CANNOT_SERVE`].
     pub delay_ms: u32,
 }
 

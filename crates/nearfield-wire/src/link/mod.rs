@@ -13,7 +13,9 @@ use serde::{Deserialize, Serialize};
 
 pub use self::confirmation::{CallCutoff, PendingCall, convert_cutoff};
 pub use self::lineage::RouteLineage;
-pub use self::load::{CANNOT_SERVE, FunctionLoad, FunctionShares, LoadReport, ZoneLoad};
+pub use self::load::{
+    CANNOT_SERVE, FunctionLoad, FunctionShares, LoadReport, STARTS_ON_DEMAND, ZoneLoad,
+};
 pub use self::routes::{
     Announcement, CallsByVersion, FunctionClass, FunctionRoute, NodeAddress, VERSION_TTL,
     VersionRoute,

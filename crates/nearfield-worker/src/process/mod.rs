@@ -1,6 +1,7 @@
 //! Functions that run in child processes.
 
 mod arena;
+mod available_memory;
 mod batch;
 mod calls;
 mod child;
@@ -11,9 +12,11 @@ mod groups;
 mod health;
 mod helper;
 mod home;
+mod idle_workers;
 pub(crate) mod launch;
 mod output_pipe;
 mod pool;
+mod pool_usage;
 mod process_table;
 mod program;
 mod protocol;
@@ -31,6 +34,7 @@ mod worker;
 mod worker_state;
 
 use bytes::Bytes;
+pub(crate) use idle_workers::IdleWorkers;
 use nearfield_transport::offload_if_large;
 pub(crate) use pool::WorkerPool;
 pub(crate) use program::Program;

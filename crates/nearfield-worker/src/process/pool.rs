@@ -1,4 +1,4 @@
-//! Keeps a function's workers running, and gives each one batch at a time.
+//! Starts and stops a function's workers, and gives each one batch at a time.
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -14,13 +14,14 @@ use tokio::time::{sleep, timeout};
 use super::gpus::GpuAssignment;
 use super::health::PoolHealth;
 use super::launch::build_command;
+use super::pool_usage::{PoolUsage, Surplus};
 use super::shared_memory::SharedMemory;
 use super::successor::{Successor, SuccessorSlot};
 use super::worker::{BatchEnd, Worker, describe_execution_result};
 use super::worker_state::{WorkerState, summarize_states};
 use crate::context::FunctionContext;
 use crate::run::{REPORT_INTERVAL, Run};
-use crate::{ExecutionResult, WorkerStatus};
+use crate::{ExecutionResult, StartCause, WorkerStatus};
 
 const WORKER_INDEX_VARIABLE: &str = "NEARFIELD_WORKER_INDEX";
 const MIN_RESTART_DELAY: Duration = Duration::from_millis(100);
@@ -35,6 +36,10 @@ const QUEUE_TIMEOUT: Duration = Duration::from_secs(4);
 pub(crate) struct WorkerPool {
     function: Rc<FunctionContext>,
     states: RefCell<Vec<WorkerState>>,
+    /// For each worker, signals that its state has become or ceased to be `Stopped`.
+    resize_signals: Vec<Notify>,
+    usage: RefCell<PoolUsage>,
+    startup_duration: Cell<Duration>,
     successor_slots: Vec<SuccessorSlot>,
     health: RefCell<PoolHealth>,
     accepts_batches: Cell<bool>,
@@ -52,10 +57,18 @@ pub(crate) struct WorkerPool {
 impl WorkerPool {
     /// Returns the pool, and the tasks that own its workers.
     pub fn start(function: Rc<FunctionContext>) -> (Rc<Self>, Vec<Task<()>>) {
-        let worker_count = function.config.concurrency.unwrap_or(1) as usize;
+        let worker_count = function.config.get_max_workers() as usize;
+        // Even without `min_workers`, one start shows whether the version works on this node.
+        let initial_count = function.config.get_min_workers().max(1) as usize;
+        let mut states = vec![WorkerState::Starting; initial_count];
+        states.resize(worker_count, WorkerState::Stopped);
+        let usage = PoolUsage::new(worker_count, function.config.get_idle_timeout());
         let pool = Rc::new(Self {
             function,
-            states: RefCell::new(vec![WorkerState::Starting; worker_count]),
+            states: RefCell::new(states),
+            resize_signals: (0..worker_count).map(|_| Notify::new()).collect(),
+            usage: RefCell::new(usage),
+            startup_duration: Cell::default(),
             successor_slots: (0..worker_count).map(|_| Default::default()).collect(),
             health: RefCell::new(PoolHealth::new(worker_count)),
             accepts_batches: Cell::new(false),
@@ -65,6 +78,9 @@ impl WorkerPool {
             batch_delayed: Notify::new(),
             startup_turn: Mutex::new(()),
         });
+        if pool.function.config.follows_demand() {
+            pool.function.runner.idle_workers.add_pool(&pool);
+        }
         let tasks = (0..worker_count)
             .map(|index| spawn_scoped_task(pool.clone().maintain_worker(index)))
             .chain([spawn_scoped_task(pool.clone().watch_queue())])
@@ -74,6 +90,50 @@ impl WorkerPool {
             })])
             .collect();
         (pool, tasks)
+    }
+
+    /// Starts workers until `worker_count` are ready or starting. A failed start ends the growth
+    /// until its restart delay has passed.
+    pub fn start_workers(&self, worker_count: usize, cause: StartCause) {
+        let mut states = self.states.borrow_mut();
+        if worker_count == 0 || states.iter().any(WorkerState::is_dead) {
+            return;
+        }
+        self.usage.borrow_mut().record_demand();
+        let mut active_count = states.iter().filter(|state| !state.is_stopped()).count();
+        for (state, signal) in states.iter_mut().zip(&self.resize_signals) {
+            if state.is_stopped() && active_count < worker_count {
+                active_count += 1;
+                *state = match cause {
+                    StartCause::Requests => WorkerState::StartingOnDemand,
+                    StartCause::Deployment => WorkerState::Starting,
+                };
+                signal.notify_one();
+            }
+        }
+    }
+
+    /// Returns since when the pool could have done without one of its workers, if it may stop one.
+    pub(super) fn find_surplus(&self) -> Option<Surplus> {
+        let idle_count = self.count_workers(&WorkerState::Idle);
+        let ready_count = idle_count + self.count_workers(&WorkerState::Busy);
+        let has_surplus = idle_count > self.queue.borrow().len()
+            && ready_count > self.function.config.get_min_workers() as usize;
+        has_surplus.then(|| self.usage.borrow().find_surplus(ready_count))?
+    }
+
+    /// Must follow [`Self::find_surplus`].
+    pub(super) fn stop_idle_worker(&self, reason: &str) {
+        let index = (self.states.borrow().iter()).rposition(|state| *state == WorkerState::Idle);
+        let index = index.expect("the pool has a surplus");
+        let FunctionConfig { name, version, .. } = &self.function.config;
+        tracing::info!(function = %name, version, reason, "stopping an idle worker");
+        self.set_state(index, WorkerState::Stopped);
+        self.resize_signals[index].notify_one();
+    }
+
+    pub(super) fn uses_gpus(&self) -> bool {
+        self.function.config.gpus > 0
     }
 
     pub fn submit_batch(&self, runs: Vec<Run>) {
@@ -92,17 +152,39 @@ impl WorkerPool {
         }
     }
 
-    /// Keeps one worker running, for ever.
+    /// Keeps one worker running whenever its state is not `Stopped`.
     async fn maintain_worker(self: Rc<Self>, index: usize) {
-        self.report_status();
-        let gpus = GpuAssignment::acquire(&self.function);
         let mut restart_delay = MIN_RESTART_DELAY;
+        loop {
+            (self.wait_for_resize(index, WorkerState::Stopped)).await;
+            self.report_status();
+            self.run_workers(index, &mut restart_delay).await;
+        }
+    }
+
+    /// Waits until the worker's state is not `state`.
+    async fn wait_for_resize(&self, index: usize, state: WorkerState) {
+        while self.states.borrow()[index] == state {
+            self.resize_signals[index].notified().await;
+        }
+    }
+
+    /// Runs a worker and its replacements, until the pool stops it.
+    async fn run_workers(&self, index: usize, restart_delay: &mut Duration) {
+        let gpus = GpuAssignment::acquire(&self.function);
+        let idle_workers = &self.function.runner.idle_workers;
         let mut is_first_worker = true;
         loop {
+            idle_workers.wait_for_memory().await;
             let error = match self.start_worker(index, &gpus).await {
                 Ok((mut worker, startup_duration)) => {
                     let is_quick = startup_duration <= QUICK_STARTUP_DURATION;
                     let mut request_limit = self.function.config.max_requests_per_worker;
+                    self.startup_duration.set(startup_duration);
+                    if is_first_worker {
+                        let ready_count = self.compute_status().ready as usize + 1;
+                        self.usage.borrow_mut().record_use(ready_count);
+                    }
                     if std::mem::take(&mut is_first_worker) && !is_quick {
                         // Workers with equal loads would otherwise all reload at the same time.
                         request_limit = request_limit
@@ -110,21 +192,36 @@ impl WorkerPool {
                     }
                     let ready_time = Instant::now();
                     worker.request_limit = request_limit.unwrap_or(u64::MAX);
-                    let reason = self.serve(index, &mut worker, is_quick).await;
+                    let Some(reason) = self.serve(index, &mut worker, is_quick).await else {
+                        *restart_delay = MIN_RESTART_DELAY;
+                        return;
+                    };
                     if worker.request_count > 0 || ready_time.elapsed() >= MIN_IDLE_LIFETIME {
                         let FunctionConfig { name, version, .. } = &self.function.config;
                         tracing::info!(function = %name, version, reason, "replacing a worker");
                         (self.function).update_counters(|counters| counters.worker_restarts += 1);
-                        restart_delay = MIN_RESTART_DELAY;
+                        *restart_delay = MIN_RESTART_DELAY;
                         continue;
                     }
                     reason
                 }
                 Err(error) => error,
             };
+            // The node cannot measure a GPU's memory, so only a failed start shows that it is full.
+            let is_first_failure = *restart_delay == MIN_RESTART_DELAY;
+            if is_first_failure && self.uses_gpus() && idle_workers.release_gpu_memory().await {
+                *restart_delay *= 2;
+                continue;
+            }
             self.handle_startup_failure(index, error);
-            sleep(restart_delay).await;
-            restart_delay = MAX_RESTART_DELAY.min(2 * restart_delay);
+            sleep(*restart_delay).await;
+            *restart_delay = MAX_RESTART_DELAY.min(2 * *restart_delay);
+            // A last worker keeps trying, because the node refuses the requests that would start it.
+            let stopped_count = self.count_workers(&WorkerState::Stopped);
+            let min_count = self.function.config.get_min_workers().max(1) as usize;
+            if self.resize_signals.len() - stopped_count > min_count {
+                return self.set_state(index, WorkerState::Stopped);
+            }
         }
     }
 
@@ -154,8 +251,13 @@ impl WorkerPool {
         startup.await
     }
 
-    /// Runs batches on `worker` until it is dead, and returns the reason.
-    async fn serve(&self, index: usize, worker: &mut Worker, is_quick_to_start: bool) -> String {
+    /// Runs batches on `worker` until it is dead. Returns the reason, unless the pool has stopped it.
+    async fn serve(
+        &self,
+        index: usize,
+        worker: &mut Worker,
+        is_quick_to_start: bool,
+    ) -> Option<String> {
         let leave_service = || match is_quick_to_start {
             true => self.set_state(index, WorkerState::Restarting),
             false => self.set_state(index, WorkerState::Starting),
@@ -170,16 +272,20 @@ impl WorkerPool {
         let slot = &self.successor_slots[index];
         let mut is_unhealthy = false;
         let reason = loop {
-            let batch = if let Some(successor) = self.take_successor(slot) {
+            let batch = if let Some(successor) = self.take_successor(index) {
                 worker.encode_successor(successor).await
             } else {
                 worker.update_arena(&self.shared_memory);
                 let accepts_batches = worker.accepts_batches;
                 let runs = tokio::select! {
                     biased;
+                    () = self.wait_for_resize(index, WorkerState::Idle) => {
+                        worker.retire().await;
+                        break None;
+                    }
                     error = worker.wait_for_idle_failure() => {
                         leave_service();
-                        break worker.stop_after_error(error).await;
+                        break Some(worker.stop_after_error(error).await);
                     }
                     () = self.shared_memory.arena_discarded.notified() => continue,
                     runs = self.take_batch(accepts_batches) => runs,
@@ -196,10 +302,9 @@ impl WorkerPool {
                 record_result(&run, &execution_result);
                 run.end(execution_result)
             };
-            match worker
-                .run_batch(batch, slot, is_queue_empty, on_reply)
-                .await
-            {
+            let batch_end = (worker.run_batch(batch, slot, is_queue_empty, on_reply)).await;
+            (self.usage.borrow_mut()).record_batch(self.count_workers(&WorkerState::Busy));
+            match batch_end {
                 BatchEnd::Answered(run, execution_result) => {
                     // A condemned worker's last request says nothing about its replacement.
                     if !is_unhealthy {
@@ -225,20 +330,20 @@ impl WorkerPool {
                     worker.retire().await;
                     if is_unhealthy {
                         (self.function).update_counters(|counters| counters.unhealthy_workers += 1);
-                        return "it failed far more requests than its peers".into();
+                        return Some("it failed far more requests than its peers".into());
                     }
-                    break "it reached max_requests_per_worker".into();
+                    break Some("it reached max_requests_per_worker".into());
                 }
                 BatchEnd::Interrupted(runs, execution_result) => {
                     leave_service();
                     runs.into_iter()
                         .for_each(|run| run.end(execution_result.clone()));
-                    break describe_execution_result(execution_result);
+                    break Some(describe_execution_result(execution_result));
                 }
                 BatchEnd::Unread(runs, reason) => {
                     leave_service();
                     self.resubmit_unread_batch(runs, &reason);
-                    break reason;
+                    break Some(reason);
                 }
             }
         };
@@ -247,12 +352,13 @@ impl WorkerPool {
     }
 
     /// A successor that has not been sent goes behind the batches that wait for a replacement.
-    fn take_successor(&self, slot: &SuccessorSlot) -> Option<Successor> {
-        let successor = slot.take_successor()?;
+    fn take_successor(&self, index: usize) -> Option<Successor> {
+        let successor = self.successor_slots[index].take_successor()?;
         self.function.report_start(successor.run.id);
         if successor.sent.is_some() || self.queue.borrow().is_empty() {
             return Some(successor);
         }
+        self.states.borrow_mut()[index] = WorkerState::Idle;
         self.submit_batch(vec![successor.run]);
         None
     }
@@ -337,12 +443,17 @@ impl WorkerPool {
         self.report_status();
     }
 
-    fn report_status(&self) {
+    pub(super) fn report_status(&self) {
         self.function.set_status(self.compute_status());
     }
 
-    fn compute_status(&self) -> WorkerStatus {
-        summarize_states(&self.states.borrow(), self.accepts_batches.get())
+    pub fn compute_status(&self) -> WorkerStatus {
+        WorkerStatus {
+            accepts_batches: self.accepts_batches.get(),
+            startup_duration: self.startup_duration.get(),
+            is_memory_short: self.function.runner.idle_workers.is_memory_short(),
+            ..summarize_states(&self.states.borrow())
+        }
     }
 }
 

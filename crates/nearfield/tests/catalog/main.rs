@@ -5,6 +5,7 @@ mod deployment;
 mod pinning;
 mod removal;
 mod saved_results;
+mod scaling;
 mod settings;
 mod standby;
 mod support;

@@ -100,6 +100,7 @@ impl TestRunner {
             homes_directory: directory.path().join("homes"),
             gpus: ["a", "b", "c"].map(String::from).into(),
             reaper_executable: env!("CARGO_BIN_EXE_nearfield").into(),
+            memory_reserve_percent: 0,
             slot_count: 1024,
             environment: Vec::new(),
             sandbox: None,

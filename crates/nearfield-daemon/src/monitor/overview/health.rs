@@ -73,7 +73,7 @@ pub(crate) fn list_outages(overview: &Overview) -> Vec<String> {
         ));
     }
     for version in &overview.versions {
-        if version.gets_requests && version.ready_workers == 0 {
+        if version.gets_requests && version.ready_workers == 0 && !version.starts_on_demand {
             outages.push(format!(
                 "version {} of {} has no ready worker",
                 version.version, version.function

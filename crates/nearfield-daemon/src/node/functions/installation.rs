@@ -13,6 +13,7 @@ use tokio::time::{sleep, timeout};
 use super::standby::update_workers;
 use super::{FunctionHost, run_blocking};
 use crate::monitor::functions::{VersionPhase, VersionStatus};
+use crate::node::worker_pools::{preload_workers, report_workers};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const MIN_RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -79,8 +80,8 @@ impl FunctionHost {
                 .node
                 .install_version(config.clone(), assignment.digest);
             driver.runner.add_function(index, config.clone())?;
-            let workers = driver.runner.get_status(index);
-            (driver.node).set_ready_workers(index, workers.count_usable(), workers.accepts_batches);
+            report_workers(driver, index, driver.runner.get_status(index));
+            preload_workers(driver, index);
             let entry = driver.functions.edit_entry(id);
             (entry.function_index, entry.status.phase) = (Some(index), VersionPhase::Running);
             (entry.config, entry.status.error) = (config, None);

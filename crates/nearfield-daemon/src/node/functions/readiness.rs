@@ -13,6 +13,7 @@ use tokio::time::timeout;
 use super::FunctionHost;
 use crate::monitor::functions::{FunctionsStatus, VersionPhase, VersionStatus};
 use crate::node::driver::{Driver, demand_workers};
+use crate::node::worker_pools::preload_workers;
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(50);
 /// The error of a failed rollout is stored in the map.
@@ -22,6 +23,8 @@ const MAX_ERROR_BYTES: usize = 8192;
 pub(super) struct ReadinessReporter {
     /// The function and version of the stopped workers that running rollouts have started.
     resumed_versions: BTreeSet<(String, String)>,
+    /// The identifier and `since_version` of the rollouts' phases whose workers have been preloaded.
+    preloaded_phases: BTreeSet<(u64, u64)>,
 }
 
 impl ReadinessReporter {
@@ -41,7 +44,7 @@ impl ReadinessReporter {
     fn send_reports(&mut self, driver: &mut Driver, now: Time, node: &NodeConfig) -> bool {
         let map = driver.node.get_agent().get_map().cloned();
         let Some(map) = map.filter(|map| map.iter_running_rollouts().next().is_some()) else {
-            self.resumed_versions.clear();
+            *self = Self::default();
             driver.node.set_rollout_reports(Vec::new());
             return false;
         };
@@ -55,6 +58,17 @@ impl ReadinessReporter {
             for index in Vec::from_iter(stopped.filter_map(|entry| entry.function_index)) {
                 demand_workers(driver, now, index);
                 (self.resumed_versions).insert((function.into(), version.into()));
+            }
+        }
+        for rollout in map.iter_running_rollouts() {
+            if (self.preloaded_phases).insert((rollout.get_id(), rollout.since_version)) {
+                let versions = rollout.list_awaited_versions();
+                let entries = driver.functions.entries.values().filter(|entry| {
+                    versions.contains(&(&entry.status.function, &entry.status.version))
+                });
+                for index in entries.filter_map(|entry| entry.function_index) {
+                    preload_workers(driver, index);
+                }
             }
         }
         let status = driver.get_functions_status();
@@ -147,10 +161,12 @@ fn describe_serving_installation(
 
 fn describe_workers(status: &VersionStatus) -> VersionReadiness {
     let error = (status.error.as_ref()).filter(|_| status.ready_workers < status.expected_workers);
+    // A pool that has shrunk to nothing has had a worker ready, and counts as one.
+    let unloaded_count = u32::from(status.expected_workers == 0);
     VersionReadiness {
         is_installing: status.phase != VersionPhase::Running,
-        ready_workers: status.ready_workers,
-        expected_workers: status.expected_workers,
+        ready_workers: status.ready_workers + unloaded_count,
+        expected_workers: status.expected_workers + unloaded_count,
         error: error.map(|error| error[..error.floor_char_boundary(MAX_ERROR_BYTES)].into()),
         ..VersionReadiness::default()
     }

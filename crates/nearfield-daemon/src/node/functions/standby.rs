@@ -8,6 +8,7 @@ use tokio::time::sleep;
 
 use super::FunctionHost;
 use crate::node::driver::{Driver, demand_workers};
+use crate::node::worker_pools::report_standby;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -44,8 +45,6 @@ pub(super) fn update_workers(driver: &mut Driver, now: Time, id: u64) {
     {
         driver.runner.remove_function(index);
         driver.functions.edit_entry(id).status.is_stopped = true;
-        // This lets one execution reach `demand_workers`.
-        driver.node.set_start_error(index, None);
-        driver.node.set_ready_workers(index, 1, false);
+        report_standby(driver, index);
     }
 }
