@@ -137,3 +137,8 @@ The first version's median send lag was 0.9 ms, which was the 1 ms resolution of
 Crops' and frames' sizes and functions depend on an image's index and not on the seed, since the most repeated image is about 6% of all repeats. The bursts
 still differ between seeds, which probably explains much of the spread at 1,000/s: with half of the slowest requests in two or three
 bursts, 8 s is a small sample of a p99.
+
+## Sixteen machines
+
+**The question, written before the run.** Three nodes share one host's cores with their routers and the generator, and have no network. Does a node's load hold
+on 16 separate machines at the port's 60,000 requests/s, and if not, is the limit the network, one slow machine or coordination?

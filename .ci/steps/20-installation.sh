@@ -19,7 +19,7 @@ install_products() {
     shift 2
     cargo clean --quiet --workspace --manifest-path "$repository/Cargo.toml"
     python3 -m venv "$prefix"
-    "$prefix/bin/pip" install --quiet "$requirement" pytest
+    "$prefix/bin/pip" install --quiet "$requirement" numpy pytest
     cargo install --quiet --debug --root "$prefix" "$@"
 }
 
