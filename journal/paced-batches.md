@@ -43,3 +43,24 @@ stole CPU time in most rounds, and the last figure of the first row and of the t
 In the quiet rounds pacing takes 0.9 to 1.6 ms off the queue's p99 with eight workers and 6.7 ms with two, and adds up to 0.7 ms to its median.
 With eight workers the total does not show it, since other stages vary more. The gain is smaller than the model's, because each portal's images are spread over three nodes and
 four functions. In the round with ∞ the host stole 286 CPU seconds in 50 s, and the checker counted 19 and 44 violations whose kind the script did not keep.
+Later runs on a host that was short of CPU time had similar counts, of late replies.
+
+## Sending more ahead to a batch worker
+
+Writing the next batch early would fix its members early, and a batch grows while it waits. At the target's load no batch of 128 is full, so
+that cannot raise throughput, and I did not build it. What can go ahead is the bytes. A prototype copied each frame into the function's
+[shared memory](worker-shared-memory.md) when its claim was granted, so that the batch's start had only crops to copy. Three alternating runs at 1,875 first-seen requests a second per
+node, on a quiet guest, for crops:
+
+| Functions; workers | | Run beyond its 20 ms, p50 | Total p50, ms | Total p99, ms | Event loop, µs |
+|---|---|---|---|---|---|
+| 4; 2 | At the start | 1.08, 1.01, 1.05 | 31.7, 31.2, 31.4 | 51.6, 41.9, 42.9 | 314, 310, 309 |
+| | At the grant | 0.92, 0.89, 0.85 | 31.2, 30.8, 30.9 | 40.4, 42.6, 40.8 | 323, 318, 319 |
+| 1; 1 | At the start | 3.44, 3.42, 3.15 | 42.4, 42.2, 41.5 | 63.5, 63.1, 59.4 | 266, 266, 260 |
+| | At the grant | 2.11, 2.15, 2.11 | 40.0, 40.1, 39.8 | 57.0, 57.9, 60.8 | 270, 266, 268 |
+
+It gains 0.5 ms with two workers and 2 ms with one, for up to 3% more of the event loop, which is what limits a node. It also needs a lifetime for copies whose jobs
+never start. It was not kept, and is worth another look for a node that has one worker.
+
+I also tried copying a batch of 2 MiB or more with up to four threads. On a busy host, with one worker at 1,500/s, the run took 4.3, 4.0 and 4.0 ms beyond its work
+against 3.5, 3.5 and 3.4, probably because the batch waits for its slowest thread. It was not measured on a quiet host, and not kept.

@@ -60,7 +60,8 @@ The plan was to move a worker's whole connection to another thread. After shared
 | Bookkeeping, timers and freeing | 3.9% |
 
 A reply that another thread had read would still have to wake the loop, which costs about as much as the read, and would arrive one wake-up
-later. So replies stay, and so do small batches, whose copy costs about as much as a wake-up.
+later. So replies stay, and so do small batches, whose copy costs about as much as a wake-up. Sending every batch to a thread changed the loop's time from 314, 310 and 309 µs to
+320, 320 and 312, with two workers on a quiet guest. The lines of a large batch, 1.2% of the loop, are now written by its thread; that was not measured by itself.
 
 ## The Python worker
 

@@ -32,12 +32,14 @@ impl RequestContent {
     }
 }
 
-/// One request, ready to be written without a copy of its parameters or blobs.
+/// One request, which [`Self::prepare`] makes ready to be written without a copy of its parameters or
+/// blobs. Any thread can do that.
 pub(super) struct EncodedRequest {
+    id: u64,
+    batch_size: usize,
+    content: RequestContent,
+    /// The line up to the value of `params`. It is empty until the request has been prepared.
     header: String,
-    params_json: String,
-    /// The blobs that follow the line, or with an `extent` those that have yet to be copied to it.
-    blobs: Vec<([u8; 32], SegmentedBytes)>,
     extent: Option<Arc<Extent>>,
 }
 
@@ -56,14 +58,11 @@ impl EncodedRequest {
             Some(arena) => arena.allocate_extent(length).await,
             None => None,
         };
-        let mut header = String::with_capacity(64 + 120 * content.blobs.len());
-        let offset = extent.as_ref().map(Extent::get_offset);
-        write_header(&mut header, id, batch_size, &content, offset)
-            .expect("a string accepts any text");
         Self {
-            header,
-            params_json: content.params_json,
-            blobs: content.blobs,
+            id,
+            batch_size,
+            content,
+            header: String::new(),
             extent: extent.map(Arc::new),
         }
     }
@@ -72,27 +71,42 @@ impl EncodedRequest {
         self.extent.clone()
     }
 
-    /// Counts the bytes that [`Self::fill_extent`] would copy.
+    /// Counts the bytes that [`Self::prepare`] has yet to copy to shared memory.
     pub fn count_unshared_bytes(&self) -> usize {
-        let blobs = self.blobs.iter().filter(|_| self.extent.is_some());
-        blobs.map(|(_, blob)| blob.len()).sum()
-    }
-
-    /// Copies the blobs to shared memory, if they have an extent and are not there yet.
-    pub fn fill_extent(&mut self) {
-        let Some(extent) = &self.extent else { return };
-        let mut offset = extent.get_offset();
-        for (_, blob) in self.blobs.drain(..) {
-            // SAFETY: this is the extent's only writer, and it holds `&mut self`.
-            unsafe { extent.write_segments(offset, blob.get_segments()) };
-            offset += get_aligned_length(&blob);
+        match self.extent.is_some() && self.header.is_empty() {
+            true => self.content.blobs.iter().map(|(_, blob)| blob.len()).sum(),
+            false => 0,
         }
     }
 
-    /// Lists the bytes for the socket, which the worker may get only after [`Self::fill_extent`].
+    /// Writes the header, and copies the blobs to their extent if they have one. It does so only once.
+    pub fn prepare(&mut self) {
+        if !self.header.is_empty() {
+            return;
+        }
+        let offset = self.extent.as_deref().map(Extent::get_offset);
+        self.header.reserve(64 + 120 * self.content.blobs.len());
+        write_header(
+            &mut self.header,
+            self.id,
+            self.batch_size,
+            &self.content,
+            offset,
+        )
+        .expect("a string accepts any text");
+        if let Some((extent, mut offset)) = self.extent.as_ref().zip(offset) {
+            for (_, blob) in &self.content.blobs {
+                // SAFETY: this is the extent's only writer, and it holds `&mut self`.
+                unsafe { extent.write_segments(offset, blob.get_segments()) };
+                offset += get_aligned_length(blob);
+            }
+        }
+    }
+
+    /// Lists the bytes for the socket, which are complete only after [`Self::prepare`].
     pub fn list_parts(&self) -> impl Iterator<Item = &[u8]> {
-        let line = [&self.header, &self.params_json, "}\n"].map(str::as_bytes);
-        let blobs = self.blobs.iter().filter(|_| self.extent.is_none());
+        let line = [&self.header, &self.content.params_json, "}\n"].map(str::as_bytes);
+        let blobs = self.content.blobs.iter().filter(|_| self.extent.is_none());
         let segments = blobs.flat_map(|(_, blob)| blob.get_segments());
         line.into_iter().chain(segments.map(|segment| &segment[..]))
     }

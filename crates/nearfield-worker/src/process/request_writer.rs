@@ -43,7 +43,7 @@ impl RequestWriter {
         })
     }
 
-    /// Fills the requests' extents, and writes them from `offset` on. A large batch gets a thread of
+    /// Prepares the requests, and writes them from `offset` on. A large batch gets a thread of
     /// its own, so it delays neither the event loop nor another batch.
     pub async fn write_batch(
         self: &Arc<Self>,
@@ -78,7 +78,7 @@ impl RequestWriter {
 
     /// Returns true at the end of the batch, or false once the socket has been full for `timeout_ms`.
     fn continue_batch(&self, requests: &mut [EncodedRequest], timeout_ms: u8) -> io::Result<bool> {
-        requests.iter_mut().for_each(EncodedRequest::fill_extent);
+        requests.iter_mut().for_each(EncodedRequest::prepare);
         let parts = requests.iter().flat_map(EncodedRequest::list_parts);
         let mut slices = Vec::from_iter(parts.map(IoSlice::new));
         let mut slices = &mut slices[..];
@@ -123,7 +123,7 @@ impl RequestWriter {
         recv(&self.worker_socket, &mut [0], flags).err() == Some(rustix::io::Errno::AGAIN)
     }
 
-    /// Writes as much of `request`, whose extent is filled, as the drained socket takes and the event
+    /// Writes as much of the prepared `request` as the drained socket takes and the event
     /// loop may copy. Returns that byte count.
     pub fn write_early(&self, request: &EncodedRequest) -> usize {
         *self.lock_written_bytes() = None;

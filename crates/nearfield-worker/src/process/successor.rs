@@ -102,13 +102,13 @@ impl SuccessorSlot {
         };
         let mut request = EncodedRequest::new(request_id, 1, content, arena).await;
         let is_small = request.count_unshared_bytes() <= MAX_EVENT_LOOP_COPY_BYTES;
-        let fill_extent = move || {
-            request.fill_extent();
+        let prepare_request = move || {
+            request.prepare();
             request
         };
         let request = match is_small {
-            true => fill_extent(),
-            false => spawn_blocking(fill_extent).await.ok()?,
+            true => prepare_request(),
+            false => spawn_blocking(prepare_request).await.ok()?,
         };
         // A buffered reader would otherwise take both requests at once.
         while !writer.is_drained() {
