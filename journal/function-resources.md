@@ -7,21 +7,37 @@ delegated cgroup: it has none in a plain container or under `nearfield up`.
 
 ## Priority
 
-The reaper adds to the nice value just before it executes the command.
+The reaper lowers the priority just before it executes the command. Short functions get nice +3. For long ones, in debug builds on a busy host:
 
-| Long functions; short ones have +3 | Results | OCR's median, ms |
+| Long functions | Results | OCR's median, ms |
 |---|---|---|
 | No plans | 100% | 28 |
 | No priorities | 0%, 0% | |
-| Nice +15 | 100%, 100% | 64, 48 |
-| Nice +19 | 100%, 100% | 53, 52 |
+| Nice +15 | 100% | 64, 48, 47, 52 |
+| Nice +19 | 100% | 53, 52 |
+| Nice +15 and a slice of 3.9 or 10 ms, so that others preempt it | 100% | 63, 34; 37, 59 |
+| **`SCHED_IDLE`** | 100% | 30, 26, 28, 25 |
 
-These are debug builds on a busy host.
+I first chose nice +15, which passed that test and cannot starve a plan. It was wrong. These are three alternating runs of
+`benchmarks/dense.py --node-rates 1200 --seconds 5` on a quiet 32-core guest, beside 64 spinning shells in the same session:
+
+| The shells | Results, % | Crops' p50, ms | Crops' p99, ms |
+|---|---|---|---|
+| None | 100, 100, 100 | 25.9, 25.6, 25.3 | 34.7, 31.7, 33.7 |
+| The node's priority | 50, 60, 59 | ∞ | ∞ |
+| Nice +15 | 85, 88, 85 | 264, 154, 174 | ∞ |
+| **`SCHED_IDLE`** | 100, 100, 100 | 30.2, 30.6, 30.9 | 49, 71, 70 |
+
+The runs that lost requests also had 2 to 35 late replies, and one without priorities had a missing reply. My explanation, which I did not trace: with a nice value no core is idle, so
+the kernel wakes the node's threads on each other's cores, and they wait for a tick. It treats a core that runs only `SCHED_IDLE` threads as idle.
+
+The price is that a long function gets under 1% of a core that other work fills, while its `max_runtime` goes on. Short functions cannot have the same
+policy, which has no levels, so those that fill every core still slow their node.
 
 **Autogroups.** Without a CPU cgroup, the kernel first divides the time among sessions, and nice values count only inside one. A session for each function would
 bound a plan's share however many processes it has. But it would start with the node's weight, and an unprivileged process may change an autogroup's nice value only ten times a
 second on the whole host, which programs exceed. So functions stay in the node's session, and the sampler corrects the sessions that they start. With
-24 planners that each call `setsid`, 97% got a result.
+24 planners at nice +15 that each call `setsid`, 97% got a result.
 
 ## Memory
 

@@ -27,6 +27,9 @@ use super::sentinel::Sentinel;
 use crate::sandbox::{ModeGuard, ReplacementGuard, SANDBOX_VARIABLE, Sandbox};
 
 const FUNCTION_OOM_SCORE_ADJUSTMENT: &str = "1000";
+/// Added to the node's nice value. On a shared core, a thread of the node then gets twice the time.
+const NICE_INCREMENT: i32 = 3;
+const MAX_NICE_VALUE: i32 = 19;
 /// How long descendants may keep stdout open after their program has succeeded.
 const STDOUT_CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 /// That timeout counts ticks, so that a pause of the host costs only one.
@@ -48,7 +51,7 @@ pub(super) struct Child {
 }
 
 impl Child {
-    pub fn spawn(command: &[OsString], node_group: Pid, nice_increment: i32) -> Result<Self> {
+    pub fn spawn(command: &[OsString], node_group: Pid, has_idle_priority: bool) -> Result<Self> {
         let sentinel = Sentinel::spawn(node_group)?;
         let sandbox = Sandbox::from_environment()?;
         let mode_guard = sandbox.as_ref().and_then(Sandbox::create_mode_guard);
@@ -71,7 +74,7 @@ impl Child {
         // SAFETY: the process has one thread.
         let ForkResult::Parent { child } = (unsafe { fork()? }) else {
             drop(listener);
-            let Err(error) = execute_command(command, sandbox, nice_increment);
+            let Err(error) = execute_command(command, sandbox, has_idle_priority);
             exit_after_start_failure(command, error)
         };
         Ok(Self {
@@ -210,11 +213,24 @@ impl Child {
     }
 }
 
+/// A host that forbids these calls can still run the function. See `journal/function-resources.md`.
+fn lower_priority(has_idle_priority: bool) {
+    if !has_idle_priority {
+        let _ = rustix::process::nice(NICE_INCREMENT);
+        return;
+    }
+    // The policy ignores this value, but the autogroup of a new session gets it.
+    let _ = rustix::process::setpriority_process(None, MAX_NICE_VALUE);
+    // Unlike any nice value, this policy makes the core count as idle for a thread that wakes.
+    // SAFETY: an all-zero `sched_param` is valid, and the call only reads it.
+    unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed()) };
+}
+
 /// Replaces this process with the function's.
 fn execute_command(
     command: &[OsString],
     sandbox: Option<Sandbox>,
-    nice_increment: i32,
+    has_idle_priority: bool,
 ) -> Result<Infallible> {
     SigSet::empty().thread_set_mask()?;
     // When memory runs out, the kernel then kills a function, and not the node with all its work.
@@ -229,8 +245,7 @@ fn execute_command(
         }
         sandbox.enter().context("cannot enter the sandbox")?;
     }
-    // A host that forbids this can still run the function.
-    let _ = rustix::process::nice(nice_increment);
+    lower_priority(has_idle_priority);
     let mut function_command = std::process::Command::new(&command[0]);
     restore_variables(&mut function_command);
     let error = function_command

@@ -38,11 +38,6 @@ const OTHER_THREAD_COUNT_VARIABLES: [&str; 3] = [
     "TF_NUM_INTRAOP_THREADS",
 ];
 
-/// Added to the node's nice value. On a shared core, a thread of the node then gets twice the time of a
-/// short function's, and that gets 15 times a long one's. See `journal/function-resources.md`.
-const SHORT_NICE_INCREMENT: i32 = 3;
-const LONG_NICE_INCREMENT: i32 = 15;
-
 /// The threads that spawn reapers. A reaper takes its parent thread's exit for the node's death, so
 /// these never exit by themselves, and do no disk I/O that could delay their exit after SIGKILL.
 static PARENT_THREADS: LazyLock<Runtime> = LazyLock::new(|| {
@@ -59,17 +54,13 @@ pub(super) fn build_command(function: &FunctionContext) -> Command {
     let (config, options) = (&function.config, &function.runner.options);
     let directory =
         std::path::absolute(&config.directory).unwrap_or_else(|_| config.directory.clone());
-    let nice_increment = match config.class {
-        FunctionClass::Short => SHORT_NICE_INCREMENT,
-        FunctionClass::Long => LONG_NICE_INCREMENT,
-    };
     let mut command = Command::new(&options.reaper_executable);
     command
         .arg0("nearfield")
         .arg(reaper::SUBCOMMAND)
         .arg(format!("--node-pid={}", std::process::id()))
         .arg(format!("--process-group={}", getpgrp()))
-        .arg(format!("--nice-increment={nice_increment}"))
+        .args((config.class == FunctionClass::Long).then_some("--idle-priority"))
         .arg("--directory")
         .arg(&directory)
         .args(match config.kind {

@@ -46,9 +46,9 @@ pub enum Command {
         /// The process group with which the command stops and continues
         #[arg(long)]
         process_group: i32,
-        /// Added to the command's nice value
-        #[arg(long, default_value_t = 0)]
-        nice_increment: i32,
+        /// Give the command only the CPU time that no other process wants
+        #[arg(long)]
+        idle_priority: bool,
         /// The command's working directory
         #[arg(long)]
         directory: PathBuf,
@@ -72,7 +72,7 @@ impl Command {
         let Self::ReapFunction {
             node_pid,
             process_group,
-            nice_increment,
+            idle_priority,
             directory,
             wait_for_stdout,
             wait_for_stdin,
@@ -95,7 +95,7 @@ impl Command {
         let startup = prepare_process(Pid::from_raw(node_pid), &directory).and_then(|signals| {
             Ok((
                 signals,
-                Child::spawn(&command, Pid::from_raw(process_group), nice_increment)?,
+                Child::spawn(&command, Pid::from_raw(process_group), idle_priority)?,
             ))
         });
         let (signals, child) =

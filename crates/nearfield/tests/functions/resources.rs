@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use nearfield_membership::function::FunctionKind::{Program, Worker};
 use nearfield_membership::function::{FunctionClass, FunctionConfig};
+use nix::libc;
 
 use crate::fixture::{
     START_DAEMON, TestRunner, assert_error_contains, build_worker_script, is_process_alive,
@@ -31,10 +32,20 @@ fn read_own_nice_value() -> i32 {
 #[test]
 fn long_functions_have_a_lower_priority_than_short_ones_and_their_reapers_have_the_nodes() {
     let node_value = read_own_nice_value();
-    for (class, increment) in [(FunctionClass::Short, 3), (FunctionClass::Long, 15)] {
-        let script = "echo $(nice) $(cut -d' ' -f19 /proc/$PPID/stat)";
+    for (class, nice_value, policy) in [
+        (
+            FunctionClass::Short,
+            (node_value + 3).min(19),
+            libc::SCHED_OTHER,
+        ),
+        (FunctionClass::Long, 19, libc::SCHED_IDLE),
+    ] {
+        let script = "exec cut -d' ' -f19,41 /proc/self/stat /proc/$PPID/stat";
         let mut runner = TestRunner::new(Program, script, |function| function.class = class);
-        let expected = format!("{} {node_value}\n", (node_value + increment).min(19));
+        let expected = format!(
+            "{nice_value} {policy}\n{node_value} {}\n",
+            libc::SCHED_OTHER
+        );
         assert_eq!(runner.run_execution("{}"), Ok(expected));
     }
 }
@@ -46,11 +57,9 @@ fn new_session_of_a_function_gets_its_priority_and_the_nodes_session_does_not() 
         return;
     };
     let script = build_worker_script(START_DAEMON, ":");
-    let mut runner = TestRunner::new(Worker, &script, |function| {
-        function.class = FunctionClass::Long
-    });
+    let mut runner = TestRunner::new(Worker, &script, |_| {});
     let path = format!("/proc/{}/autogroup", runner.wait_for_pid("daemon.pid"));
-    let expected = format!(" nice {}\n", (read_own_nice_value() + 15).min(19));
+    let expected = format!(" nice {}\n", (read_own_nice_value() + 3).min(19));
     runner.wait_until(|_| fs::read_to_string(&path).unwrap().ends_with(&expected));
     assert_eq!(
         fs::read_to_string("/proc/self/autogroup").unwrap(),
