@@ -3,6 +3,7 @@
 use std::sync::LazyLock;
 use std::time::Duration;
 
+use nearfield_membership::function::FunctionClass;
 use nix::unistd::Pid;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -15,16 +16,20 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 /// A load that is idle in this many consecutive samples is waiting for something else.
 const IDLE_SAMPLE_COUNT: u32 = 3;
 
-pub(crate) struct StartupLimiter(Semaphore);
+/// Each class has its own permits, because a long function's load may get no CPU time for a while.
+pub(crate) struct StartupLimiter([Semaphore; 2]);
 
 impl StartupLimiter {
     /// Half of the cores stay free for the node and for the workers that are serving.
     pub fn new() -> Self {
-        Self(Semaphore::new((*CORE_COUNT / 2).max(1)))
+        Self([(); 2].map(|()| Semaphore::new((*CORE_COUNT / 2).max(1))))
     }
 
-    pub(crate) async fn acquire_permit(&self) -> SemaphorePermit<'_> {
-        self.0.acquire().await.expect("the semaphore stays open")
+    pub(crate) async fn acquire_permit(&self, class: FunctionClass) -> SemaphorePermit<'_> {
+        self.0[class as usize]
+            .acquire()
+            .await
+            .expect("the semaphore stays open")
     }
 }
 

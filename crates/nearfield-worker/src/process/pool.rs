@@ -236,7 +236,8 @@ impl WorkerPool {
         gpus.set_variable(&mut command);
         let mut startup = pin!(async {
             let turn = self.startup_turn.lock().await;
-            let permit = self.function.runner.startup_limiter.acquire_permit().await;
+            let limiter = &self.function.runner.startup_limiter;
+            let permit = limiter.acquire_permit(self.function.config.class).await;
             drop(turn);
             let start_time = Instant::now();
             let worker = Worker::start(&self.function, command, permit).await?;
