@@ -2,7 +2,7 @@
 
 import { createElement, getElement } from "./dom.js";
 import { countEdges, findInterval } from "./edges.js";
-import { formatDuration, formatNumber, formatPercent } from "./format.js";
+import { formatBytes, formatDuration, formatNumber, formatPercent } from "./format.js";
 import { countResults, formatVersion } from "./functions.js";
 
 /**
@@ -64,6 +64,27 @@ function describeFailureTotals(overview) {
 }
 
 /**
+ * Returns one tile for all repairs, or none if there is no repair.
+ * @param {Repair[]} repairs
+ */
+function createRepairTiles(repairs) {
+  if (!repairs.length) return [];
+  /** @param {"copied_bytes" | "remaining_bytes" | "bytes_per_second"} key */
+  const sumField = (key) => repairs.reduce((sum, repair) => sum + repair[key], 0);
+  const seconds = Math.max(...repairs.map((repair) => repair.remaining_seconds ?? Infinity));
+  const copiedBytes = sumField("copied_bytes");
+  const amounts = `${formatBytes(copiedBytes)} of ${formatBytes(copiedBytes + sumField("remaining_bytes"))}`;
+  const receivers = repairs.length === 1 ? repairs[0].node : `${repairs.length} nodes`;
+  return [
+    createTile(
+      "Repair left",
+      Number.isFinite(seconds) ? formatDuration(seconds * 1000) : null,
+      `${amounts} to ${receivers}, ${formatBytes(sumField("bytes_per_second"))}/s`,
+    ),
+  ];
+}
+
+/**
  * @param {Overview} overview
  * @param {string} versionName
  */
@@ -109,5 +130,6 @@ export function renderTiles(overview, versionName) {
       interval && formatNumber((interval.totals.busy + interval.totals.failures) / interval.seconds),
       describeFailureTotals(overview),
     ),
+    ...createRepairTiles(overview.repairs),
   );
 }

@@ -12,6 +12,14 @@ interface NodeSummary {
   disk_days_left: number | null;
 }
 
+interface Repair {
+  node: string;
+  copied_bytes: number;
+  remaining_bytes: number;
+  bytes_per_second: number;
+  remaining_seconds: number | null;
+}
+
 interface Execution {
   node: string;
   function: string;
@@ -102,6 +110,7 @@ interface SlowRequest {
 interface Overview {
   unix_ms: number;
   nodes: NodeSummary[];
+  repairs: Repair[];
   pending_entries: number;
   device_connections: number;
   leader: string | null;

@@ -42,6 +42,8 @@ pub struct ComputeSettings {
     /// Zero asks all three at once, which costs CPU. See journal/hedged-quorums.md.
     #[serde(with = "humantime_serde")]
     pub hedge_delay: Duration,
+    /// The most that a node sends, and the most that it receives, in bulk copies of results.
+    pub repair_bytes_per_second: u64,
 }
 
 impl Default for ComputeSettings {
@@ -59,6 +61,7 @@ impl Default for ComputeSettings {
             memory_reserve_percent: 10,
             sandbox: true,
             hedge_delay: Duration::from_millis(4),
+            repair_bytes_per_second: 256 << 20,
         }
     }
 }
@@ -74,6 +77,11 @@ impl ComputeSettings {
         [
             ("slots", self.slots.into(), 1),
             ("long_slots", self.long_slots.into(), 1),
+            (
+                "repair_bytes_per_second",
+                self.repair_bytes_per_second,
+                1 << 20,
+            ),
             (
                 "max_pending_identities",
                 self.max_pending_identities as u64,

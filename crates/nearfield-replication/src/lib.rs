@@ -16,7 +16,7 @@ mod database;
 mod discard_rules;
 mod engine;
 mod event;
-#[cfg(feature = "simulation")]
+#[cfg(any(test, feature = "simulation"))]
 mod fixtures;
 mod job;
 mod lifetimes;
@@ -32,6 +32,7 @@ mod model;
 mod operation;
 mod outcome;
 mod replica;
+mod result_copy;
 mod result_query;
 mod rule;
 mod settings;
@@ -46,7 +47,8 @@ pub use database::{
 };
 pub use discard_rules::{DiscardRules, ResultFacts, ResultGroup};
 pub use engine::{
-    Engine, GrantReport, KeyReport, Match, OutcomeReport, ResultSample, SearchPage, Statistics,
+    Engine, GrantReport, KeyReport, Match, OutcomeReport, RepairProgress, ResultSample, SearchPage,
+    Statistics,
 };
 pub use event::{
     Event, FailureReason, Notice, ReadError, ReadEvent, ReadId, ResetResult, UploadEvent,
@@ -62,6 +64,7 @@ pub use message_kind::{MessageKind, classify_message};
 pub use migration::record_last_write_time;
 pub use outcome::{Outcome, OutcomeKind};
 pub use replica::read_age_report;
+pub use result_copy::{CopyError, ResultCopy, ResultExport, ResultSource};
 pub use result_query::{Coverage, ResultQuery};
 #[cfg(feature = "simulation")]
 pub use rule::REMOVED_RULE;

@@ -89,7 +89,25 @@ pub const LISTING_COPY_COUNT: usize = 32;
 /// The longest wait of a catch-up request for that rate. Its sender must not retransmit it.
 pub const MAX_PACING_DELAY: Duration = RETRANSMIT_INTERVAL.checked_div(2).unwrap();
 
-/// The change log is a ring of this many entries. A peer that lags by more compares all keys.
+/// A node that lags a peer's change log by more entries scans the shards instead. A scan repeats up to
+/// an hour's results, but copies about fifty times as fast.
+pub const MAX_BACKLOG: u64 = 1 << 18;
+/// Each scan has a connection, a thread and an importer's buffer.
+pub const MAX_CONCURRENT_SCANS: usize = 4;
+/// One thread imports about 75 MB/s, and a node may have only two peers.
+pub const SCANS_PER_PEER: usize = 2;
+/// A scan covers as many shards as take this long. A failure repeats it, and what is saved meanwhile
+/// is copied by key.
+pub const SCAN_DURATION: Duration = Duration::from_secs(4);
+pub const INITIAL_SCAN_SHARDS: usize = 64;
+/// Larger scans would leave the other peers idle.
+pub const MAX_SCAN_SHARDS: usize = 512;
+/// A peer whose cursor precedes more imports than this scans all shards.
+pub const MAX_IMPORT_RECORDS: usize = 256;
+/// A node salvages its store if its peers replace the results of no damaged shard for this long.
+pub const DAMAGE_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// The change log is a ring of this many entries.
 pub const CHANGE_LOG_CAPACITY: u64 = if cfg!(test) { 1 << 13 } else { 1 << 22 };
 /// Startup reads at most this many entries to find the end of the change log.
 pub const CHANGE_LOG_CHECKPOINT_INTERVAL: u64 = 1 << 12;

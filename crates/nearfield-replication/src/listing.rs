@@ -1,9 +1,14 @@
-//! A page of the outcomes that a node has stored, and positions in its change log.
+//! What a node tells its peers about the outcomes that it has stored, and positions in its change log.
 
-use nearfield_wire::Key;
+use std::ops::Range;
+
+use nearfield_membership::NodeId;
+use nearfield_wire::{Key, Shard};
+use rangemap::RangeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::Ballot;
+use crate::message::ShardSet;
 
 /// A position in one node's change log.
 ///
@@ -21,20 +26,55 @@ impl LogPosition {
     }
 }
 
+/// For each shard, a position in a peer's change log. This disk has every outcome that the peer had
+/// ever had by then, or one with a higher ballot.
+pub(crate) type Cursors = RangeMap<Shard, LogPosition>;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Listing {
     pub entries: Vec<(Key, Ballot)>,
-    /// For changes, where the listing ends. For outcomes, the end of the change log.
-    pub position: LogPosition,
-    pub is_complete: bool,
+    pub extent: Extent,
 }
 
-impl Listing {
-    /// Returns the key at which an incomplete listing of outcomes continues.
-    pub fn get_resume_key(&self) -> Option<Key> {
-        self.entries
-            .last()
-            .filter(|_| !self.is_complete)
-            .map(|(key, _)| *key)
-    }
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Extent {
+    Changes(ChangeExtent),
+    Outcomes {
+        /// The key at which an incomplete listing continues.
+        resume_key: Option<Key>,
+        state: SourceState,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
+pub(crate) struct ChangeExtent {
+    /// Where the listing ends.
+    pub position: LogPosition,
+    /// The number of changes that follow.
+    pub backlog: u64,
+    pub imports: Vec<ImportRecord>,
+    /// The end of the log when the disk last lost outcomes of any shard.
+    pub loss_sequence: u64,
+}
+
+/// Stands in the change log for the results of one bulk copy.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct ImportRecord {
+    pub sequence: u64,
+    pub shards: Range<Shard>,
+    /// The source, and a position by which it had had all of those results. It is set one round trip
+    /// after the import.
+    pub origin: Option<(NodeId, LogPosition)>,
+}
+
+/// What a node knows about the completeness of some shards on its disk.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct SourceState {
+    pub log_end: LogPosition,
+    /// It changes whenever the disk loses outcomes of these shards.
+    pub loss_sequence: u64,
+    pub damaged_shards: ShardSet,
+    pub may_have_results: bool,
+    /// The node's cursors into the logs of its peers.
+    pub cursors: Vec<(NodeId, Cursors)>,
 }

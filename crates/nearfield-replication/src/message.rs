@@ -308,19 +308,27 @@ pub(crate) enum CatchUpMessage {
     /// The change log does not reach back to the position, or belongs to another disk.
     UnknownPosition,
     Fetch(Vec<Key>),
-    /// The outcomes of a prefix of the fetched keys, in order.
-    Outcomes(Vec<Option<OutcomeRecord>>),
+    /// The outcomes of a prefix of the fetched keys, in order, and the sender's damaged shards.
+    Outcomes(Vec<Option<OutcomeRecord>>, ShardSet),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum ListRequest {
-    /// Lists the writes to `shards` since `position`.
-    Changes {
-        shards: Vec<Range<Shard>>,
-        position: LogPosition,
+    Changes(ChangesRequest),
+    /// Lists the mutable outcomes of `shards` from `start` on.
+    Outcomes {
+        shards: Range<Shard>,
+        start: Key,
     },
-    /// Lists the stored outcomes from `start` up to the first key of `end_shard`.
-    Outcomes { start: Key, end_shard: Shard },
+}
+
+/// Lists the writes to `shards` since `position`.
+#[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
+pub(crate) struct ChangesRequest {
+    pub shards: Vec<Range<Shard>>,
+    pub position: LogPosition,
+    /// The cursors have yet to reach the end of this incarnation's log.
+    pub is_backlog: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -350,7 +358,7 @@ impl Message {
                 | Self::Read(_, ReadMessage::Segment { .. })
                 | Self::CatchUp(
                     _,
-                    CatchUpMessage::Listing { .. } | CatchUpMessage::Outcomes(_)
+                    CatchUpMessage::Listing { .. } | CatchUpMessage::Outcomes(..)
                 )
         )
     }
@@ -425,7 +433,10 @@ mod tests {
             dead_attempt: 0,
             dead_ballot: None,
         };
-        let outcomes = CatchUpMessage::Outcomes(vec![None, Some(OutcomeRecord::clone(&record))]);
+        let outcomes = CatchUpMessage::Outcomes(
+            vec![None, Some(OutcomeRecord::clone(&record))],
+            ShardSet::new(),
+        );
         let key = Key([0; 32]);
         [
             Message::Claim(key, ClaimMessage::Request(store.clone())),

@@ -115,6 +115,18 @@ pub enum Rule {
     SubmitFollowsRemovals,
     /// A generation that has ended on a replica stays ended when its pending record is stored again.
     EndOutlastsRewrite,
+    /// A cursor passes a peer's import only if this disk has what the import's origin had.
+    CheckImports,
+    /// An import counts as a copy of its origin only while that has deleted none of those outcomes.
+    OriginHasRetained,
+    /// A scan sets no cursor for a shard that its source has damaged or deleted meanwhile.
+    ScanNeedsIntactSource,
+    /// A cursor does not pass an outcome that the peer has lost to damage.
+    CursorStopsAtDamage,
+    /// A damaged shard is intact again only after a scan of a peer whose cursor is past the loss.
+    RefetchFromInformedPeer,
+    /// A replica votes in a damaged shard only with a committed result.
+    DamagedShardAbstains,
 }
 
 #[cfg(any(test, feature = "simulation"))]

@@ -274,6 +274,7 @@ fn list_table_sizes(process: &Process) -> Vec<(&'static str, u64)> {
             );
             vec![
                 ("jobs", node.job_count as u64),
+                ("damaged shards", claims.damaged_shards as u64),
                 ("submissions", node.submission_count as u64),
                 ("used slots", node.short_slots.used + node.long_slots.used),
                 (

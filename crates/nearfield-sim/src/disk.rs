@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use nearfield_replication::{
     DiscardRules, ImportFiles, MemoryImporter, MemorySnapshot, MemoryStorage, ScanVisitor, Storage,
     StorageError, StoredResult, SyncId, Table,
 };
-use nearfield_wire::Key;
+use nearfield_wire::{Key, Shard};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
@@ -147,6 +148,11 @@ impl Disk {
         self.0.borrow_mut().content = content;
     }
 
+    /// Returns whether the disk had any result of `key`.
+    pub fn damage_results(&self, key: Key) -> bool {
+        self.0.borrow_mut().content.damage_results(key)
+    }
+
     pub fn set_full(&self, is_full: bool) {
         self.0.borrow_mut().content.set_full(is_full);
     }
@@ -273,6 +279,14 @@ impl Storage for Disk {
 
     fn get_discarded_counter(&self) -> u64 {
         self.0.borrow().content.get_discarded_counter()
+    }
+
+    fn list_damaged_shards(&self) -> Vec<Range<Shard>> {
+        self.0.borrow().content.list_damaged_shards()
+    }
+
+    fn discard_damage(&mut self, shards: Range<Shard>) {
+        self.0.borrow_mut().content.discard_damage(shards);
     }
 
     fn pin_results(&mut self) -> MemorySnapshot {

@@ -48,6 +48,8 @@ pub enum FaultKind {
     /// The disk is restored from a backup.
     OldDisk,
     EmptyDisk,
+    /// Some results on the disk become unreadable.
+    DamagedResults,
     /// Every controller restarts with an old or empty disk, sometimes together with every other node.
     OldControllerDisks,
     /// The disk is lost, and an operator removes the node with `--force`.

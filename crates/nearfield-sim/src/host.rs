@@ -2,8 +2,10 @@
 
 use nearfield_client::Request;
 use nearfield_membership::{Command, Operation};
-use nearfield_replication::SyncId;
+use nearfield_replication::{CopyError, Import, ImportFiles, SyncId};
 use nearfield_wire::{FaceId, Identity, Time};
+
+use crate::disk::Disk;
 
 pub type HostId = usize;
 
@@ -33,6 +35,7 @@ pub enum Input {
     },
     Reset(Identity),
     SyncCompleted(SyncId),
+    CopyEnded(u64, Result<Import<ImportFiles<Disk>>, CopyError>),
     AdvanceExecution(u64),
     TaskFinished(nearfield_executor::TaskOutput),
     Consensus(ConsensusInput),

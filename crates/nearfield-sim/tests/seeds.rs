@@ -24,6 +24,8 @@ fn fixed_seeds_keep_every_promise_and_reach_every_recovery_path() {
         ("compute exit", "kill timer"),
         ("compute exit", "removed"),
         ("compute exit", "write error"),
+        ("disk", "damaged result"),
+        ("disk", "import"),
         ("disk", "replaced"),
         ("ending", "cancelled"),
         ("ending", "transient error"),

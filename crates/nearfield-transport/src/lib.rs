@@ -13,6 +13,8 @@
 mod admin_client;
 #[cfg(feature = "server")]
 mod authenticator;
+#[cfg(feature = "server")]
+mod bulk;
 mod clock;
 #[cfg(feature = "server")]
 mod durable_directory;
@@ -41,6 +43,8 @@ mod yielding_stream;
 pub use admin_client::{AdminClient, AdminError};
 #[cfg(feature = "server")]
 pub use authenticator::{Caller, MAX_CONNECTIONS_PER_CREDENTIAL};
+#[cfg(feature = "server")]
+pub use bulk::{BulkConnection, BulkPacing, BulkStream};
 pub use clock::read_clock;
 #[cfg(feature = "server")]
 pub use durable_directory::create_durable_directory;

@@ -1,5 +1,6 @@
 //! The listeners and credentials of the node that this process runs.
 
+use std::cell::OnceCell;
 use std::collections::BTreeSet;
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
@@ -14,6 +15,7 @@ use nearfield_wire::config::{Listener, NodeConfig, split_address};
 
 use crate::IoThreads;
 use crate::authenticator::Authenticator;
+use crate::bulk::BulkHandler;
 use crate::refusal::Refusal;
 use crate::revocation_sync::RevocationSync;
 use crate::security::{CredentialsDirectory, HttpsSettings};
@@ -24,6 +26,7 @@ pub struct LocalNode {
     pub(crate) node: NodeConfig,
     pub(crate) cors_origins: Vec<String>,
     pub(crate) authenticator: Option<Rc<Authenticator>>,
+    pub(crate) bulk_handler: OnceCell<BulkHandler>,
     pub(crate) io_threads: Arc<IoThreads>,
 }
 
@@ -52,6 +55,7 @@ impl LocalNode {
             node,
             cors_origins,
             authenticator: authenticator.map(Rc::new),
+            bulk_handler: OnceCell::new(),
             io_threads: IoThreads::from_available_cores(),
         }))
     }

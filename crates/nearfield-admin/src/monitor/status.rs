@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::bail;
-use nearfield_daemon::monitor::overview::{NodeState, NodeSummary, Overview, Totals};
+use bytesize::ByteSize;
+use nearfield_daemon::monitor::overview::{NodeState, NodeSummary, Overview, Repair, Totals};
 use nearfield_daemon::monitor::poll_nodes;
 use nearfield_daemon::monitor::status::STATUS_PATH;
 use nearfield_daemon::monitor::versions::VersionSummary;
@@ -15,6 +16,8 @@ use super::{CommonArguments, format_table};
 /// A larger cluster is summarized by zone and role.
 const MAX_LISTED_NODES: usize = 40;
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// How often `--wait` prints the repairs that it waits for.
+const NOTICE_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -25,20 +28,41 @@ pub struct Arguments {
     /// its copies, or else fail
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     wait: Option<Duration>,
+    /// Restart the timeout of --wait whenever a repair, a join or a removal has copied more
+    #[arg(long, requires = "wait")]
+    await_repairs: bool,
     #[command(flatten)]
     common: CommonArguments,
 }
 
 pub(super) async fn create_report(arguments: Arguments) -> anyhow::Result<String> {
-    let Arguments { all, wait, common } = arguments;
+    let Arguments {
+        all,
+        wait,
+        await_repairs,
+        common,
+    } = arguments;
     let (config, client) = common.load_cluster()?;
-    let start = Instant::now();
+    let (mut start, mut notice_time) = (Instant::now(), Instant::now() + NOTICE_INTERVAL);
+    let mut copied_bytes = BTreeMap::new();
     let (responses, overview) = loop {
         let responses = poll_nodes(&client, &config.nodes, STATUS_PATH).await;
         let mut overview = Overview::new(&responses);
         overview.outages.extend(find_unused_zone_router(&responses));
+        for repair in overview.repairs.iter().filter(|_| await_repairs) {
+            let byte_count = repair.progress.copied_bytes;
+            if copied_bytes.insert(repair.node.clone(), byte_count) != Some(byte_count) {
+                start = Instant::now();
+            }
+        }
         if is_healthy(&overview) || start.elapsed() >= wait.unwrap_or_default() {
             break (responses, overview);
+        }
+        if Instant::now() >= notice_time {
+            notice_time = Instant::now() + NOTICE_INTERVAL;
+            for repair in &overview.repairs {
+                anstream::eprintln!("waiting for a repair: {}", format_repair(repair));
+            }
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     };
@@ -88,6 +112,13 @@ fn format_overview(overview: &Overview, list_all: bool) -> String {
         sections.push(format_versions(&overview.versions));
     }
     sections.push(format_totals(overview));
+    if !overview.repairs.is_empty() {
+        let lines = overview
+            .repairs
+            .iter()
+            .map(|repair| format!("  {}\n", format_repair(repair)));
+        sections.push(format!("Repairs:\n{}", lines.collect::<String>()));
+    }
     if !overview.copy_waits.is_empty() {
         sections.push(format!(
             "Missing copies:\n  {}\n",
@@ -102,6 +133,21 @@ fn format_overview(overview: &Overview, list_all: bool) -> String {
             .map(|outage| format!("OUTAGE: {outage}\n")),
     );
     sections.join("\n")
+}
+
+fn format_repair(repair: &Repair) -> String {
+    let Repair { node, progress, .. } = repair;
+    let total_bytes = progress.copied_bytes + progress.remaining_bytes;
+    let [copied, total, rate] = [
+        progress.copied_bytes,
+        total_bytes,
+        progress.bytes_per_second,
+    ]
+    .map(|byte_count| ByteSize(byte_count).display().si());
+    let time = (repair.remaining_seconds.map(Duration::from_secs)).map_or(String::new(), |time| {
+        format!(", {} left", humantime::format_duration(time))
+    });
+    format!("{node} has copied {copied} of about {total} at {rate}/s{time}")
 }
 
 fn format_node(node: &NodeSummary) -> [String; 6] {

@@ -129,6 +129,8 @@ impl MetricWriter<'_> {
         self.write_gauge("store_bytes", "Size of the store on disk.", compute.store_bytes)?;
         self.write_counter("blocking_reads", "Store reads that the event loop waited for.", compute.blocking_reads)?;
         self.write_gauge("disk_available_bytes", "Space left before claims are refused.", compute.disk_available_bytes)?;
+        self.write_gauge("repair_remaining_bytes", "Estimated results left to copy in bulk.", compute.repair.map_or(0, |repair| repair.remaining_bytes))?;
+        self.write_gauge("damaged_shards", "Shards whose damaged results are being refetched.", compute.damaged_shards)?;
         for (class, slots) in [("short", compute.short_slots), ("long", compute.long_slots)] {
             self.write_gauge(&format!("{class}_slots"), "Execution slots.", slots.total)?;
             self.write_gauge(&format!("{class}_slots_used"), "Execution slots in use.", slots.used)?;

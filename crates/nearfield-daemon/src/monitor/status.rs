@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 pub use nearfield_executor::{Counters as ComputeCounters, RedundancyStatus, SlotUsage};
+use nearfield_replication::RepairProgress;
 use nearfield_wire::link::FunctionRoute;
 use serde::{Deserialize, Serialize};
 
@@ -98,6 +99,10 @@ pub struct ComputeStatus {
     pub disk_available_bytes: u64,
     /// When the disk will be full at the store's recent rate of growth, or `None` if it has not grown.
     pub disk_seconds_left: Option<u64>,
+    /// Set while the node copies results in bulk.
+    pub repair: Option<RepairProgress>,
+    /// Shards in which the node has lost results to damage, and has yet to refetch them.
+    pub damaged_shards: u64,
     /// Executions that have run for at least a second.
     pub executions: Vec<RunningExecution>,
     pub functions: FunctionsStatus,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nearfield_executor::{Action, ComputeNode, Executor, ExitReason, TaskOutput};
-use nearfield_replication::{ResetResult, StorageError};
+use nearfield_replication::{ResetResult, ResultCopy, StorageError};
 use nearfield_store::DiskStorage;
 use nearfield_transport::{Links, Reactor, offload_work, spawn_task};
 use nearfield_wire::{Endpoint, FaceId, Failure, Frame, Key, Lineage, Outbox, Peer, Time};
@@ -31,6 +31,7 @@ pub(crate) struct Driver {
     pub functions: FunctionTable,
     pub packages: PackageRelay,
     pub on_task_output: Rc<dyn Fn(TaskOutput)>,
+    pub on_result_copy: Box<dyn Fn(ResultCopy<DiskStorage>)>,
     pub kill_timer: KillTimer,
     pub disk_growth: DiskGrowth,
     pub node_directory: PathBuf,
@@ -180,6 +181,11 @@ impl Endpoint for Driver {
         }
         while let Some(action) = self.node.poll_action() {
             self.perform_action(now, action);
+        }
+        while let Some(executor) = self.node.get_executor_mut()
+            && let Some(copy) = executor.get_engine_mut().poll_result_copy()
+        {
+            (self.on_result_copy)(copy);
         }
     }
 

@@ -16,6 +16,7 @@ mod hints;
 mod kill_timer;
 mod package_relay;
 mod process;
+mod result_copies;
 mod status;
 mod store;
 mod supervisor;

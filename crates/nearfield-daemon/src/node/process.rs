@@ -16,6 +16,7 @@ use nearfield_worker::{Event, ExecutionResult, Runner, StartError};
 use super::function_table::FunctionTable;
 use super::hints::append_files_hint;
 use super::package_relay::PackageRelay;
+use super::result_copies::ResultCopies;
 use super::worker_pools::report_workers;
 use crate::cancelled_jobs::CancelledJobs;
 use crate::node::administration::handle_request;
@@ -60,6 +61,11 @@ pub(crate) async fn run_process(
         let get_reactor = get_reactor.clone();
         move |event| handle_runner_event(&get_reactor(), event)
     })?;
+    let copies = ResultCopies::new(context.clone());
+    let on_result_copy = Box::new({
+        let (copies, get_reactor) = (copies.clone(), get_reactor.clone());
+        move |copy| copies.start_copy(get_reactor(), copy)
+    });
     let on_task_output = Rc::new(move |output| {
         update_executor(&get_reactor(), |executor, now, links| {
             executor.handle_task_output(now, output, links)
@@ -78,6 +84,7 @@ pub(crate) async fn run_process(
         functions: FunctionTable::default(),
         packages: PackageRelay::new(),
         on_task_output,
+        on_result_copy,
         kill_timer: KillTimer::new()?,
         disk_growth: Default::default(),
         node_directory: context.directory.clone(),
@@ -86,6 +93,10 @@ pub(crate) async fn run_process(
     };
     let reactor = Reactor::listen(&context.local, driver)?;
     reactor_cell.get_or_init(|| reactor.clone());
+    let export_reactor = reactor.clone();
+    (context.local).accept_bulk_connections(async move |connection| {
+        copies.serve_export(&export_reactor, connection).await
+    });
 
     let functions = FunctionHost::start(context.clone(), reactor.clone());
     let (http_context, http_reactor) = (context.clone(), reactor.clone());

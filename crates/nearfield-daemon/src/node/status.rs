@@ -19,6 +19,7 @@ pub(crate) fn get_status(context: &NodeContext, driver: &Driver) -> NodeStatus {
         .get_executor()
         .map(Executor::get_statistics)
         .unwrap_or_default();
+    let engine = node.get_executor().map(Executor::get_engine);
     let disk_usage = node.get_storage().map(DiskStorage::get_usage);
     let executions = statistics
         .executions
@@ -60,6 +61,8 @@ pub(crate) fn get_status(context: &NodeContext, driver: &Driver) -> NodeStatus {
             disk_available_bytes: disk_usage.map_or(0, |usage| usage.free_bytes),
             disk_seconds_left: disk_usage
                 .and_then(|usage| driver.disk_growth.predict_seconds_left(usage)),
+            repair: engine.and_then(|engine| engine.estimate_repair_progress(now)),
+            damaged_shards: engine.map_or(0, |engine| engine.count_damaged_shards() as u64),
             executions: executions.collect(),
             functions,
             recent_failures: driver.functions.list_failures(&context.node.name),

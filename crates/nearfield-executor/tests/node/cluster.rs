@@ -155,6 +155,24 @@ impl VirtualClock for Cluster {
 }
 
 impl Cluster {
+    /// Returns whether there were any.
+    fn run_result_copies(&mut self) -> bool {
+        let mut has_copied = false;
+        for index in 0..NODE_COUNT {
+            while let Some(executor) = self.hosts[index].node.get_executor_mut()
+                && let Some(copy) = executor.get_engine_mut().poll_result_copy()
+            {
+                let source = self.hosts[copy.source.to_index()].node.get_executor_mut();
+                let mut export = source.unwrap().get_engine_mut().export_results();
+                let (id, result) = (copy.id, copy.run(&mut export));
+                let executor = self.hosts[index].node.get_executor_mut().unwrap();
+                (executor.get_engine_mut()).handle_copy_end(self.now, id, result);
+                has_copied = true;
+            }
+        }
+        has_copied
+    }
+
     /// Each node has one short slot and one queue position.
     pub fn new() -> Self {
         Self::with_limits(1, 4)
@@ -399,8 +417,9 @@ impl Cluster {
                 }
                 self.hosts[index].flush_scripted_frames(&mut self.network);
             }
-            has_input = (self.hosts.iter())
-                .any(|host| !host.is_paused && self.network.has_input(host.index));
+            has_input = self.run_result_copies()
+                || (self.hosts.iter())
+                    .any(|host| !host.is_paused && self.network.has_input(host.index));
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use nearfield_membership::SHARD_COUNT;
 use nearfield_wire::{Key, Shard};
 use serde::{Deserialize, Serialize};
 
@@ -9,10 +10,15 @@ use super::{Database, MetadataTag, StorageResult};
 use crate::limits::{
     CHANGE_LOG_CAPACITY, CHANGE_LOG_CHECKPOINT_INTERVAL, LISTING_SIZE, MAX_LISTING_SCAN,
 };
-use crate::listing::{Listing, LogPosition};
+use crate::listing::{ChangeExtent, LogPosition};
 use crate::{Ballot, Storage, Table};
 
 const CHECKPOINT_KEY: [u8; 1] = [MetadataTag::ChangeLogCheckpoint as u8];
+/// The key of a change that only takes a sequence number. An identity's key begins with a shard.
+pub(super) const MARKER_KEY: Key = Key([u8::MAX; 32]);
+
+/// The listed keys and ballots, and the part of the log that they cover.
+type Changes = (Vec<(Key, Ballot)>, ChangeExtent);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Change {
@@ -29,6 +35,7 @@ fn select_writes(
     let mut count = 0;
     let entries = writes
         .inspect(|_| count += 1)
+        .filter(|(key, _)| *key != MARKER_KEY)
         .filter(|(key, _)| shards.iter().any(|range| range.contains(&key.get_shard())))
         .take(LISTING_SIZE)
         .collect();
@@ -68,7 +75,7 @@ impl<S: Storage> Database<S> {
         &self,
         shards: &[Range<Shard>],
         position: LogPosition,
-    ) -> StorageResult<Option<Listing>> {
+    ) -> StorageResult<Option<Changes>> {
         let Some(start) = self.resolve_position(position) else {
             return Ok(None);
         };
@@ -86,13 +93,17 @@ impl<S: Storage> Database<S> {
             )
         };
         let sequence = start + count;
-        Ok(Some(Listing {
-            entries,
-            position: LogPosition {
-                sequence,
-                ..self.get_log_end()
-            },
-            is_complete: sequence == self.next_sequence,
+        Ok(self.list_imports(start..sequence).map(|imports| {
+            let extent = ChangeExtent {
+                position: LogPosition {
+                    sequence,
+                    ..self.get_log_end()
+                },
+                backlog: self.next_sequence - sequence,
+                imports,
+                loss_sequence: self.get_loss_sequence(&(0..SHARD_COUNT as Shard)),
+            };
+            (entries, extent)
         }))
     }
 
@@ -122,7 +133,7 @@ impl<S: Storage> Database<S> {
     }
 
     /// Returns the length of the prefix that this log shares with the log that issued `position`.
-    fn resolve_position(&self, position: LogPosition) -> Option<u64> {
+    pub(super) fn resolve_position(&self, position: LogPosition) -> Option<u64> {
         let lineage = &self.header.lineage;
         let index = lineage
             .iter()
@@ -178,7 +189,7 @@ mod tests {
         generation: u32,
         sequence: u64,
     ) -> Option<usize> {
-        let listing = database
+        let (entries, extent) = database
             .list_changes(
                 std::slice::from_ref(&(0..1)),
                 LogPosition {
@@ -190,13 +201,13 @@ mod tests {
         let LogPosition {
             generation,
             sequence,
-        } = listing.position;
-        let later_count = if listing.is_complete {
+        } = extent.position;
+        let later_count = if extent.backlog == 0 {
             0
         } else {
             count_changes(database, generation, sequence)?
         };
-        Some(listing.entries.len() + later_count)
+        Some(entries.len() + later_count)
     }
 
     #[test]

@@ -107,6 +107,7 @@ impl<S: Storage> Database<S> {
             header,
             next_sequence: 0,
             recent_writes: RecentWrites::default(),
+            shard_history: Default::default(),
             map_positions: MapPositions::new(map.get_position()),
             pending_jobs: Default::default(),
             discard_rules: Default::default(),
@@ -118,6 +119,7 @@ impl<S: Storage> Database<S> {
             completed_sync: SyncId(0),
         };
         database.next_sequence = database.find_log_end()?;
+        database.load_shard_history()?;
         // The predecessor may have left outcomes in the log that it never synced.
         database.recent_writes =
             RecentWrites::new(database.next_sequence, database.schedule_sync());

@@ -98,6 +98,10 @@ impl<S: Storage> Database<S> {
         self.pending_jobs.contains_key(&job_key)
     }
 
+    pub fn iter_pending_jobs(&self) -> impl Iterator<Item = Key> {
+        self.pending_jobs.keys().copied()
+    }
+
     pub fn find_retained_outcome(&self, job_key: Key) -> Option<&RetainedOutcome> {
         self.pending_jobs.get(&job_key)?.as_ref()
     }

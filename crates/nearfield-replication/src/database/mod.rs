@@ -11,6 +11,7 @@ mod recent_writes;
 mod results;
 mod salvage;
 mod segments;
+mod shard_history;
 mod stored_map;
 
 use std::ops::ControlFlow;
@@ -25,6 +26,7 @@ use recent_writes::RecentWrites;
 pub use salvage::{is_salvaged, repair_salvaged_outcomes};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use shard_history::ShardHistory;
 pub use stored_map::read_stored_map;
 
 use crate::{DiscardRules, JobEvent, KeyMap, Storage, StorageError, SyncId, Table};
@@ -39,6 +41,8 @@ pub(crate) enum MetadataTag {
     ChangeLogCheckpoint = 2,
     /// Followed by a node: how far this disk has copied that node's change log.
     Cursors = 3,
+    /// The imports and losses that the change log has no keys for.
+    ShardHistory = 40,
     /// Followed by a segment key prefix: segments that no record may refer to.
     UnreferencedBody = 4,
     /// Followed by a map version and a chunk index: a record of the cluster map.
@@ -74,6 +78,7 @@ pub(crate) struct Database<S> {
     /// The sequence number of the next change log entry.
     next_sequence: u64,
     pub recent_writes: RecentWrites,
+    shard_history: ShardHistory,
     pub map_positions: MapPositions,
     /// Reads ignore the results that have ended under these rules.
     pub discard_rules: DiscardRules,

@@ -45,6 +45,8 @@ pub(crate) struct RecentWrites {
     first_sequence: u64,
     /// The sync that covers every older write.
     evicted_sync: SyncId,
+    /// The sync that covers every import.
+    import_sync: SyncId,
 }
 
 impl RecentWrites {
@@ -101,6 +103,12 @@ impl RecentWrites {
     pub fn get_sync(&self, key: Key) -> SyncId {
         self.find_write(key)
             .map_or(self.evicted_sync, |write| write.sync)
+            .max(self.import_sync)
+    }
+
+    /// Notes that any outcome may be durable only after `sync`.
+    pub fn record_import(&mut self, sync: SyncId) {
+        self.import_sync = sync;
     }
 
     /// Iterates over the writes from `sequence` on, unless that one is forgotten.

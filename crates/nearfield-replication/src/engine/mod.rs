@@ -21,6 +21,7 @@ mod parking;
 mod reads;
 mod repair;
 mod report;
+mod result_copies;
 mod search;
 mod shared;
 mod uploads;
@@ -44,6 +45,7 @@ use self::links::Links;
 use self::parking::Parking;
 use self::reads::Reads;
 use self::repair::Repair;
+pub use self::repair::RepairProgress;
 pub use self::report::{GrantReport, KeyReport, OutcomeReport, Statistics};
 pub use self::search::{Match, ResultSample, SearchPage};
 use self::shared::Shared;
@@ -292,7 +294,6 @@ impl<S: Storage> Engine<S> {
         if shared.wakeup.check_deadline(now, self.next_maintenance) {
             self.next_maintenance = shared.wakeup.schedule(now + MAINTENANCE_INTERVAL);
             shared.links.close_silent_faces();
-            self.repair.request_polls();
             self.uploads.maintain_upload_announcements(shared);
             self.coordinator
                 .drive_all_operations(shared, |operation, context| {
@@ -300,6 +301,7 @@ impl<S: Storage> Engine<S> {
                 });
             self.acceptor.run_maintenance(shared);
             self.query_dependent_holders();
+            self.run_repair(|repair, context| repair.run_maintenance(context))?;
             self.acceptor.replica.end_finished_jobs()?;
         }
         if self.shared.wakeup.check_deadline(now, self.next_deletion) {

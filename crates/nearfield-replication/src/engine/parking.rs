@@ -12,7 +12,7 @@ use nearfield_wire::{Identity, Key, Time};
 use super::Engine;
 use super::downloads::{select_read_ahead, select_segments};
 use super::reads::prefetch_range;
-use crate::database::StorageResult;
+use crate::database::{StorageResult, get_first_key};
 use crate::limits::{
     LISTING_SIZE, MAX_PACING_DELAY, MAX_PARKED_INPUTS, MAX_PARKING_TIME, PREFETCH_WINDOW,
     PROBE_TIMEOUT,
@@ -205,10 +205,11 @@ impl<S: Storage> Engine<S> {
                 database.prefetch_segments(*key, *body, select_read_ahead(*body, &indexes));
                 is_loaded
             }
-            Message::CatchUp(_, CatchUpMessage::List(request)) => match *request {
-                ListRequest::Changes { position, .. } => database.prefetch_changes(position),
-                ListRequest::Outcomes { start, end_shard } => {
-                    database.prefetch_outcome_range(start, end_shard, LISTING_SIZE)
+            Message::CatchUp(_, CatchUpMessage::List(request)) => match request {
+                ListRequest::Changes(request) => database.prefetch_changes(request.position),
+                ListRequest::Outcomes { shards, start } => {
+                    *start >= get_first_key(shards.end)
+                        || database.prefetch_mutable_outcomes(*start, shards.end, LISTING_SIZE)
                 }
             },
             Message::CatchUp(_, CatchUpMessage::Fetch(keys)) => {

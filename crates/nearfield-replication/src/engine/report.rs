@@ -24,6 +24,8 @@ pub struct Statistics {
     pub replica_shards: usize,
     /// Shards that are assigned to this node, and on which it does not vote yet.
     pub joining_shards: usize,
+    /// Shards in which this node has lost results to damage, and has yet to refetch them.
+    pub damaged_shards: usize,
     pub is_disk_full: bool,
     /// This and the following fields are totals since the engine was created.
     pub claims_granted: u64,
@@ -92,7 +94,8 @@ impl<S: Storage> Engine<S> {
             && topology.is_replica(shard)
             && topology.get_reconfiguration(shard).is_none()
             && self.acceptor.replica.get_record(key).is_none()
-            && matches!(self.acceptor.replica.read_live_outcome(key), Ok(None));
+            && matches!(self.acceptor.replica.read_live_outcome(key), Ok(None))
+            && !self.acceptor.replica.database.is_damaged(shard);
         is_absent.then(|| topology.get_configuration(shard).number)
     }
 
@@ -214,6 +217,7 @@ impl<S: Storage> Engine<S> {
             replica_shards: map
                 .count_shards(|copyset| copyset.has_member(self.shared.topology.local)),
             joining_shards: self.count_joining_shards(),
+            damaged_shards: self.count_damaged_shards(),
             is_disk_full: self.acceptor.replica.database.is_full(),
             ..self.shared.counters
         }
@@ -265,6 +269,11 @@ impl<S: Storage> Engine<S> {
             grants: grants.collect(),
             outcome,
         })
+    }
+
+    pub fn count_damaged_shards(&self) -> usize {
+        let shards = self.acceptor.replica.database.list_damaged_shards();
+        shards.iter().map(|range| range.len()).sum()
     }
 
     fn count_joining_shards(&self) -> usize {

@@ -1,4 +1,4 @@
-//! Tells the store which results it may discard.
+//! Reads and imports results, and tells the store which of them it may discard.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -6,9 +6,9 @@ use std::sync::Arc;
 use nearfield_wire::{Key, Shard};
 
 use super::Replica;
-use crate::Storage;
 use crate::database::StorageResult;
 use crate::outcome::OutcomeRecord;
+use crate::{Import, ImportFiles, Storage};
 
 impl<S: Storage> Replica<S> {
     /// Must follow each change of the map in `lifetimes`.
@@ -32,6 +32,26 @@ impl<S: Storage> Replica<S> {
     /// Lets the store discard the results of `shards`, until the map changes.
     pub(super) fn discard_shards(&mut self, shards: &Range<Shard>) {
         (self.database.discard_rules.unused_shards).insert(shards.clone());
+    }
+
+    /// Adds the results of a bulk copy, and returns the sequence number of its record if it has any.
+    pub fn commit_import(&mut self, import: Import<ImportFiles<S>>) -> StorageResult<Option<u64>> {
+        if import.summary.result_count == 0 {
+            return Ok(None);
+        }
+        let shards = import.summary.shards.clone();
+        let sequence = self.database.commit_import(import)?;
+        let keys = Vec::from_iter(self.iter_records(&shards).map(|(key, _)| key));
+        for &key in &keys {
+            self.entries[&key].outcome = self.load_outcome(key)?;
+        }
+        // An imported result ends the claims below it, and a pending job must retain it.
+        let job_keys = self.database.iter_pending_jobs();
+        let job_keys = Vec::from_iter(job_keys.filter(|key| shards.contains(&key.get_shard())));
+        for key in keys.into_iter().chain(job_keys) {
+            self.update_entry(key, |_, _| ())?;
+        }
+        Ok(Some(sequence))
     }
 
     /// Reads the outcome of `key` for a vote.

@@ -295,15 +295,10 @@ mod tests {
         for surviving_count in 0..replica.database.storage.get_unsynced_count() {
             let mut restarted = replica.clone();
             restarted.database.storage.lose_power(surviving_count);
-            let outcomes = restarted
-                .database
-                .read_outcomes(keys[0], ALL_SHARDS.end, usize::MAX);
-            assert!(
-                outcomes
-                    .unwrap()
-                    .into_iter()
-                    .eq(keys.iter().map(|key| (*key, record.clone())))
-            );
+            for key in &keys {
+                let outcome = restarted.database.read_outcome(*key).unwrap();
+                assert_eq!(outcome.as_ref(), Some(&record));
+            }
             assert_eq!(run_sweeps(&mut restarted), [0, RESULT_COUNT]);
         }
     }

@@ -83,6 +83,14 @@ impl<S: Storage> Replica<S> {
         let Some(vote) = self.update_entry(key, cast_vote)? else {
             return Ok(None);
         };
+        // Any other vote may depend on the absence of a result that this disk has lost.
+        if self.database.is_damaged(shard)
+            && !matches!(vote, Vote::Committed(_))
+            && Rule::DamagedShardAbstains.is_enforced()
+        {
+            let reply = create_reply(VoterSet::ALL, Vote::Abstained);
+            return Ok(Some((reply, SyncId::default())));
+        }
         if vote == Vote::Accepted && request.is_tracked_claim() {
             self.tracked_claims.insert(key, self.database.get_log_end());
         }

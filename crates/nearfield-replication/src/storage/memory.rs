@@ -1,7 +1,7 @@
 //! An in-memory [`Storage`] that models lost writes, for tests, simulation and model checking.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -32,6 +32,12 @@ pub struct MemoryStorage {
     is_backlogged: bool,
     are_reads_pending: bool,
     discarded_counter: u64,
+    /// The shards that have lost a result, until that is discarded.
+    damaged_shards: BTreeSet<Shard>,
+    /// Those that leave `damaged_shards` once every write is synced.
+    discarded_shards: BTreeSet<Shard>,
+    /// This key of [`Table::Segments`] does not count as prefetched.
+    pending_segment: Option<Bytes>,
 }
 
 impl MemoryStorage {
@@ -53,6 +59,10 @@ impl MemoryStorage {
         self.undo_log.drain(..synced_count);
         for (_, count) in &mut self.pending_syncs {
             *count -= synced_count;
+        }
+        if self.undo_log.is_empty() {
+            self.damaged_shards =
+                &self.damaged_shards - &std::mem::take(&mut self.discarded_shards);
         }
     }
 
@@ -88,6 +98,24 @@ impl MemoryStorage {
     pub fn has_outcome(&self, key: Key) -> bool {
         self.tables[Table::Outcomes as usize].contains_key(&key.0[..])
             || self.iter_results(&key.0).next().is_some()
+    }
+
+    /// Makes the results of `key` unreadable, as if the scrub had just found that. Returns whether there
+    /// were any.
+    pub fn damage_results(&mut self, key: Key) -> bool {
+        let keys = Vec::from_iter(self.iter_results(&key.0).map(|(key, _)| key.clone()));
+        for entry_key in &keys {
+            self.tables[Table::Results as usize].remove(entry_key);
+            self.damaged_shards.insert(key.get_shard());
+            self.discarded_shards.remove(&key.get_shard());
+        }
+        !keys.is_empty()
+    }
+
+    /// Makes the stored segment with `index` the only one that does not count as prefetched.
+    pub fn set_pending_segment(&mut self, index: Option<usize>) {
+        let mut keys = self.tables[Table::Segments as usize].keys();
+        self.pending_segment = index.and_then(|index| keys.nth(index).cloned());
     }
 
     /// Sets whether the disk reports that it has reached its free-space floor.
@@ -126,6 +154,7 @@ impl MemoryStorage {
         }
         self.pending_syncs.clear();
         self.discarded_counter = 0;
+        self.discarded_shards.clear();
     }
 
     fn write_entry(&mut self, table: Table, key: &[u8], value: Option<&[u8]>) {
@@ -176,6 +205,9 @@ impl Storage for MemoryStorage {
     }
 
     fn prefetch(&mut self, table: Table, key: &[u8]) -> bool {
+        if table == Table::Segments && self.pending_segment.as_deref() == Some(key) {
+            return false;
+        }
         !self.are_reads_pending
             || match table {
                 Table::Results => self.iter_results(key).next().is_none(),
@@ -241,6 +273,14 @@ impl Storage for MemoryStorage {
 
     fn get_discarded_counter(&self) -> u64 {
         self.discarded_counter
+    }
+
+    fn list_damaged_shards(&self) -> Vec<Range<Shard>> {
+        Vec::from_iter(self.damaged_shards.iter().map(|shard| *shard..shard + 1))
+    }
+
+    fn discard_damage(&mut self, shards: Range<Shard>) {
+        (self.discarded_shards).extend(self.damaged_shards.range(shards));
     }
 
     fn pin_results(&mut self) -> MemorySnapshot {

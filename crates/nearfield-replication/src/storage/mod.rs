@@ -4,7 +4,7 @@ mod bulk;
 mod memory;
 mod memory_bulk;
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 
 pub use bulk::{
     CHUNK_BYTES, Import, ImportError, ImportSummary, ResultImporter, ResultSnapshot, SliceSummary,
@@ -13,7 +13,7 @@ pub use bulk::{
 use bytes::Bytes;
 pub use memory::MemoryStorage;
 pub use memory_bulk::{MemoryImporter, MemorySnapshot};
-use nearfield_wire::Key;
+use nearfield_wire::{Key, Shard};
 
 use crate::{DiscardRules, StoredResult};
 
@@ -176,6 +176,16 @@ pub trait Storage {
 
     /// Adds the results in `files`. That counts as one write, or as several consecutive ones.
     fn commit_import(&mut self, files: ImportFiles<Self>) -> Result<(), StorageError>;
+
+    /// Lists the shards in which a read, an export or the scrub has skipped a damaged result. The store
+    /// adds a shard before such a read returns. It is called for each vote, so it reads only memory.
+    fn list_damaged_shards(&self) -> Vec<Range<Shard>> {
+        Vec::new()
+    }
+
+    /// Lets the store drop the damaged results of `shards`, once all earlier writes are durable. It then
+    /// stops listing those shards, whose digests now omit these results. Nothing else ends a listing.
+    fn discard_damage(&mut self, _shards: Range<Shard>) {}
 }
 
 pub type ImportFiles<S> = <<S as Storage>::Importer as ResultImporter>::Files;

@@ -35,14 +35,16 @@ fn restart_transfers_only_what_is_missing() {
     );
 }
 
-/// Returns how long an empty node takes to copy 12,000 outcomes while the others save
-/// `requests_per_step` more every 10 ms.
+/// Returns how long a restarted node takes to copy the 12,000 outcomes that it has missed, while the
+/// others save `requests_per_step` more every 10 ms.
 fn measure_copy_duration(requests_per_step: u32) -> Duration {
     let mut cluster = Cluster::start(3);
     let mut next_request = 12_000;
+    cluster.run_for_millis(100);
+    cluster.kill_node(2);
     cluster.expect_outcomes(Call::Claim, 0, 0..next_request);
     cluster.run_for_millis(3000);
-    cluster.replace_disk(2, MemoryStorage::new());
+    cluster.start_node(2);
     let start_time = cluster.now;
     while !(cluster.nodes[2].get_engine()).is_some_and(|engine| engine.is_ready()) {
         assert!(cluster.now - start_time < Duration::from_secs(10));

@@ -46,3 +46,27 @@ fn a_node_with_a_stalled_disk_gets_a_stored_result_from_the_other_replicas() {
     assert!(has_event(&cluster, 1, 0));
     assert!(matches!(cluster.finish_call(1, 0), Event::Saved { .. }));
 }
+
+#[test]
+fn a_slow_read_of_one_segment_causes_no_retransmission() {
+    let mut cluster = Cluster::start(4);
+    cluster.function.result_bytes = Some(1 << 20);
+    cluster.expect_outcome(Call::Claim, 0, 0);
+    cluster.run_for_millis(2000);
+    let (replicas, reader) = (cluster.get_replicas(0), cluster.find_non_replica(0));
+    let start_time = cluster.now;
+    cluster.start_call(Call::Lookup, reader, 0);
+    for index in [Some(4), None] {
+        for &node in &replicas {
+            let storage = cluster.get_engine(node).get_storage_mut();
+            storage.set_pending_segment(index);
+            set_reads_pending(&mut cluster, node, false);
+        }
+        cluster.run_for_millis(20);
+    }
+    assert!(matches!(
+        cluster.finish_call(reader, 0),
+        Event::Saved { .. }
+    ));
+    assert!((cluster.now - start_time).as_millis() < 100);
+}

@@ -1,6 +1,7 @@
 //! Engines, with the real agents and controller, on a simulated network and simulated disks.
 
 mod ages;
+mod bulk_copies;
 mod catch_up;
 mod claims;
 mod cold_reads;

@@ -84,6 +84,7 @@ pub struct Node {
     pub is_paused: bool,
     pub is_isolated: bool,
     pub is_sync_stalled: bool,
+    pub are_copies_paused: bool,
     /// If set, syncs complete only at multiples of this many milliseconds.
     pub sync_interval_ms: Option<u64>,
 }

@@ -52,6 +52,9 @@ expect_detection! {
     without_rerun_outlives_deletion: nearfield_replication::RerunOutlivesDeletion,
         crate::deletion::rerun_on_a_node_that_has_missed_the_deletion_is_kept,
         "ended with NotFound";
+    without_damaged_shard_abstains: nearfield_replication::DamagedShardAbstains,
+        crate::bulk_copies::a_damaged_shard_does_not_vouch_for_absence,
+        "after it was saved";
     without_reset_clears_once: nearfield_replication::ResetClearsOnce,
         crate::worker_failures::reset_whose_acknowledgements_are_lost_clears_only_once,
         "attempt: 1";

@@ -21,6 +21,7 @@ fn a_survivor_serves_before_the_new_member_has_copied_its_outcomes() {
         cluster.wait_until_idle();
     }
     cluster.run_for_millis(2000);
+    (cluster.nodes.iter_mut()).for_each(|node| node.are_copies_paused = true);
     scenario.kill_lost_nodes();
     scenario.wait_for_recovery(14);
 
@@ -51,6 +52,7 @@ fn a_survivor_serves_before_the_new_member_has_copied_its_outcomes() {
     cluster.expect_outcome(Call::Claim, scenario.non_replica, last_request);
     assert_eq!(cluster.history.count_executions(last_request), 1);
     assert!(count_copies(cluster) >= 2);
+    (cluster.nodes.iter_mut()).for_each(|node| node.are_copies_paused = false);
     cluster.wait_until(5, |cluster| count_copies(cluster) == 3);
 }
 

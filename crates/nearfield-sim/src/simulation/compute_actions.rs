@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nearfield_executor::{Action, ExitReason};
-use nearfield_replication::{ResetResult, StorageError, SyncId};
+use nearfield_replication::{MemoryStorage, ResetResult, StorageError, SyncId};
 use nearfield_wire::Time;
 use rand::Rng;
 
@@ -90,6 +90,13 @@ impl Simulation {
                 Action::Exit(ExitReason::Storage(StorageError::Io(_))) => {
                     return self.exit_process(host, "write error");
                 }
+                // Salvaging nothing is the worst case.
+                Action::Exit(ExitReason::Storage(StorageError::Corrupt(_)))
+                    if self.faults.lost_disks.contains(&host) =>
+                {
+                    self.exit_process(host, "damage without a complete peer");
+                    return self.hosts[host].disk.replace_content(MemoryStorage::new());
+                }
                 Action::FinishReset { result, .. } => {
                     if result == Ok(ResetResult::Cleared) {
                         self.recorder.coverage.increment("operator", "reset");
@@ -103,6 +110,11 @@ impl Simulation {
             self.schedule_for_process(host, delay, move |simulation| {
                 simulation.push_input(host, Input::AdvanceExecution(id))
             });
+        }
+        while let Some(executor) = self.get_compute_process_mut(host).node.get_executor_mut()
+            && let Some(copy) = executor.get_engine_mut().poll_result_copy()
+        {
+            self.start_result_copy(host, copy);
         }
         let keys = self.hosts[host].disk.take_requested_keys();
         if !keys.is_empty() {

@@ -11,6 +11,7 @@ pub mod lifecycle;
 pub mod pipelines;
 pub mod recorder;
 pub mod replies;
+mod result_copies;
 pub mod retention;
 pub mod uploads;
 pub mod workload;
@@ -340,6 +341,11 @@ impl Simulation {
             }
             (Some(Input::SyncCompleted(id)), Process::Compute(process)) => {
                 process.complete_sync(now, id)
+            }
+            (Some(Input::CopyEnded(id, result)), Process::Compute(process)) => {
+                if let Some(executor) = process.node.get_executor_mut() {
+                    executor.get_engine_mut().handle_copy_end(now, id, result);
+                }
             }
             (Some(Input::AdvanceExecution(id)), Process::Compute(process)) => {
                 process.advance_execution(now, id, out)

@@ -59,12 +59,16 @@ pub(crate) enum Hello {
     RevocationsEnd {
         is_synchronized: bool,
     },
+    /// Precedes the dialer's [`Hello::Node`] on a connection for bulk data.
+    Bulk,
 }
 
 impl Hello {
     fn get_wire_version(&self) -> u32 {
         match self {
-            Self::Node { .. } | Self::Revocation(_) | Self::RevocationsEnd { .. } => WIRE_VERSION,
+            Self::Node { .. } | Self::Revocation(_) | Self::RevocationsEnd { .. } | Self::Bulk => {
+                WIRE_VERSION
+            }
             Self::Device { .. } | Self::DeviceAccepted | Self::DeviceRefused { .. } => {
                 DEVICE_WIRE_VERSION
             }

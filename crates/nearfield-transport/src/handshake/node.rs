@@ -13,7 +13,7 @@ use crate::authenticator::Authenticator;
 use crate::security::{NodeCertificate, get_role_name};
 use crate::socket::{NODE_TCP_SETTINGS, connect_stream};
 use crate::tls::{TlsStream, accept_tls, connect_tls, get_peer_certificates};
-use crate::{BoxedStream, LocalNode, Socket, Stream};
+use crate::{BoxedStream, LocalNode, Socket};
 
 /// Shorter than TCP's first SYN retransmission, so that a healed link is found sooner.
 const NODE_CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
@@ -26,6 +26,8 @@ pub(crate) struct NodeConnection {
     pub revocations_digest: Sha256Digest,
     /// `None` in a cluster without credentials.
     pub certificate: Option<NodeCertificate>,
+    /// The peer has dialed it for bulk data.
+    pub is_bulk: bool,
 }
 
 /// Connects to `address`. While its name lookup is slow, it also tries `known_address`, at which the
@@ -64,13 +66,14 @@ pub(crate) async fn connect_node(
     name: &str,
     address: &str,
     stream: BoxedStream,
+    is_bulk: bool,
 ) -> io::Result<NodeConnection> {
     let connection = match &context.authenticator {
-        None => exchange_plain_hellos(context, stream).await?,
+        None => exchange_hellos(context, stream, is_bulk).await?,
         Some(authenticator) => {
             let config = authenticator.tls.node_client.clone();
             let connection = connect_tls(config, get_role_name("node"), stream).await?;
-            exchange_tls_hellos(context, authenticator, connection).await?
+            exchange_tls_hellos(context, authenticator, connection, is_bulk).await?
         }
     };
     if connection.peer.name != name {
@@ -87,46 +90,30 @@ pub(crate) async fn accept_node(
     stream: BoxedStream,
 ) -> io::Result<NodeConnection> {
     match &context.authenticator {
-        None => exchange_plain_hellos(context, stream).await,
+        None => exchange_hellos(context, stream, false).await,
         Some(authenticator) => {
             let connection = accept_tls(authenticator.tls.node_server.clone(), stream).await?;
-            exchange_tls_hellos(context, authenticator, connection).await
+            exchange_tls_hellos(context, authenticator, connection, false).await
         }
     }
-}
-
-async fn exchange_plain_hellos(
-    context: &LocalNode,
-    mut stream: BoxedStream,
-) -> io::Result<NodeConnection> {
-    let (peer, revocations_digest) = exchange_hellos(context, &mut stream).await?;
-    Ok(NodeConnection {
-        stream,
-        peer,
-        revocations_digest,
-        certificate: None,
-    })
 }
 
 async fn exchange_tls_hellos(
     context: &LocalNode,
     authenticator: &Authenticator,
-    mut stream: TlsStream<BoxedStream>,
+    stream: TlsStream<BoxedStream>,
+    is_bulk: bool,
 ) -> io::Result<NodeConnection> {
     let certificate = authenticator
         .get_revoked_nodes()
         .check_chain(get_peer_certificates(&stream))
         .map_err(io::Error::other)?;
-    let (peer, revocations_digest) = exchange_hellos(context, &mut stream).await?;
+    let mut connection = exchange_hellos(context, Box::new(stream), is_bulk).await?;
     certificate
-        .verify_node(&peer.name, peer.role)
+        .verify_node(&connection.peer.name, connection.peer.role)
         .map_err(io::Error::other)?;
-    Ok(NodeConnection {
-        stream: Box::new(stream),
-        peer,
-        revocations_digest,
-        certificate: Some(certificate),
-    })
+    connection.certificate = Some(certificate);
+    Ok(connection)
 }
 
 pub(crate) fn create_node_hello(context: &LocalNode) -> Hello {
@@ -150,10 +137,19 @@ pub(crate) fn create_node_hello(context: &LocalNode) -> Hello {
 
 async fn exchange_hellos(
     context: &LocalNode,
-    stream: &mut impl Stream,
-) -> io::Result<(Peer, Sha256Digest)> {
-    create_node_hello(context).write(stream).await?;
-    match Hello::read(stream).await? {
+    mut stream: BoxedStream,
+    requests_bulk: bool,
+) -> io::Result<NodeConnection> {
+    if requests_bulk {
+        Hello::Bulk.write(&mut stream).await?;
+    }
+    create_node_hello(context).write(&mut stream).await?;
+    let mut hello = Hello::read(&mut stream).await?;
+    let is_bulk = matches!(hello, Hello::Bulk);
+    if is_bulk {
+        hello = Hello::read(&mut stream).await?;
+    }
+    match hello {
         Hello::Node {
             name,
             role,
@@ -166,7 +162,13 @@ async fn exchange_hellos(
                 protocol_version,
                 ..Peer::new_node(name, role, zone)
             };
-            Ok((peer, revocations_digest))
+            Ok(NodeConnection {
+                stream,
+                peer,
+                revocations_digest,
+                certificate: None,
+                is_bulk,
+            })
         }
         _ => Err(io::Error::other("the peer is not a node")),
     }

@@ -6,6 +6,7 @@ mod lineage;
 mod load;
 mod losses;
 mod releases;
+mod repairs;
 mod resizing;
 mod supervisor;
 mod support;

@@ -10,6 +10,12 @@ pub(crate) fn find_degradation(compute: &ComputeStatus) -> Option<String> {
     if compute.disk_available_bytes == 0 {
         return Some("its disk is full, so it serves only stored results".into());
     }
+    if compute.damaged_shards > 0 {
+        let shard_count = compute.damaged_shards;
+        return Some(format!(
+            "it is refetching damaged results of {shard_count} shards"
+        ));
+    }
     let mut versions = compute.functions.versions.iter();
     let status = versions.find(|status| {
         // Once workers have been replaced, a few may be starting at any time.

@@ -1,6 +1,7 @@
 //! Combines the nodes' statuses into one view, for `nearfield status` and the dashboard.
 
 mod health;
+mod repairs;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,6 +13,7 @@ use nearfield_wire::{NO_ROUTE_REASON, Role};
 use serde::Serialize;
 
 use self::health::{find_degradation, list_failing_versions, list_outages};
+pub use self::repairs::Repair;
 use crate::monitor::redundancy::RedundancyReports;
 use crate::monitor::requests::{RequestRecord, read_unix_ms};
 use crate::monitor::status::{
@@ -45,6 +47,8 @@ pub struct Overview {
     pub shard_waits: Vec<String>,
     /// Describes the packages that lack synced copies.
     pub copy_waits: Vec<String>,
+    /// The bulk copies of a repair, a join or a removal, by receiver.
+    pub repairs: Vec<Repair>,
     /// The controller that reports that it leads a quorum.
     pub leader: Option<String>,
     /// Why the controllers do not act on their map. The shard counts are then `None`.
@@ -298,6 +302,11 @@ impl Overview {
                     summary.disk_days_left = compute
                         .disk_seconds_left
                         .map(|seconds| seconds as f64 / SECONDS_PER_DAY);
+                    (self.repairs).extend(
+                        compute
+                            .repair
+                            .map(|progress| Repair::new(&node.name, progress)),
+                    );
                     summary.pending_entries = compute.pending_identities;
                     summary.used_slots = compute.short_slots.used + compute.long_slots.used;
                     summary.total_slots = compute.short_slots.total + compute.long_slots.total;

@@ -5,7 +5,10 @@
 //! with their old maps. The search takes every such partition, eviction and save, after every map
 //! version. From each state it then takes every final fault, which leaves any set of nodes running,
 //! with any one disk and the controllers' map rolled back.
+//!
+//! Copying is one step here. [`cursors`] is a separate search that justifies that.
 
+mod cursors;
 mod disks;
 mod faults;
 mod node;

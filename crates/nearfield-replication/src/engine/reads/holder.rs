@@ -47,7 +47,10 @@ pub fn read_range(
     let transfer = request.transfer;
     let record = replica.read_live_outcome(key)?;
     let Some(record) = record.filter(|record| record.header.kind == OutcomeKind::Result) else {
-        return Ok(vec![ReadMessage::Missing { transfer }]);
+        let is_absent = !replica.database.is_damaged(key.get_shard());
+        return Ok(Vec::from_iter(
+            is_absent.then_some(ReadMessage::Missing { transfer }),
+        ));
     };
     let total_length = record.get_content_length();
     let (range, indexes) = select_range(request, total_length);

@@ -1,11 +1,13 @@
 //! Repair: keeps this replica's disk complete, and takes part in the moves of shards.
 
-mod catch_up;
+pub(super) mod catch_up;
 mod reconfiguration;
 mod removal;
 
 use nearfield_membership::{ClusterMap, Incarnation, NodeId};
+use nearfield_wire::Time;
 
+pub use self::catch_up::RepairProgress;
 use self::catch_up::{CatchUp, Pacer};
 use self::reconfiguration::Steps;
 use self::removal::Removal;
@@ -58,7 +60,7 @@ impl Repair {
                 .polls
                 .handle_map_change(context.shared.now, previous, map)
             {
-                self.request_polls();
+                self.catch_up.request_polls(|_| true);
             }
             self.polls
                 .store_polled_shards(map, &mut context.replica.database)?;
@@ -92,9 +94,15 @@ impl Repair {
         !self.steps.is_empty()
     }
 
-    /// Makes the next [`advance_pulls`](Self::advance_pulls) poll every peer.
-    pub fn request_polls(&mut self) {
+    /// Makes the next [`advance_pulls`](Self::advance_pulls) poll every peer, and refetch damaged shards.
+    pub fn run_maintenance(&mut self, context: &mut Context<impl Storage>) -> StorageResult {
         self.catch_up.request_polls(|_| true);
+        self.catch_up.reset_finished_tally();
+        self.refetch_damaged_shards(context)
+    }
+
+    pub fn estimate_progress(&self, now: Time) -> Option<RepairProgress> {
+        self.catch_up.estimate_progress(now)
     }
 
     /// Polls the other members, now that report `number` no longer allows a bypass of this one.

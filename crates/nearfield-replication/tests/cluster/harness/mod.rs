@@ -44,6 +44,8 @@ pub struct Cluster {
     /// The events of each node's latest operation on each request.
     pub events: BTreeMap<(usize, u32), Vec<Event>>,
     pub controller: Controller,
+    /// The results that bulk copies have transferred.
+    pub imported_count: u64,
 }
 
 impl Cluster {
@@ -84,6 +86,7 @@ impl Cluster {
             is_controller_down: false,
             events: BTreeMap::new(),
             controller,
+            imported_count: 0,
         }
     }
 

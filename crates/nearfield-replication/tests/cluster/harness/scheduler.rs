@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nearfield_membership::{AgentAction, ControlMessage, ControllerAction, ExitReason};
-use nearfield_replication::{Engine, Event};
+use nearfield_replication::{CopyError, Engine, Event};
 use nearfield_wire::harness::{Delivery, Input, VirtualClock};
 use nearfield_wire::{MemoryOutbox, Packet, Peer, Role, Time};
 use rand::Rng;
@@ -46,6 +46,7 @@ impl VirtualClock for Cluster {
                         .into_iter()
                         .flat_map(|out| out.frames),
                 );
+                self.run_result_copies(index);
                 self.dial_peers(index);
             }
         }
@@ -259,6 +260,31 @@ impl Cluster {
             };
         }
         Some(out)
+    }
+
+    /// Each copy takes one tick, unless `are_copies_paused` is set.
+    fn run_result_copies(&mut self, index: usize) {
+        while !self.nodes[index].are_copies_paused
+            && let Some(copy) = self.nodes[index]
+                .get_engine()
+                .and_then(Engine::poll_result_copy)
+        {
+            let (id, source) = (copy.id, copy.source.to_index());
+            let links = [(index, source), (source, index)];
+            let is_reachable = !self.nodes[source].is_paused
+                && !links
+                    .iter()
+                    .any(|link| self.network.blocked_links.contains(link));
+            let result = match self.nodes[source].get_engine().filter(|_| is_reachable) {
+                Some(engine) => copy.run(&mut engine.export_results()),
+                None => Err(CopyError::Connection(std::io::ErrorKind::TimedOut.into())),
+            };
+            self.imported_count += result
+                .as_ref()
+                .map_or(0, |import| import.summary.result_count);
+            let now = self.now;
+            self.get_engine(index).handle_copy_end(now, id, result);
+        }
     }
 
     fn dial_peers(&mut self, index: usize) {

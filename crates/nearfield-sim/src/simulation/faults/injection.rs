@@ -132,6 +132,14 @@ impl Simulation {
             (FaultKind::EmptyDisk, Role::Compute) => {
                 self.replace_disk(host, MemoryStorage::new(), duration);
             }
+            (FaultKind::DamagedResults, Role::Compute) if self.begin_disk_fault(host) => {
+                for test_request in &self.workload.test_requests {
+                    if self.timeline.rng.random_ratio(3, 4) && disk.damage_results(test_request.key)
+                    {
+                        self.recorder.coverage.increment("disk", "damaged result");
+                    }
+                }
+            }
             (FaultKind::OldDisk, Role::Compute) => {
                 let mut age = Duration::ZERO;
                 if self.timeline.rng.random_ratio(1, 3) {
@@ -204,17 +212,28 @@ impl Simulation {
         self.start_outage(host, duration + boot_time);
     }
 
-    /// Two copies of an outcome survive one lost disk, so a second loss must wait for the repair.
-    /// Returns whether the disk was replaced.
-    fn replace_disk(&mut self, host: HostId, content: MemoryStorage, duration: Duration) -> bool {
-        if self.check_membership().is_ok() {
+    /// Two copies of an outcome survive one faulty disk, so a second one must wait for the repair.
+    /// Returns whether the disk of `host` may lose outcomes.
+    fn begin_disk_fault(&mut self, host: HostId) -> bool {
+        let is_damaged = |host: &HostId| {
+            let process = self.hosts[*host].get_compute_process();
+            (process.and_then(|process| process.node.get_executor()))
+                .is_some_and(|executor| executor.get_engine().count_damaged_shards() > 0)
+        };
+        if self.check_membership().is_ok() && !self.faults.lost_disks.iter().any(is_damaged) {
             self.faults.lost_disks.clear();
         }
-        if self.faults.lost_disks.iter().any(|&other| other != host) {
+        let is_only_fault = self.faults.lost_disks.iter().all(|&other| other == host);
+        self.faults.lost_disks.extend(is_only_fault.then_some(host));
+        is_only_fault
+    }
+
+    /// Returns whether the disk was replaced.
+    fn replace_disk(&mut self, host: HostId, content: MemoryStorage, duration: Duration) -> bool {
+        if !self.begin_disk_fault(host) {
             return false;
         }
         trace!(self, "fault replaces the disk of {}", self.peers[host].name);
-        self.faults.lost_disks.insert(host);
         self.recorder.coverage.increment("disk", "replaced");
         if self.timeline.rng.random() {
             // The whole host is new, so it cannot prove that the old process is dead.

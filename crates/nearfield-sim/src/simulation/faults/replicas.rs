@@ -48,6 +48,7 @@ impl Simulation {
                 FaultKind::OldDisk,
                 FaultKind::OldDisk,
                 FaultKind::EmptyDisk,
+                FaultKind::DamagedResults,
                 FaultKind::PowerLoss,
                 FaultKind::Crash,
             ];

@@ -81,6 +81,9 @@ impl<E: Endpoint + 'static> Reactor<E> {
         } else {
             let handshake = handshake::accept_node(context, stream);
             let connection = Box::pin(timeout(HANDSHAKE_TIMEOUT, handshake)).await??;
+            if connection.is_bulk {
+                return Box::pin(context.serve_bulk(connection)).await;
+            }
             self.serve_node(connection, false).await;
         }
         Ok(())
@@ -99,7 +102,8 @@ impl<E: Endpoint + 'static> Reactor<E> {
                 let peer_address = stream.stream.peer_addr()?;
                 // Another node may have taken the address over, which only the handshake shows.
                 *known_address = None;
-                let handshake = handshake::connect_node(context, name, address, Box::new(stream));
+                let handshake =
+                    handshake::connect_node(context, name, address, Box::new(stream), false);
                 let connection = Box::pin(timeout(HANDSHAKE_TIMEOUT, handshake)).await??;
                 *known_address = Some(peer_address);
                 self.serve_node(connection, true).await;

@@ -6,18 +6,20 @@ use nearfield_membership::{Incarnation, NodeId};
 use nearfield_wire::Key;
 
 use super::pacer::is_paced;
-use super::{CHANGES, Pull, SCAN, encode_cursors_key};
+use super::sources::is_lost;
+use super::{CHANGES, Pull, SCAN};
+use crate::Storage;
 use crate::database::StorageResult;
 use crate::engine::downloads::Consumer;
 use crate::engine::repair::{Context, Repair};
 use crate::limits::{
     BACKGROUND_PAUSE, FETCH_BYTES, FULL_DISK_COPY_BYTES, LISTING_COPY_COUNT, LISTING_SIZE,
-    MAINTENANCE_INTERVAL,
+    MAINTENANCE_INTERVAL, MAX_BACKLOG, RETRANSMIT_INTERVAL,
 };
+use crate::listing::{Extent, Listing};
 use crate::message::{CatchUpMessage, ListRequest, Message};
 use crate::operation::LocatedOutcome;
 use crate::outcome::OutcomeRecord;
-use crate::{Storage, Table};
 
 impl Repair {
     pub fn handle_catch_up_message(
@@ -30,7 +32,13 @@ impl Repair {
         let is_paced = is_paced(&context.replica.database, &message);
         let (reply, outcome_count) = match message {
             CatchUpMessage::List(request) => {
-                (Self::create_listing(context, request)?, LISTING_COPY_COUNT)
+                let reply = self.create_listing(context, request)?;
+                let is_empty = matches!(
+                    &reply,
+                    CatchUpMessage::Listing { listing: Listing { entries, extent: Extent::Outcomes { .. } }, .. }
+                        if entries.is_empty()
+                );
+                (reply, if is_empty { 0 } else { LISTING_COPY_COUNT })
             }
             CatchUpMessage::Fetch(keys) => {
                 let (mut records, mut size) = (Vec::new(), 0);
@@ -47,11 +55,15 @@ impl Repair {
                     }
                 }
                 let outcome_count = records.len();
-                (CatchUpMessage::Outcomes(records), outcome_count)
+                let damaged_shards = context.replica.database.list_damaged_shards();
+                (
+                    CatchUpMessage::Outcomes(records, damaged_shards),
+                    outcome_count,
+                )
             }
             reply => return self.handle_pull_reply(context, sender, id, reply),
         };
-        if is_paced {
+        if is_paced && outcome_count > 0 {
             let database = &context.replica.database;
             self.pacer
                 .record_batch(context.shared.now, database, outcome_count);
@@ -84,24 +96,33 @@ impl Repair {
     }
 
     fn create_listing(
+        &self,
         context: &Context<impl Storage>,
         request: ListRequest,
     ) -> StorageResult<CatchUpMessage> {
         let database = &context.replica.database;
         let (listing, shards, cursor) = match request {
-            ListRequest::Changes { shards, position } => {
-                let Some(listing) = database.list_changes(&shards, position)? else {
+            ListRequest::Changes(request) => {
+                let Some((entries, extent)) =
+                    database.list_changes(&request.shards, request.position)?
+                else {
                     return Ok(CatchUpMessage::UnknownPosition);
                 };
-                (listing, shards, Some(position))
+                let extent = Extent::Changes(extent);
+                // A cursor from a scan says nothing about claims.
+                let cursor = (!request.is_backlog).then_some(request.position);
+                (Listing { entries, extent }, request.shards, cursor)
             }
-            ListRequest::Outcomes { start, end_shard } => {
-                let listing = database.list_outcomes(start, end_shard, LISTING_SIZE)?;
-                let listed_end = listing
-                    .get_resume_key()
-                    .map_or(end_shard, |key| key.get_shard() + 1);
-                let listed_shards = start.get_shard()..listed_end;
-                (listing, vec![listed_shards], None)
+            ListRequest::Outcomes { shards, start } => {
+                let records = database.read_mutable_outcomes(start, shards.end, LISTING_SIZE)?;
+                let entries = Vec::from_iter(
+                    (records.iter()).map(|(key, record)| (*key, record.header.ballot)),
+                );
+                let extent = Extent::Outcomes {
+                    resume_key: entries.get(LISTING_SIZE - 1).map(|(key, _)| *key),
+                    state: self.catch_up.sources.describe_shards(database, &shards),
+                };
+                (Listing { entries, extent }, Vec::new(), None)
             }
         };
         let records = context
@@ -140,7 +161,31 @@ impl Repair {
                 _,
             ) => {
                 context.replica.merge_records(&records)?;
-                pull.is_peer_map_current = map_version >= self.polls.last_change.1;
+                pull.peer_map_version = map_version;
+                if let (ListRequest::Changes(request), Extent::Changes(extent)) =
+                    (&mut pull.request, &listing.extent)
+                {
+                    let (sources, node) = (&mut self.catch_up.sources, sender.node);
+                    if extent.backlog > MAX_BACKLOG
+                        && (sources.get_source_mut(node))
+                            .is_some_and(|source| source.discard_unscanned(request))
+                    {
+                        self.advance_pulls(context);
+                        return Ok(());
+                    }
+                    let (database, imports) = (&context.replica.database, &extent.imports);
+                    if !sources.check_imports(
+                        database,
+                        node,
+                        request,
+                        imports,
+                        pull.awaited_sequence,
+                    )? {
+                        pull.awaited_sequence = extent.position.sequence;
+                        self.catch_up.request_polls(|other| other != node);
+                        return self.repeat_pull(context, node, pull);
+                    }
+                }
                 for (key, ballot) in &listing.entries {
                     if !context
                         .replica
@@ -156,16 +201,18 @@ impl Repair {
                         pull.missing_entries.push((*key, *ballot));
                     }
                 }
-                pull.listing = Some(listing);
+                pull.extent = Some(listing.extent);
             }
-            (CatchUpMessage::Outcomes(records), _) => {
+            (CatchUpMessage::Outcomes(records, damaged_shards), request) => {
                 let entries = pull
                     .missing_entries
                     .drain(..records.len().min(pull.missing_entries.len()));
-                for (key, record) in entries
-                    .zip(records)
-                    .filter_map(|((key, _), record)| Some((key, record?)))
-                {
+                let is_poll = matches!(request, ListRequest::Changes(_));
+                for ((key, ballot), record) in Vec::from_iter(entries).into_iter().zip(records) {
+                    if is_poll && is_lost(&damaged_shards, (key, ballot), record.as_ref()) {
+                        return self.repeat_pull(context, sender.node, pull);
+                    }
+                    let Some(record) = record else { continue };
                     if !self.has_space_for_copy(context, key, &record) {
                         // Dropping the pull keeps the cursors before this outcome.
                         self.catch_up.stalled_sources.insert(sender);
@@ -176,16 +223,32 @@ impl Repair {
                     }
                 }
             }
-            (CatchUpMessage::UnknownPosition, ListRequest::Changes { shards, .. }) => {
-                if let Some(peer) = self.catch_up.peers.get_mut(&sender.node) {
-                    shards
-                        .iter()
-                        .for_each(|range| peer.source.discard_cursors(range.clone()));
+            (CatchUpMessage::UnknownPosition, ListRequest::Changes(request)) => {
+                if let Some(source) = self.catch_up.sources.get_source_mut(sender.node) {
+                    source.discard_position(request);
                 }
             }
             _ => context.shared.counters.malformed_messages += 1,
         }
         self.continue_pull(context, sender.node, pull)
+    }
+
+    /// Requests the listing of `pull` again, after a pause.
+    fn repeat_pull(
+        &mut self,
+        context: &mut Context<impl Storage>,
+        node: NodeId,
+        pull: Pull,
+    ) -> StorageResult {
+        let (now, index) = (context.shared.now, pull.index);
+        if let Some(peer) = self.catch_up.peers.get_mut(&node) {
+            peer.pulls[index] = Some(Pull {
+                awaited_sequence: pull.awaited_sequence,
+                ..Pull::new(index, pull.request, now, now + RETRANSMIT_INTERVAL)
+            });
+        }
+        self.advance_pulls(context);
+        Ok(())
     }
 
     fn has_space_for_copy(
@@ -236,55 +299,59 @@ impl Repair {
         node: NodeId,
         pull: Pull,
     ) -> StorageResult {
+        let now = context.shared.now;
         let Some(peer) = self.catch_up.peers.get_mut(&node) else {
             return Ok(());
         };
-        let index = if matches!(pull.request, ListRequest::Changes { .. }) {
-            CHANGES
-        } else {
-            SCAN
-        };
         if !pull.missing_entries.is_empty() || !pull.downloading_keys.is_empty() {
+            let index = pull.index;
             peer.pulls[index] = Some(Pull {
                 message_id: None,
-                send_time: context.shared.now,
+                send_time: now,
                 ..pull
             });
-        } else if let Some(listing) = &pull.listing {
-            let previous_cursors = peer.source.cursors.clone();
-            peer.source.complete_listing(&pull.request, listing);
-            if peer.source.cursors != previous_cursors {
-                context.replica.database.write(
-                    Table::Metadata,
-                    &encode_cursors_key(node),
-                    &peer.source.cursors,
-                )?;
-            }
-            match (&pull.request, listing.is_complete) {
-                (ListRequest::Changes { shards, .. }, true)
-                    if pull.is_peer_map_current && pull.start_time >= self.polls.last_change.0 =>
-                {
-                    let source = peer.source.incarnation;
-                    let map = &context.shared.topology.map;
-                    self.polls.record_poll(map, source, shards, pull.start_time);
-                    self.polls
-                        .store_polled_shards(map, &mut context.replica.database)?;
-                }
+        } else if let Some(Extent::Outcomes { resume_key, state }) = pull.extent {
+            let index = pull.index - SCAN;
+            self.continue_scan(
+                context,
+                node,
+                index,
+                resume_key,
+                state,
+                pull.peer_map_version,
+            )?;
+        } else if let (ListRequest::Changes(request), Some(Extent::Changes(extent))) =
+            (&pull.request, &pull.extent)
+        {
+            let (sources, database) = (&mut self.catch_up.sources, &mut context.replica.database);
+            let shards = sources.complete_changes(database, node, request, extent)?;
+            let source = (sources.get_source_mut(node)).expect("each peer has a source");
+            let (change_time, change_version) = self.polls.last_change;
+            peer.is_poll_due |= match request.is_backlog {
+                // A seal may wait for changes that follow the backlog's last listing.
+                true => extent.backlog == 0,
+                false => extent.backlog > 0,
+            };
+            // A peer with an older map may still save outcomes in a configuration without this node.
+            let is_current =
+                pull.peer_map_version >= change_version && pull.start_time >= change_time;
+            if extent.backlog == 0 && is_current {
+                let map = &context.shared.topology.map;
+                (self.polls).record_poll(map, source.incarnation, &shards, pull.start_time);
+                self.polls.store_polled_shards(map, database)?;
+            } else if extent.backlog == 0
+                && !request.is_backlog
+                && now < change_time + MAINTENANCE_INTERVAL
+            {
                 // This node cannot be a survivor until a peer has seen it join, so it asks again soon.
-                (ListRequest::Changes { .. }, true)
-                    if context.shared.now < self.polls.last_change.0 + MAINTENANCE_INTERVAL =>
-                {
-                    let request = peer.source.create_changes_request();
-                    peer.pulls[CHANGES] = request.map(|request| {
-                        Pull::new(
-                            request,
-                            context.shared.now,
-                            context.shared.now + BACKGROUND_PAUSE,
-                        )
-                    });
-                }
-                (ListRequest::Changes { .. }, false) => peer.is_poll_due = true,
-                _ => {}
+                peer.pulls[CHANGES] = source.create_changes_request(false).map(|request| {
+                    Pull::new(
+                        CHANGES,
+                        ListRequest::Changes(request),
+                        now,
+                        now + BACKGROUND_PAUSE,
+                    )
+                });
             }
         }
         self.advance_pulls(context);

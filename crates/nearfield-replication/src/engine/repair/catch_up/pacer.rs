@@ -1,4 +1,4 @@
-//! Limits the rate at which a replica that is saving outcomes answers its peers' catch-up.
+//! Limits the rate at which a replica that is saving outcomes sends its peers outcomes by key.
 //!
 //! The source has the limit because all receivers share its event loop and its disk. See
 //! `journal/zone-loss.md`.
@@ -22,8 +22,8 @@ pub(in crate::engine) struct Pacer {
 /// Returns whether `message` is a request that reads storage. A routine poll reads only memory.
 pub(super) fn is_paced(database: &Database<impl Storage>, message: &CatchUpMessage) -> bool {
     match message {
-        CatchUpMessage::List(ListRequest::Changes { position, .. }) => {
-            database.find_stored_changes(*position).is_some()
+        CatchUpMessage::List(ListRequest::Changes(request)) => {
+            database.find_stored_changes(request.position).is_some()
         }
         CatchUpMessage::List(ListRequest::Outcomes { .. }) | CatchUpMessage::Fetch(_) => true,
         _ => false,

@@ -1,0 +1,78 @@
+# Repair at the speed of files
+
+**Problem.** Under load, release 0.6.0 refilled a disk at 1.3 MB/s: each result crossed two event loops, the log and a compaction, and the receiver
+compared every key with each peer. An independent reviewer (a model) also found that a peer's crash during that time stopped their shards until the
+repair ended, and that a saved 64 MiB result took 2.4 s to read. Local figures below come from a busy 32-core host and are single runs.
+
+## A second fault during a repair
+
+The recovery named all three running nodes as receivers, so it waited for the empty disk's copy.
+
+| Option | Verdict |
+|---|---|
+| Leave the empty disk out altogether | Rejected. A salvaged or partly refilled disk may hold the only copy if one of the other two is stale. |
+| Defer its copy among three voters | Rejected. Its vote and one other would be a quorum without the outcome. |
+| Keep it as a source, open with the other two, and add it afterwards | Chosen. A node with a full disk already takes this path, so no new safety rule was needed. |
+
+If the peer stays down, the survivor's existing deferred copy now also applies to a source that is empty or behind. The model check of recovery got an
+emptied disk whose copy lasts arbitrarily long, and an invariant that no recovery waits for it. It failed before the change in both cases. After it, it found
+a third one: a power loss during the deferred copy, with a returned disk and an empty one. The planner now ranks receivers by their backlog, and omits the
+worst. Three nodes take 475,544 states, and four 786,333. Its first counterexample was the model's own fault: the disk was emptied at time zero, so its
+observer looked as if it had never restarted.
+
+With six nodes and 900,000 results, requests failed in 56 of 60 s before, and in none afterwards.
+
+## The slow read
+
+A source answered segment requests as its disk reads completed, and the receiver dropped each early segment and waited 250 ms.
+
+| Option | 64 MiB |
+|---|---|
+| Before | 2.4 s |
+| Answer in order (the reviewer's measurement) | 0.46 to 0.59 s |
+| Also a window of 64 segments (the same) | 0.25 to 0.34 s, but 4 MiB bursts on both event loops |
+| In order, the window of 4, and 16 segments read ahead | 0.31 s in a debug build, a quarter of a plain verified stream. Chosen. |
+| Merge with the `Fetcher` of inputs | Not built. It assembles in memory and verifies a SHA-256, and most of these downloads go to the disk. |
+
+## Cursors and imports
+
+Digests per hour and shard find what differs, but the current hour always differs. A naive design transfers it four times: from each of two sources, and back
+to both, since an import bypasses the receiver's change log. At the target's rate an hour is 6 GB, so a recovery that had to compare would miss its 13.5 s.
+
+| Option | Verdict |
+|---|---|
+| An import invalidates the peers' cursors | Rejected for that reason. |
+| Log each imported key | 40 bytes and an event-loop write per result, which is the old cost. |
+| Reconcile the differing slices by key or by second | Both ends still read the whole hour, for every pair. |
+| The receiver inherits its source's cursors, and logs each import's origin | Chosen. In a test, an empty disk receives each of 4,000 results once, and its peers none. |
+
+The new model check of cursors found one hole. A source that deleted the shard during an export confirmed a position after the deletion, and later took
+itself for the origin of a result that it no longer had. An origin now counts only while it has lost nothing. The first version of the model split every poll and
+forgot cursors at any time: 1.2 million states for two scans, and no end with damage. With one split poll, and cursors forgotten only when a scan starts,
+its five searches have 16,000 to 431,000.
+
+An existing test of jobs found another bug: empty listings counted towards the rate limit of copies by key, which delayed a new cluster's first cursors.
+
+## Damage
+
+| Option | Verdict |
+|---|---|
+| The controllers reconfigure the shard without the node | A map change for 1 of 4,096 shards, and a whole copyset moves. |
+| Refetch from both other replicas | Blocks while one is down, which is when a rebuild reads every byte. |
+| Refetch from one peer whose cursor is past the damage | Chosen. That cursor already asserts that the peer has all that this disk ever had. |
+
+Where no peer qualifies, the node salvages its store after 120 s, as it did at once before. That needs no new rule in recovery.
+
+## What stays by key
+
+We meant to delete the rate limit of copies by key. It stays, because a node that was away for seconds would otherwise transfer up to an hour of results, and
+unpaced copies by key raise the p99 (`zone-loss.md`). Above 262,144 missed writes the node scans instead. That threshold is an estimate, and was not tuned.
+
+## Pacing
+
+A sender reads the kernel's smoothed round-trip time after each chunk, and slows down while it is 1 ms above its minimum.
+
+| Step | Local, 3 nodes |
+|---|---|
+| First version | 6.3 MB/s. Delayed acknowledgements looked like a queue of 2 to 6 ms on loopback, and a lower rate made them worse, so it stayed at its minimum. |
+| `TCP_QUICKACK` after each read, and a delay must last four chunks | 89 MB/s. One thread imports about 75 MB/s, half of its CPU time in Zstandard, which it needs to find each result's date and ballot. |
