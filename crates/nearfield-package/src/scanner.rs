@@ -156,7 +156,7 @@ pub(crate) fn hash_file(
 }
 
 pub(crate) fn compute_file_sha256(path: &Path) -> std::io::Result<Sha256Digest> {
-    let mut hasher = Sha256::new();
+    let mut hasher = digest_io::IoWrapper(Sha256::new());
     std::io::copy(&mut File::open(path)?, &mut hasher)?;
-    Ok(hasher.finalize().into())
+    Ok(hasher.0.finalize().into())
 }

@@ -40,7 +40,8 @@ impl StandInHost {
         let unix_us = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros();
         let digest = Sha256::digest(params);
         let shared_members = format!(
-            r#""params_sha256":"{digest:x}","execution_id":"{:032x}""#,
+            r#""params_sha256":"{}","execution_id":"{:032x}""#,
+            hex::encode(digest),
             rand::random::<u128>()
         );
         let Self {
