@@ -41,4 +41,24 @@ Attached inputs may fill the queue to 256 KiB, and would starve segments, so eac
 
 ## Result
 
-The extra round trips of a 2 MiB frame fell from 5.3 to 1.37, in one run of seven calls with an unoptimized build on a busy host.
+Extra round trips of a 2 MiB frame, at a round trip of 100 ms, from the medians of seven calls on a busy host:
+
+| Client | Servers | Round trips |
+|---|---|---|
+| 0.6.0 | New | 5.08 |
+| New | 0.6.0 | 5.20 |
+| New | New | 1.23 and 1.20 at a raised CPU priority; 1.47 without it, and 1.37 with an unoptimized build |
+
+The client also sends its inputs without a copy now. The load generator's CPU time per first-seen request, in three alternating local
+runs against the same servers, fell from 1,907, 2,149 and 1,938 µs to 1,302, 1,902 and 1,642 for frames of 2 MiB. For crops it did not:
+202, 234 and 206 before, and 237, 237 and 223 after. Neither includes hashing.
+
+The Python binding already shared a `bytes` object, the C library can borrow a buffer, and all hash a blob once. But `sha2` 0.10 hashes in
+software on 64-bit Arm unless a feature is set. Version 0.11 detects the instructions. No Arm machine was available to measure that.
+
+## Overlapping the claim with the upload's end
+
+This was bounded by measurement, and not built. In local runs of the frame mix, a frame's claim took 0.5 ms at the median with 1,000
+first-seen requests/s per node, and 1.1 ms with 3,750, of 25 and 32 ms in all. On a quiet host with a saturated node, the upload phase
+caused the whole excess of the slowest 1% of frames. An overlap can also hide only the time after the first segment, which tells the length.
+It would let a job be queued, handed off, granted or cancelled while its inputs are incomplete, for at most 2% to 4% of a frame's latency.
