@@ -142,3 +142,56 @@ bursts, 8 s is a small sample of a p99.
 
 **The question, written before the run.** Three nodes share one host's cores with their routers and the generator, and have no network. Does a node's load hold
 on 16 separate machines at the port's 60,000 requests/s, and if not, is the limit the network, one slow machine or coordination?
+
+The servers were commit 3047cc17, which has the I/O threads, shared inputs and result files. There were 16 compute machines, 16 machines with two edge
+routers each and 12 generators, all virtual with 8 cores, in two zones with 59% and 41% of the load, and 30,000 devices. Their network is a user-space tunnel with a round trip
+of 2 ms, which uses the machines' own cores. Processors differ between machines by up to a factor of two, and clocks by up to 13 ms. Each load ran **once**, for 10 to 12 s.
+
+**The limit** is the network. Bare TCP carried 5.6 GB/s from the generators to the edge machines, and 208 to 622 MB/s from each edge machine. The port's load
+needs 6.6 GB/s on the first hop, and 3.9 of them on half of the edge machines. So this hardware could carry at most about 45,000 requests/s, if every machine were
+an average one. The least latency is the floor, sampled in each run.
+
+| Requests/s | Share of that limit | With a result | Crops' p50; p99 | Floor's | Frames' p50; p99 | Floor's | Late replies |
+|---|---|---|---|---|---|---|---|
+| 16,000 | 36% | 100% | 42; 113 | 31; 76 | 60; 201 | 36; 93 | 0 |
+| 32,000 | 71% | 97.3% | 50; infinite | 32; 163 | 74; infinite | 37; 177 | 874 |
+| **60,000** | 133% | **78.0%** | 517; infinite | p99 1,074 | 939; infinite | p99 2,784 | 388 |
+
+No answer was wrong and nothing ran twice. The late replies that were printed were timeouts, up to 23 ms after their deadline.
+
+| Phase, ms | Crops at 16,000/s: p50 | p99 | At 32,000/s: p50 | p99 | Frames at 16,000/s: p50 | p99 | At 32,000/s: p50 | p99 |
+|---|---|---|---|---|---|---|---|---|
+| Send lag | 0.1 | 2.5 | 0.1 | 7.4 | 0.1 | 2.5 | 0.1 | 6.8 |
+| To the node | 6.1 | **50** | 9.3 | **1,074** | 5.6 | 51 | 8.7 | **767** |
+| Upload | | | | | 18.8 | **115** | 22.8 | **687** |
+| Queue | 0.0 | 3.1 | 0.2 | 3.5 | 0.0 | 3.0 | 0.2 | 3.5 |
+| Claim | 3.7 | 18.7 | 4.1 | 17.5 | 3.8 | 18.6 | 4.1 | 17.0 |
+| Hand-off | 0.6 | 6.1 | 0.6 | 4.7 | 0.7 | 7.5 | 0.7 | 4.8 |
+| Store | 3.7 | 19.6 | 4.1 | 17.6 | 3.7 | 18.4 | 4.0 | 17.1 |
+| Reply | 6.2 | 29.8 | 8.3 | 64.1 | 5.7 | 27.2 | 7.8 | 59.5 |
+
+| Across machines, at 32,000/s | Lowest | Half | 90% | Highest |
+|---|---|---|---|---|
+| Generators: last reply, s after the start of a 12 s run | 12.1 | 12.2 | 12.3 | 13.6 |
+| Compute: crops' p99 of the results, ms | 1,069 | 1,117 | 1,223 | 1,327 |
+| Compute: p99 of the claim, ms | 8 | 14 | 23 | 51 |
+| Compute: computing in user space, % of cores | 8 | 10 | 15 | 15 |
+| Compute: kernel, which includes TCP | 23 | 27 | 31 | 32 |
+| Compute: waiting for the disk | 4 | 6 | 7 | 7 |
+| Compute: taken by the hypervisor | 1 | 7 | 18 | 30 |
+| Compute: idle | 30 | 47 | 59 | 61 |
+| Edge: user space; kernel; idle | 5; 20; 44 | 6; 23; 58 | 8; 26; 70 | 9; 28; 72 |
+| Generators: taken by the hypervisor | 4 | 13 | 38 | 54 |
+
+**Why the last were last.**
+
+- At 16,000/s it was one slower machine: a compute node with 4% of the results had 44% of the slowest crops and 34% of the slowest frames.
+  Its p99 was 231 ms, against 99 for the median node. Shares follow a node's queue, and so miss a node that is slow to *receive*.
+- At 32,000/s the tail was before the compute nodes, and equal on all of them. One generator lost 54% of its CPU time to the hypervisor, and only one
+  reported late replies. That it caused the 2.7% without a result is likely, but the records were not split by generator.
+- At 60,000/s the links were full, and even the floor took seconds. The event loops still had room: the busiest was 19% idle on a compute node, and 54% on an edge router.
+  **Overload control did badly here:** 103,474 requests failed, and only 28,762 got `busy`. The edge routers' window measures the time after
+  the router, so it probably did not see the queues on the devices' side.
+
+So the question is answered only in part. Coordination is not the limit: claim and store stayed at about two round trips each. The network is, and
+these machines cannot show the port's load with whole frames.
