@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::ops::{Bound, ControlFlow};
+use std::ops::{Bound, ControlFlow, Range};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -11,7 +11,7 @@ use bytes::Bytes;
 use nearfield_replication::{
     DiscardRules, ResultQuery, ScanVisitor, Storage, StorageError, StoredResult, SyncId, Table,
 };
-use nearfield_wire::Key;
+use nearfield_wire::{Key, Shard};
 
 use crate::directory::lock_directory;
 use crate::error::Result;
@@ -141,6 +141,17 @@ impl DiskStorage {
         )
     }
 
+    //BEGIN
+    pub fn list_damaged_shards(&self) -> Vec<Range<Shard>> {
+        self.maintenance.results.damage.list_shards()
+    }
+
+    pub fn discard_damage(&mut self, shards: Range<Shard>) {
+        self.log.submit_records(None);
+        (self.maintenance.results.damage).release_shards(shards, self.log.get_position());
+    }
+
+    //END
     pub fn get_usage(&self) -> DiskUsage {
         let mut usage = self.maintenance.space.get_usage();
         if self.syncer.is_blocked() || self.syncer.is_stalled() {

@@ -19,6 +19,7 @@ pub(super) fn run_merges(maintenance: &Maintenance) -> Result<()> {
         }
         merger.run_step(
             rules.clone(),
+            maintenance.syncer.get_synced_position(),
             space.get_usage().free_bytes,
             space.get_available_bytes(),
         )

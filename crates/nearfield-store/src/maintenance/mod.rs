@@ -1,4 +1,4 @@
-//! The background threads that flush write buffers, compact the tree, and merge results and their index.
+//! The background threads that flush write buffers, compact the tree, merge results and their index, and scrub.
 //!
 //! They are separate because a compaction or a merge can take minutes, and syncs wait if flushes do.
 
@@ -6,6 +6,7 @@ mod compactor;
 mod flusher;
 mod merger;
 mod reclamation;
+mod scrubber;
 
 use std::collections::VecDeque;
 use std::path::Path;
@@ -76,11 +77,12 @@ impl Maintenance {
 
     /// The threads work until [`stop`](Self::stop), or until a failure, which the sync callback receives.
     pub fn spawn_threads(self: Arc<Self>, threads: &mut Threads) -> Result<()> {
-        let bodies: [(_, fn(&Self) -> _); 4] = [
+        let bodies: [(_, fn(&Self) -> _); 5] = [
             ("store-flush", flusher::run_flushes),
             ("store-compact", compactor::run_compactions),
             ("store-merge", merger::run_merges),
             ("store-index", merger::run_index_merges),
+            ("store-scrub", scrubber::run_scrubs),
         ];
         bodies.into_iter().try_for_each(|(name, body)| {
             let maintenance = self.clone();

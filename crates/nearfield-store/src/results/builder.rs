@@ -223,6 +223,7 @@ impl Builder {
         let file = Arc::new(ResultFile {
             stored: writer.finish(&footer)?,
             footer,
+            needs_rewrite: false.into(),
             is_replaceable: false.into(),
         });
         let run = Arc::new(file.open_run()?);

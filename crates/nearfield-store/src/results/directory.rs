@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use nearfield_replication::StorageError;
 use nix::errno::Errno;
 use nix::libc;
 use serde::Serialize;
@@ -25,6 +26,8 @@ use crate::threads::NO_PANIC;
 pub(crate) const DIRECTORY_NAME: &str = "results";
 /// The length of each write, and of each sequential read. Log syncs queue behind at most this much.
 pub(super) const STEP_BYTES: usize = 256 << 10;
+/// A bad sector makes this much of a file unreadable.
+const PAGE_BYTES: u64 = 4096;
 const STEP_PAUSE: Duration = Duration::from_micros(300);
 /// The offset of the footer.
 const TRAILER_BYTES: u64 = 8;
@@ -70,6 +73,24 @@ impl StoredFile {
         read_with_diagnosis(&self.path, || {
             File::open(&self.path)?.read_exact_at(&mut bytes, range.start)
         })?;
+        Ok(bytes)
+    }
+
+    /// Like [`Self::read_bytes`], but a bad sector gives zeros, which no checksum accepts.
+    pub fn read_damaged_bytes(&self, range: Range<u64>) -> Result<Vec<u8>> {
+        match self.read_bytes(range.clone()) {
+            Err(StorageError::Corrupt(_)) => {}
+            result => return result,
+        }
+        let (mut bytes, mut start) = (Vec::new(), range.start);
+        while start < range.end {
+            let end = (start + 1).next_multiple_of(PAGE_BYTES).min(range.end);
+            match self.read_bytes(start..end) {
+                Err(StorageError::Corrupt(_)) => bytes.resize((end - range.start) as usize, 0),
+                page => bytes.extend(page?),
+            }
+            start = end;
+        }
         Ok(bytes)
     }
 

@@ -146,7 +146,7 @@ fn read_chunk(
     while records.len() < CHUNK_BYTES - STEP_BYTES
         && let Some((file, range)) = extents.last_mut()
     {
-        file.visit_next_records(range, |record| {
+        file.visit_next_records(&results.damage, range, |record| {
             if !record.is_repeated {
                 dictionary_ids.insert(record.dictionary_id);
                 record.encode(&mut records);

@@ -9,11 +9,12 @@ use nearfield_wire::Shard;
 use nearfield_wire::limits::SHARD_COUNT;
 use serde::{Deserialize, Serialize};
 
+use super::damage::Damage;
 use super::directory::{FileId, STEP_BYTES, StoredFile};
 use super::index::{Run, RunLayout};
-use super::record::{MAX_RECORD_BYTES, Record, read_stored_length};
+use super::record::{MAX_RECORD_BYTES, Record, iter_intact_records, read_stored_length};
 use super::slices::{Slice, read_slices};
-use crate::error::{Result, build_corruption_error};
+use crate::error::Result;
 
 /// The first read of a record. Most are shorter.
 const SPECULATIVE_READ_BYTES: u64 = 1024;
@@ -54,6 +55,8 @@ pub(crate) struct ResultFile {
     pub(super) footer: Footer,
     /// Unset while a write buffer has the file's results or its catalog entry.
     pub(super) is_replaceable: AtomicBool,
+    /// Set if something after the records is damaged.
+    pub(super) needs_rewrite: AtomicBool,
 }
 
 impl ResultFile {
@@ -85,55 +88,68 @@ impl ResultFile {
         read_slices(&self.stored, self.footer.slices.clone(), shards, windows)
     }
 
+    /// Returns `None` if the record is damaged, and then adds its `shard` to `damage`.
     pub(super) fn read_record<T>(
         &self,
-        offset: u64,
+        damage: &Damage,
+        (shard, offset): (Shard, u64),
         convert: impl FnOnce(Record) -> Result<T>,
-    ) -> Result<T> {
+    ) -> Result<Option<T>> {
         let read_bytes = |length: u64| {
             let end = self.footer.record_bytes.min(offset + length);
-            self.stored.read_bytes(offset..end)
+            self.stored.read_damaged_bytes(offset..end)
         };
         let mut bytes = read_bytes(SPECULATIVE_READ_BYTES)?;
         if let Some(length) = read_stored_length(&bytes).filter(|length| *length > bytes.len()) {
             bytes = read_bytes(length.min(MAX_RECORD_BYTES) as u64)?;
         }
         let record = Record::decode_with_checksum(self.get_id(), &mut &bytes[..]);
-        convert(record.ok_or_else(|| self.build_damage_error(offset))?)
+        if record.is_none() {
+            damage.add_shard(self, shard);
+        }
+        record.map(convert).transpose()
     }
 
-    /// Visits the first records in `range`, as many as one read covers, and removes them from it.
+    /// Visits the first intact records in `range`, as many as one read covers, and removes them from it.
+    /// `range` must end with a slice. The shards of damaged records are added to `damage`.
     pub(super) fn visit_next_records(
         &self,
+        damage: &Damage,
         range: &mut Range<u64>,
         mut visit: impl FnMut(Record) -> Result<()>,
     ) -> Result<()> {
-        let start = range.start;
-        let bytes = (self.stored).read_bytes(start..range.end.min(start + STEP_BYTES as u64))?;
+        let (start, end) = (range.start, range.end.min(range.start + STEP_BYTES as u64));
+        let bytes = self.stored.read_damaged_bytes(start..end)?;
         let mut remainder = &bytes[..];
         while let Some(record) = Record::decode_with_checksum(self.get_id(), &mut remainder) {
             range.start += record.get_stored_length() as u64;
             visit(record)?;
         }
-        match range.start > start {
-            true => Ok(()),
-            false => Err(self.build_damage_error(start)),
+        if range.start > start {
+            return Ok(());
         }
+        let slices = self.read_slices(&(0..Shard::MAX), &(0..Window::MAX))?;
+        let slice = &slices[slices.partition_point(|slice| slice.get_range().end <= start)];
+        damage.add_shard(self, slice.summary.shard);
+        // The call ends after the next intact record, which keeps its work bounded.
+        let end = slice.get_range().end;
+        let bytes = self.stored.read_damaged_bytes(start..end)?;
+        let next_record = iter_intact_records(self.get_id(), &bytes).next();
+        range.start = next_record.map_or(end, |record| {
+            start + (record.frame.as_ptr_range().end.addr() - bytes.as_ptr().addr()) as u64
+        });
+        next_record.map_or(Ok(()), visit)
     }
 
     pub(super) fn visit_records(
         &self,
+        damage: &Damage,
         mut range: Range<u64>,
         mut visit: impl FnMut(Record) -> Result<()>,
     ) -> Result<()> {
         while !range.is_empty() {
-            self.visit_next_records(&mut range, &mut visit)?;
+            self.visit_next_records(damage, &mut range, &mut visit)?;
         }
         Ok(())
-    }
-
-    fn build_damage_error(&self, offset: u64) -> nearfield_replication::StorageError {
-        let reason = format!("the record at offset {offset} is damaged");
-        build_corruption_error(&self.stored.path, &reason)
     }
 }

@@ -85,7 +85,7 @@ impl DiskImporter {
         self.stored_results.clear();
         let blocks = list_extents(&self.results.get_view(), &shards, window)?;
         for (file, range) in blocks.into_iter().flat_map(|(_, extents)| extents) {
-            file.visit_records(range, |record| {
+            file.visit_records(&self.results.damage, range, |record| {
                 let (result, _) = self.results.decode_record(record)?;
                 self.stored_results
                     .extend((!result.is_repeated).then(|| identify_result(&result)));

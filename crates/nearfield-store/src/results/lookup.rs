@@ -10,7 +10,7 @@ use nearfield_replication::{StorageError, StoredResult, Table};
 use nearfield_wire::Key;
 
 use super::Results;
-use super::index::{IndexEntry, Prefix, Run, compute_prefix, get_lower_bound};
+use super::index::{IndexEntry, Prefix, Run, compute_prefix, get_lower_bound, get_shard};
 use super::record::Record;
 use super::view::View;
 use crate::error::{Result, build_corruption_error};
@@ -107,15 +107,17 @@ impl Results {
         }
     }
 
-    /// Returns `None` if the entry's file has been deleted.
+    /// Returns `None` if the entry's file has been deleted, or its record is damaged.
     fn read_entry(
         &self,
         view: &View,
         (run, entry): (&Run, IndexEntry),
     ) -> std::result::Result<Option<(StoredResult, Vec<u8>)>, ReadError> {
-        (view.find_file(run, entry))
-            .map(|file| file.read_record(entry.offset.into(), |record| self.decode_record(record)))
-            .transpose()
+        let Some(file) = view.find_file(run, entry) else {
+            return Ok(None);
+        };
+        let location = (get_shard(entry.prefix), entry.offset.into());
+        (file.read_record(&self.damage, location, |record| self.decode_record(record)))
             .map_err(|error| (error, None))
     }
 }

@@ -13,6 +13,7 @@ use super::file::ResultFile;
 use super::partition::{FULL_FILE_BYTES, Partition};
 use super::{Builder, NewFile, Results};
 use crate::error::JobResult;
+use crate::log::LogPosition;
 
 /// A file is rewritten once this share of it may be discarded.
 const MIN_GARBAGE_SHARE: f64 = 0.2;
@@ -38,6 +39,7 @@ pub(crate) struct Merger<'a> {
     /// The inputs of each remaining job of the last plan, from the last job to the first.
     jobs: Vec<Files>,
     rules: Arc<DiscardRules>,
+    synced_position: LogPosition,
     next_planning_time: Instant,
 }
 
@@ -47,6 +49,7 @@ impl<'a> Merger<'a> {
             results,
             jobs: Vec::new(),
             rules: Arc::default(),
+            synced_position: LogPosition::default(),
             next_planning_time: Instant::now(),
         }
     }
@@ -56,6 +59,7 @@ impl<'a> Merger<'a> {
     pub fn run_step(
         &mut self,
         rules: Arc<DiscardRules>,
+        synced_position: LogPosition,
         free_bytes: u64,
         available_bytes: u64,
     ) -> JobResult<bool> {
@@ -64,7 +68,10 @@ impl<'a> Merger<'a> {
             self.jobs.clear();
             return Ok(false);
         }
-        self.rules = rules;
+        (self.rules, self.synced_position) = (rules, synced_position);
+        let view = self.results.get_view();
+        (self.results.damage).remove_entries(synced_position, |id| view.files.contains_key(&id));
+        drop(view);
         if start_time >= self.next_planning_time {
             let plan = self.create_plan();
             self.next_planning_time = start_time + PLANNING_PAUSE_FACTOR * start_time.elapsed();
@@ -113,14 +120,21 @@ impl<'a> Merger<'a> {
                     .all(|(group, _)| self.rules.has_group_ended(group))
             {
                 plan.ended_files.push(file.clone());
-            } else if self.estimate_ended_share(file).max(unused_share) >= MIN_GARBAGE_SHARE {
+            } else if let Some(is_released) =
+                self.results.damage.check_file(file, self.synced_position)
+            {
+                plan.merges.extend(is_released.then(|| vec![file.clone()]));
+            } else if self.estimate_ended_share(file).max(unused_share) >= MIN_GARBAGE_SHARE
+                || file.needs_rewrite.load(Ordering::Relaxed)
+            {
                 plan.rewrites.push(file.clone());
             } else if file.get_length() < FULL_FILE_BYTES {
                 let partition = Partition::classify_file(groups, &self.rules);
                 partitions.entry(partition).or_default().push(file.clone());
             }
         }
-        plan.merges = partitions.into_values().filter_map(select_inputs).collect();
+        plan.merges
+            .extend(partitions.into_values().filter_map(select_inputs));
         plan
     }
 
@@ -149,14 +163,24 @@ impl<'a> Merger<'a> {
     fn merge_files(&self, inputs: &[Arc<ResultFile>]) -> JobResult<()> {
         let mut builder = Builder::for_background(sum_lengths(inputs));
         for file in inputs {
-            file.visit_records(0..file.footer.record_bytes, |record| {
-                let (result, _) = self.results.decode_record(record)?;
-                match self.rules.is_discarded(&result) {
-                    true => self.record_discard(result.get_counter()),
-                    false => builder.add_result(&result, record.dictionary_id, record.frame),
-                }
-                Ok(())
-            })?;
+            file.visit_records(
+                &self.results.damage,
+                0..file.footer.record_bytes,
+                |record| {
+                    let (result, _) = self.results.decode_record(record)?;
+                    match self.rules.is_discarded(&result) {
+                        true => self.record_discard(result.get_counter()),
+                        false => builder.add_result(&result, record.dictionary_id, record.frame),
+                    }
+                    Ok(())
+                },
+            )?;
+        }
+        let has_unreleased_damage = |file: &Arc<_>| {
+            self.results.damage.check_file(file, self.synced_position) == Some(false)
+        };
+        if inputs.iter().any(has_unreleased_damage) {
+            return Ok(());
         }
         let outputs =
             builder.write_files(self.results, &self.rules, self.rules.get_deletion_number())?;

@@ -5,6 +5,7 @@
 
 mod builder;
 mod catalog;
+mod damage;
 mod directory;
 mod export;
 mod file;
@@ -16,6 +17,7 @@ mod params_filter;
 mod partition;
 mod record;
 mod salvage;
+mod scrub;
 mod search;
 mod slices;
 mod view;
@@ -26,6 +28,7 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 
 pub(crate) use builder::{Builder, NewFile};
 pub(crate) use catalog::{CatalogChanges, decode_catalog_key, encode_catalog_key, read_catalog};
+use damage::Damage;
 pub(crate) use directory::FileId;
 use directory::{Directory, FileKind};
 pub use export::DiskSnapshot;
@@ -37,6 +40,7 @@ use index::{ENTRY_BYTES, Run};
 pub(crate) use merging::Merger;
 use nearfield_replication::{DiscardRules, StorageError};
 pub(crate) use salvage::salvage_result_files;
+pub(crate) use scrub::ResultScrub;
 pub use search::{ResultSearch, ResultTotals, SearchOutput};
 use view::View;
 
@@ -60,6 +64,7 @@ struct State {
 
 pub(crate) struct Results {
     directory: Directory,
+    pub damage: Damage,
     dictionaries: Arc<Dictionaries>,
     max_filter_bytes: u64,
     discarded_counter: AtomicU64,
@@ -94,6 +99,7 @@ impl Results {
             let file = ResultFile {
                 footer: stored.read_footer()?,
                 stored: stored.clone(),
+                needs_rewrite: false.into(),
                 is_replaceable: (!catalog[&stored.id]).into(),
             };
             Ok((stored.id, Arc::new(file)))
@@ -111,6 +117,7 @@ impl Results {
         let runs = index::open_runs(&files, index_files)?;
         Ok(Self {
             directory,
+            damage: Damage::default(),
             dictionaries,
             max_filter_bytes,
             discarded_counter: 0.into(),

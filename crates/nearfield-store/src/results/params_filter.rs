@@ -61,6 +61,10 @@ pub(super) fn may_contain(
     Ok(iter_bits(hash).all(|(index, mask)| block[index] & mask != 0))
 }
 
-pub(super) fn count_blocks(filter: &Range<u64>) -> u64 {
+pub(super) fn verify_filter(file: &StoredFile, filter: &Range<u64>) -> Result<()> {
+    (0..count_blocks(filter)).try_for_each(|index| may_contain(file, filter, index).map(drop))
+}
+
+fn count_blocks(filter: &Range<u64>) -> u64 {
     (filter.end - filter.start) / STORED_BLOCK_BYTES
 }

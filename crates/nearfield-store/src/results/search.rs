@@ -132,6 +132,7 @@ impl ResultSearch {
                 if coverages.contains(&Coverage::Partial) {
                     for run in slices.chunk_by(|left, right| left.get_range().end == right.offset) {
                         file.visit_records(
+                            &self.results.damage,
                             run[0].offset..run[run.len() - 1].get_range().end,
                             |record| {
                                 let (result, _) = self.results.decode_record(record)?;

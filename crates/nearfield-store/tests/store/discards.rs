@@ -94,8 +94,9 @@ fn a_large_version_gets_files_of_its_own() {
         log_segment_bytes: 2 << 20,
         ..build_settings()
     };
+    // Flushes of varying lengths fill up to three partitions, one of which is then due for a merge.
     let results = Vec::from_iter(
-        (0..2000).map(|index| build_result(index, u64::from(index % 20 == 0), 0, 30_000)),
+        (0..5500).map(|index| build_result(index, u64::from(index % 20 == 0), 0, 30_000)),
     );
     let (directory, mut store) = create_store(settings, &results);
     store.wait_until("small files are merged", |_| {

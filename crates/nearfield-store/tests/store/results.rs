@@ -304,9 +304,8 @@ fn a_damaged_result_file_is_detected_and_salvage_loses_only_the_damaged_record()
             "deletion" => fs::remove_file(path).unwrap(),
             _ => fs::write(path, contents).unwrap(),
         }
-        let error = TestStore::open(&directory)
-            .and_then(|store| read_table(&store.storage, Table::Results));
-        assert!(matches!(error, Err(StorageError::Corrupt(_))), "{damage}");
+        let is_corrupt = matches!(TestStore::open(&directory), Err(StorageError::Corrupt(_)));
+        assert_eq!(is_corrupt, damage != "record");
 
         quarantine_store(&directory).unwrap();
         salvage_stores(&directory, &build_settings()).unwrap();
@@ -320,4 +319,92 @@ fn a_damaged_result_file_is_detected_and_salvage_loses_only_the_damaged_record()
             "{damage}: {lost_count}"
         );
     }
+}
+
+/// Flips a bit at `offset` of the largest result file of a closed store, counted from its end if negative.
+fn damage_largest_file(directory: &std::path::Path, offset: i64) -> std::path::PathBuf {
+    let (path, length) = list_files(directory, "results").remove(0);
+    let mut contents = fs::read(&path).unwrap();
+    contents[offset.rem_euclid(length as i64) as usize] ^= 1;
+    fs::write(&path, contents).unwrap();
+    path
+}
+
+#[test]
+fn a_damaged_record_is_reported_by_any_reader_and_dropped_only_on_request() {
+    let results = Vec::from_iter((0..1000).map(|index| build_result(index, 0, 0, 100)));
+    let (_source_root, mut source) = create_store(&results);
+    let chunks = export_window(&source.flush_results(), 0);
+    for (reader, offset) in itertools::iproduct!(["lookup", "scan", "export", "scrub"], [9, 300]) {
+        let (root, store) = create_store(&[]);
+        let (directory, mut store) = (root.path().join("store"), store);
+        store.import_chunks(&chunks);
+        store.overwrite_log();
+        drop(store);
+        let path = damage_largest_file(&directory, offset);
+        let mut store = TestStore::open(&directory).unwrap();
+        let list_lost = |store: &TestStore| {
+            Vec::from_iter(
+                results
+                    .iter()
+                    .filter(|result| !has_result(&store.storage, result)),
+            )
+        };
+        match reader {
+            "lookup" => assert_eq!(list_lost(&store).len(), 1),
+            "scan" => assert_eq!(scan_results(&store.storage).count(), 999),
+            "export" => assert_eq!(
+                create_store(&[])
+                    .1
+                    .import_chunks(&export_window(&store.flush_results(), 0)),
+                999
+            ),
+            _ => store.wait_until("the scrub finds the damage", |store| {
+                !store.storage.list_damaged_shards().is_empty()
+            }),
+        }
+        let damaged_shards = store.storage.list_damaged_shards();
+        let [lost] = list_lost(&store)[..] else {
+            panic!("{reader}: not one result is lost")
+        };
+        let shard = lost.key.get_shard();
+        assert!(damaged_shards.iter().eq([&(shard..shard + 1)]), "{reader}");
+
+        // Not even a rewrite for another reason may drop the record yet.
+        let mut rules = DiscardRules::default();
+        rules.add_unused_shards(2048..4096);
+        store.storage.set_discard_rules(&rules);
+        store.storage.discard_damage(shard + 1..4096);
+        store.sync_writes();
+        std::thread::sleep(std::time::Duration::from_millis(1200));
+        assert_eq!(store.storage.list_damaged_shards(), damaged_shards);
+        assert_eq!(list_files(&directory, "results").len(), 1);
+
+        rules.set_map(&[], &[]);
+        store.storage.set_discard_rules(&rules);
+        store.storage.discard_damage(shard..shard + 1);
+        store.wait_until("the file is replaced", |store| {
+            store.storage.list_damaged_shards().is_empty() && !path.exists()
+        });
+        assert_eq!(store.import_chunks(&chunks), 1);
+        assert!(list_lost(&store).is_empty());
+    }
+}
+
+#[test]
+fn the_scrub_rewrites_a_file_with_damaged_tables() {
+    let results = Vec::from_iter((0..100).map(|index| build_result(index, 0, 0, 100)));
+    let (root, store) = create_store(&results);
+    let directory = root.path().join("store");
+    drop(store);
+    // The filter of parameters precedes the footer.
+    let path = damage_largest_file(&directory, -1000);
+    let mut store = TestStore::open(&directory).unwrap();
+    store.wait_until("the file is replaced", |_| !path.exists());
+    assert!(
+        results
+            .iter()
+            .all(|result| has_result(&store.storage, result))
+    );
+    assert!(store.storage.list_damaged_shards().is_empty());
 }

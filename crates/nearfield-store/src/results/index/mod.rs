@@ -14,7 +14,7 @@ pub(crate) use merging::maintain_index;
 use nearfield_replication::StorageError;
 pub(super) use run::{
     ENTRY_BYTES, IndexEntry, MAX_OFFSET, Prefix, Run, RunLayout, compute_prefix, get_lower_bound,
-    write_run,
+    get_shard, write_run,
 };
 
 use super::Results;

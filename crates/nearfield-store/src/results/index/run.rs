@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
+use nearfield_wire::Shard;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -28,6 +29,10 @@ pub(in crate::results) type Prefix = u64;
 pub(in crate::results) fn compute_prefix(key: &[u8]) -> Prefix {
     let bytes = std::array::from_fn(|index| key.get(index).copied().unwrap_or(0));
     (u64::from_be_bytes(bytes) >> OMITTED_BITS).min(MAX_PREFIX)
+}
+
+pub(in crate::results) fn get_shard(prefix: Prefix) -> Shard {
+    (prefix << OMITTED_BITS >> 48) as Shard
 }
 
 /// Returns a bound between the keys with `prefix` and those with a lower one.
