@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use nearfield_membership::Deletion;
 use nearfield_replication::{
-    DiscardRules, ResultImporter, ResultQuery, ResultSnapshot, Storage, SyncId, Table,
+    DiscardRules, ResultImporter, ResultQuery, ResultSnapshot, Storage, Table,
 };
 use nearfield_store::{DiskStorage, SearchOutput};
 use nearfield_wire::limits::SHARD_COUNT;
@@ -19,10 +19,11 @@ use nix::sys::resource::{UsageWho, getrusage};
 use rand::seq::IndexedRandom;
 use walkdir::WalkDir;
 
+use crate::filling::{flush_results, import_results, write_results};
 use crate::measurement::{ResourceSample, format_latencies};
-use crate::workload::{FUNCTION, RESULTS_PER_SECOND, Request, open_store};
+use crate::workload::{Completions, FUNCTION, Request, compute_date, open_store};
 
-const RESULTS_PER_SYNC: u64 = 1000;
+const IMPORT_THREAD_COUNT: usize = 10;
 const SCANNED_RESULT_COUNT: usize = 20_000;
 const MAX_COPIED_BYTES: usize = 1 << 30;
 /// An outcome with its key and header, as a result file holds it.
@@ -33,14 +34,20 @@ pub struct Arguments {
     /// Each takes about 350 bytes of disk
     #[arg(long, default_value_t = 10_000_000)]
     results: u64,
+    /// How many of them are imported instead of written, which is faster. It needs 4 GB in TMPDIR
+    #[arg(long, default_value_t = 0)]
+    imported_results: u64,
     /// The lookups of each kind in each round
     #[arg(long, default_value_t = 20_000)]
     lookups: usize,
     #[arg(long, default_value_t = 3)]
     rounds: usize,
-    /// Keeps the store in this directory, and loads it only if it does not exist
+    /// The directory of the store. The first run only loads it, and the second measures it, with its own peak memory
     #[arg(long)]
     store: Option<PathBuf>,
+    /// How long to write 11,000 results a second after the lookups
+    #[arg(long, default_value_t = 30)]
+    write_seconds: u64,
 }
 
 impl Arguments {
@@ -48,10 +55,13 @@ impl Arguments {
         let directory = &self.store.clone().unwrap_or(directory.join("store"));
         if !directory.exists() {
             self.load_results(directory)?;
+            if self.store.is_some() {
+                return Ok(());
+            }
         }
         evict_page_cache(directory)?;
         let start_time = Instant::now();
-        let (mut storage, _completions) = open_store(directory)?;
+        let (mut storage, completions) = open_store(directory)?;
         println!("open after {:.2?}", start_time.elapsed());
         let is_indexing = || !storage.is_fully_indexed();
         let random_indexes = std::iter::repeat_with(|| rand::random_range(1..=self.results));
@@ -71,12 +81,35 @@ impl Arguments {
         measure_scan(&storage)?;
         evict_page_cache(directory)?;
         self.measure_searches(&storage)?;
+        self.measure_writes(&mut storage, &completions)?;
         print_peak_memory()?;
-        if self.store.is_none() {
-            evict_page_cache(directory)?;
-            measure_copy(&mut storage, &directory.with_extension("copy"))?;
-            self.measure_deletion(storage)?;
+        evict_page_cache(directory)?;
+        measure_copy(&mut storage, &directory.with_extension("copy"))?;
+        self.measure_deletion(storage)
+    }
+
+    /// Each batch has the lookups, grants and results of 10 ms, and one sync.
+    fn measure_writes(&self, storage: &mut DiskStorage, completions: &Completions) -> Result<()> {
+        const BATCH_SIZE: u64 = 110;
+        let (start_sample, start_time) = (ResourceSample::read_counters()?, Instant::now());
+        let mut latencies = Vec::new();
+        for batch in 0..100 * self.write_seconds {
+            std::thread::sleep(
+                Duration::from_millis(10 * batch).saturating_sub(start_time.elapsed()),
+            );
+            let (batch_time, last_index) = (Instant::now(), self.results + batch * BATCH_SIZE);
+            write_results(
+                storage,
+                completions,
+                last_index + 1..=last_index + BATCH_SIZE,
+            )?;
+            latencies.push(batch_time.elapsed());
         }
+        println!(
+            "writes: {}",
+            start_sample.format_cost(latencies.len() * BATCH_SIZE as usize)?
+        );
+        println!("  batch of {BATCH_SIZE}: {}", format_latencies(latencies));
         Ok(())
     }
 
@@ -118,7 +151,7 @@ impl Arguments {
         let usage = storage.get_usage();
         let target_bytes = usage.used_bytes - self.results * RECORD_BYTES as u64 / 20 * 9;
         let selector = Selector {
-            saved_before: Some(self.results / RESULTS_PER_SECOND / 2),
+            saved_before: Some(compute_date(self.results / 2)),
             ..Selector::new(FUNCTION.clone())
         };
         let mut rules = DiscardRules::default();
@@ -135,22 +168,22 @@ impl Arguments {
 
     fn load_results(&self, directory: &Path) -> Result<()> {
         let (mut storage, completions) = open_store(directory)?;
+        import_results(
+            &mut storage,
+            &completions,
+            self.imported_results,
+            IMPORT_THREAD_COUNT,
+        )?;
         let start_sample = ResourceSample::read_counters()?;
-        for index in 1..=self.results {
-            let request = Request::new(index);
-            request.write_grant(&mut storage)?;
-            request.write_outcome(&mut storage)?;
-            if index % RESULTS_PER_SYNC == 0 || index == self.results {
-                ensure!(
-                    storage.get_free_bytes() > 0,
-                    "the disk is full after {index} results"
-                );
-                storage.write_log()?;
-                storage.request_sync(SyncId(index));
-                completions.recv()??;
-            }
-        }
-        println!("load: {}", start_sample.format_cost(self.results as usize)?);
+        write_results(
+            &mut storage,
+            &completions,
+            self.imported_results + 1..=self.results,
+        )?;
+        println!(
+            "load: {}",
+            start_sample.format_cost((self.results - self.imported_results) as usize)?
+        );
         println!(
             "disk space per result: {} bytes",
             storage.get_usage().used_bytes / self.results
@@ -202,12 +235,7 @@ impl Arguments {
 /// Exports and imports the first windows on one thread.
 fn measure_copy(source: &mut DiskStorage, directory: &Path) -> Result<()> {
     let (target, _completions) = open_store(directory)?;
-    let (snapshot, mut importer) = (source.pin_results(), target.create_importer());
-    std::thread::scope(|scope| {
-        // A snapshot waits for a flush, which only an event batch starts.
-        let thread = scope.spawn(|| snapshot.list_windows());
-        while !thread.is_finished() && source.write_log().is_ok() {}
-    });
+    let (snapshot, mut importer) = (flush_results(source), target.create_importer());
     let (start_sample, mut byte_count) = (ResourceSample::read_counters()?, 0);
     let windows = snapshot.list_windows()?.into_iter();
     for chunk in windows.flat_map(|window| snapshot.export_chunks(0..SHARD_COUNT as Shard, window))

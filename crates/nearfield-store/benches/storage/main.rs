@@ -3,6 +3,7 @@
 mod capacity;
 mod commit;
 mod disk_sync;
+mod filling;
 mod measurement;
 mod workload;
 

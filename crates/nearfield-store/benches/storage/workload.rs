@@ -17,13 +17,17 @@ mod ocr_outcome;
 
 const GRANT_BYTES: usize = 48;
 const CHANGE_LOG_CAPACITY: u64 = 1 << 22;
-/// The results that a dense node saves in a second.
-pub const RESULTS_PER_SECOND: u64 = 5600;
+/// An importer reads what its store has in the same window, so each import has a window of its own.
+pub const RESULTS_PER_WINDOW: u64 = 500_000;
 
 pub static FUNCTION: LazyLock<FunctionName> =
     LazyLock::new(|| ocr_outcome::FUNCTION.parse().expect("the name is valid"));
 
 pub type Completions = Receiver<Result<SyncId, StorageError>>;
+
+pub fn compute_date(index: u64) -> u64 {
+    index.saturating_sub(1) * 3600 / RESULTS_PER_WINDOW
+}
 
 pub fn open_store(directory: &Path) -> Result<(DiskStorage, Completions)> {
     let (sender, completions) = channel();
@@ -57,7 +61,7 @@ impl Request {
             key,
             &FUNCTION,
             &params,
-            index / RESULTS_PER_SECOND,
+            compute_date(index),
             &content.into(),
         );
         Self {
