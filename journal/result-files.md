@@ -59,3 +59,34 @@ no new argument about crashes. It is slower than an export of the tree would be.
 Each map therefore starts a generation of rules, a merge publishes its output only if the generation still holds, and the caches are cleared with it.
 
 **A start stores no filters.** It rebuilds them from the runs in the background, smallest first, and meanwhile a lookup reads one page of each run.
+
+**Counts come from the tables of slices.** A scan in key order costs a random read for each result, about 110,000 a second from the page cache.
+Each slice therefore has its count for each version, and only the files that a date or a deletion divides are read. A key does not follow from
+the parameters' SHA-256, so each file also has a Bloom filter of those, with 3 bytes for each result. It stays on the disk.
+
+**A damaged record is skipped, and dropped only on request.** If the store dropped it at once and then crashed, the replica would vouch for the result's
+absence. So it lists the shard until the replica's own record of the damage is durable, and the file has been rewritten.
+
+## Measurements
+
+`cargo bench -p nearfield-store --bench storage -- capacity`, on an otherwise idle 32-core EPYC, without link-time optimization.
+Loading 4 million OCR results as fast as possible, in three alternating runs:
+
+| | Format 3 | Format 4 |
+|---|---|---|
+| Results a second | 103,064, 105,697, 105,085 | 149,894, 154,904, 146,373 |
+| CPU for each, µs | 14.3, 13.8, 13.5 | 14.1, 13.4, 14.4 |
+| Bytes written for each, with the log | 1,408, 1,430, 1,455 | 1,638, 1,661, 1,659 |
+| Disk space for each, with the change log | 429, 426, 428 | 400, 395, 407 |
+
+**Format 4 writes 15% more at this size.** I had guessed less. A merge rewrites each result once, where the tree rewrote only keys, and the change log
+still passes through the tree's compactions. The tree's cost grew with the store. That of result files does not, except for the index: a unit test of its merge
+policy bounds that at 20 rewrites of 12 bytes, at a billion results.
+
+## What failed
+
+- The first fill of 100 million results ran into its time limit halfway. An importer reads what its store has in the same window, to skip duplicates, and the benchmark
+  imported 40 batches into each window. A repair imports a slice once. The benchmark now gives each batch a window.
+- Two shortcuts of the executor asked whether a key is new without a prefetch. That went unnoticed with a filter that passes 1% of new keys. At a billion results it
+  passes most, and each would have been a read on the event loop. They now decline unless the answer is in memory.
+- With filters of 288 MiB, a billion results would exceed 512 MiB during a merge: the rest of the store has 100 MB at 11,000 writes a second, and 210 MB then. The default is now 224 MiB.

@@ -27,7 +27,7 @@ impl Default for StoreSettings {
             free_space_floor_bytes: 512 * MEBIBYTE,
             max_bytes: None,
             cache_bytes: 32 * MEBIBYTE,
-            index_bytes: 288 * MEBIBYTE,
+            index_bytes: 224 * MEBIBYTE,
             log_segment_bytes: 8 * MEBIBYTE,
         }
     }

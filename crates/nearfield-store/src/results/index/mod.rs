@@ -100,7 +100,7 @@ mod tests {
 
     #[test]
     fn the_filters_of_a_billion_entries_stay_near_their_limit() {
-        let (total_count, max_bytes) = (1_000_000_000, 288 << 20);
+        let (total_count, max_bytes) = (1_000_000_000, 224 << 20);
         // The most that the merges leave: a fifth per large run, and three small ones of each size.
         let large_counts = (0..4).map(|level| total_count * 4 / 5 / 5_u64.pow(level));
         let small_counts = (0..5).flat_map(|level| [1_000_000 >> (2 * level); 3]);
