@@ -141,17 +141,6 @@ impl DiskStorage {
         )
     }
 
-    //BEGIN
-    pub fn list_damaged_shards(&self) -> Vec<Range<Shard>> {
-        self.maintenance.results.damage.list_shards()
-    }
-
-    pub fn discard_damage(&mut self, shards: Range<Shard>) {
-        self.log.submit_records(None);
-        (self.maintenance.results.damage).release_shards(shards, self.log.get_position());
-    }
-
-    //END
     pub fn get_usage(&self) -> DiskUsage {
         let mut usage = self.maintenance.space.get_usage();
         if self.syncer.is_blocked() || self.syncer.is_stalled() {
@@ -387,6 +376,15 @@ impl Storage for DiskStorage {
 
     fn get_discarded_counter(&self) -> u64 {
         self.maintenance.results.get_discarded_counter()
+    }
+
+    fn list_damaged_shards(&self) -> Vec<Range<Shard>> {
+        self.maintenance.results.damage.list_shards()
+    }
+
+    fn discard_damage(&mut self, shards: Range<Shard>) {
+        self.log.submit_records(None);
+        (self.maintenance.results.damage).release_shards(shards, self.log.get_position());
     }
 
     fn has_conversion_space(&self) -> bool {

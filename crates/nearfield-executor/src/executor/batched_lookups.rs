@@ -97,7 +97,7 @@ impl<S: Storage> Executor<S> {
     }
 
     pub(super) fn answer_lookup_batch(
-        &self,
+        &mut self,
         face: FaceId,
         id: u64,
         keys: &[(Key, ConfigurationNumber)],

@@ -85,3 +85,27 @@ impl<S: Storage> Database<S> {
         Ok(sequence)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use nearfield_membership::Deletion;
+    use nearfield_wire::Selector;
+
+    use super::*;
+
+    #[test]
+    fn neither_an_ended_result_nor_a_commit_without_its_original_hides_a_lower_ballot() {
+        let function = "/f".parse().unwrap();
+        let original = StoredResult::create(Key([0; 32]), &function, b"", 0, &Default::default());
+        let live = original.clone().with_counter(5).with_map_version(1);
+        let (deleted, orphan) = (
+            original.with_counter(9),
+            live.clone().with_counter(7).to_repeated(),
+        );
+        let mut rules = DiscardRules::default();
+        rules.set_map(&[], &[Deletion::new(1, Selector::new(function))]);
+        let results = vec![orphan, live.to_repeated(), deleted.clone(), live.clone()];
+        let expected = (Some(live.to_repeated().record), Some(deleted.record));
+        assert_eq!(select_outcome(&rules, None, results), expected);
+    }
+}

@@ -79,21 +79,23 @@ impl<S: Storage> Engine<S> {
     }
 
     /// Returns whether this node replicates `key`, and has seen neither a claim nor an outcome for it.
-    /// A lookup then finds something only if this replica lags.
-    pub fn is_probably_new(&self, key: Key) -> bool {
+    /// A lookup then finds something only if this replica lags. It returns false if the disk must be read first.
+    pub fn is_probably_new(&mut self, key: Key) -> bool {
         self.is_replica(key)
             && self.acceptor.replica.get_record(key).is_none()
+            && self.acceptor.replica.database.prefetch_outcome(key)
             && !self.has_local_outcome(key)
     }
 
     /// Returns the configuration in which this replica would vote that `key` has neither a claim nor
-    /// an outcome, unless that configuration is being replaced.
-    pub fn confirm_absence(&self, key: Key) -> Option<ConfigurationNumber> {
+    /// an outcome, unless that configuration is being replaced or the disk must be read first.
+    pub fn confirm_absence(&mut self, key: Key) -> Option<ConfigurationNumber> {
         let (topology, shard) = (&self.shared.topology, key.get_shard());
         let is_absent = self.storage_error.is_none()
             && topology.is_replica(shard)
             && topology.get_reconfiguration(shard).is_none()
             && self.acceptor.replica.get_record(key).is_none()
+            && self.acceptor.replica.database.prefetch_outcome(key)
             && matches!(self.acceptor.replica.read_live_outcome(key), Ok(None))
             && !self.acceptor.replica.database.is_damaged(shard);
         is_absent.then(|| topology.get_configuration(shard).number)
