@@ -14,7 +14,7 @@ use crate::security::{RevokedNodes, SecurityError, create_client_config};
 use crate::socket::{Socket, Stream};
 use crate::yielding_stream::BYTES_PER_TURN;
 #[cfg(feature = "server")]
-use crate::{authenticator::Authenticator, security::is_cluster_name};
+use crate::{IoThreads, authenticator::Authenticator, security::is_cluster_name};
 
 pub(crate) type TlsStream<S> = tokio_rustls::TlsStream<ReadAhead<S>>;
 
@@ -63,10 +63,11 @@ pub(crate) async fn accept_tls<S: Stream>(
 
 /// Accepts an HTTPS client. One that asks for a name of the cluster may present a certificate.
 #[cfg(feature = "server")]
-pub(crate) async fn accept_https<S: Stream>(
+pub(crate) async fn accept_https<S: Stream + Send + 'static>(
     Authenticator {
         tls, edge_https, ..
     }: &Authenticator,
+    io_threads: &IoThreads,
     socket: S,
 ) -> io::Result<TlsStream<S>> {
     let local_address = (socket.get_socket()).and_then(|socket| socket.stream.local_addr().ok());
@@ -81,10 +82,14 @@ pub(crate) async fn accept_https<S: Stream>(
         }
         (_, None) => &tls.http_server,
     };
-    let handshake = handshake.into_stream_with(config.clone(), |connection| {
-        connection.set_buffer_limit(MAX_UNSENT_RECORD_BYTES)
-    });
-    Ok(handshake.await?.into())
+    let config = config.clone();
+    let handshake = async move {
+        let handshake = handshake.into_stream_with(config, |connection| {
+            connection.set_buffer_limit(MAX_UNSENT_RECORD_BYTES)
+        });
+        handshake.await
+    };
+    Ok(io_threads.run_handshake(handshake).await?.into())
 }
 
 pub(crate) fn get_peer_certificates<S>(

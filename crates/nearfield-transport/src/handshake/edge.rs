@@ -19,7 +19,8 @@ pub(crate) async fn accept_device(
     let Some(authenticator) = context.authenticator.as_ref().filter(|_| !is_open) else {
         return Ok((stream, Caller::new_anonymous(&context.node, address)));
     };
-    let mut stream = accept_tls(authenticator.tls.device_server.clone(), stream).await?;
+    let handshake = accept_tls(authenticator.tls.device_server.clone(), stream);
+    let mut stream = context.io_threads.run_handshake(handshake).await?;
     let Hello::Device { token } = Hello::read(&mut stream).await? else {
         return Err(io::Error::other("the peer is not a device"));
     };

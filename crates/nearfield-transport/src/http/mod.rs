@@ -148,7 +148,7 @@ impl Connection {
         let stream: BoxedStream = match &self.context.authenticator {
             None => stream,
             Some(authenticator) => {
-                let accept = accept_https(authenticator, stream);
+                let accept = accept_https(authenticator, &self.context.io_threads, stream);
                 let stream = Box::pin(tokio::time::timeout(HANDSHAKE_TIMEOUT, accept)).await??;
                 let certificate = get_peer_certificates(&stream).and_then(<[_]>::first);
                 if let Some(grant) = certificate.and_then(read_client_grant) {

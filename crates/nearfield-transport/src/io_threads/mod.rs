@@ -29,6 +29,8 @@ use crate::{lock_mutex, read_clock};
 const RESERVED_CORE_COUNT: usize = 2;
 /// The protocol thread saturates before this many do.
 const MAX_THREAD_COUNT: usize = 16;
+/// These can complete as many handshakes as the protocol thread can check tokens.
+const HANDSHAKE_THREAD_COUNT: usize = 3;
 /// Loads are averages over this interval.
 const BALANCE_INTERVAL: Duration = Duration::from_millis(25);
 /// Fault tests set it to `random`, because their load would move no connection.
@@ -168,6 +170,33 @@ impl IoThreads {
         self.is_in_use.store(false, Relaxed);
     }
 
+    /// Returns `None` while the threads are not in use.
+    fn get_thread(&self, index: usize) -> Option<&Arc<IoThread>> {
+        let start_thread = || {
+            IoThread::start(index)
+                .inspect_err(|error| tracing::warn!(index, %error, "cannot start an I/O thread"))
+                .ok()
+        };
+        let thread = self.threads.get(index).filter(|_| self.is_in_use())?;
+        thread.get_or_init(start_thread).as_ref()
+    }
+
+    /// Runs a TLS `handshake`, which takes as long as tens of requests. While the protocol thread is busy,
+    /// one of the threads that connections fill last runs it.
+    pub(crate) async fn run_handshake<F: Future<Output: Send> + Send + 'static>(
+        &self,
+        handshake: F,
+    ) -> F::Output {
+        let offset = rand::random_range(1..=HANDSHAKE_THREAD_COUNT);
+        match self.get_thread(self.threads.len().saturating_sub(offset)) {
+            Some(thread) => thread
+                .spawn_task(handshake)
+                .await
+                .expect("the thread outlives its tasks"),
+            None => handshake.await,
+        }
+    }
+
     fn list_busy_threads(&self) -> impl Iterator<Item = &Arc<IoThread>> {
         let threads = (self.threads.iter()).filter_map(|thread| thread.get()?.as_ref());
         threads.filter(|thread| thread.has_connections())
@@ -212,13 +241,7 @@ impl Placement {
 
     /// Returns the I/O thread that should serve the connection, or `None` for the protocol thread.
     pub fn get_thread(&self) -> Option<&Arc<IoThread>> {
-        let index = (self.state.get_thread_index()).filter(|_| self.pool.is_in_use())?;
-        let start_thread = || {
-            IoThread::start(index)
-                .inspect_err(|error| tracing::warn!(index, %error, "cannot start an I/O thread"))
-                .ok()
-        };
-        self.pool.threads[index].get_or_init(start_thread).as_ref()
+        self.pool.get_thread(self.state.get_thread_index()?)
     }
 
     /// Returns a pool with as many blocking threads as there are I/O threads, which outlives its users.

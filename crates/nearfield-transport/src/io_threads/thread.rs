@@ -10,7 +10,7 @@ use std::time::Duration;
 use tokio::runtime::{Builder, Handle};
 
 use super::cpu_meter::CpuMeter;
-use crate::{lock_mutex, request_short_time_slice};
+use crate::{Task, lock_mutex, request_short_time_slice};
 
 /// The thread runs until the process exits.
 pub(crate) struct IoThread {
@@ -65,6 +65,14 @@ impl IoThread {
             task.await;
             thread.connection_count.fetch_sub(1, Ordering::Release);
         });
+    }
+
+    /// Dropping the returned handle cancels `future`.
+    pub(super) fn spawn_task<F: Future<Output: Send> + Send + 'static>(
+        &self,
+        future: F,
+    ) -> Task<F::Output> {
+        Task::new(self.runtime.spawn(future))
     }
 
     pub(super) fn has_connections(&self) -> bool {
