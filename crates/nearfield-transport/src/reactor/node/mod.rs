@@ -27,7 +27,9 @@ use crate::{
     BoxedStream, IoThreads, LastArrival, Stream, Task, read_clock, spawn_scoped_task, spawn_task,
 };
 
-/// The inbox's events are handled for this long before the batch ends and the local faces are read.
+/// A busy thread ends its batches this far apart, since each costs several system calls and wake-ups.
+const BUSY_BATCH_INTERVAL: Duration = Duration::from_micros(500);
+/// The inbox's events are handled for this long before the local faces are read.
 const INBOX_TURN: Duration = Duration::from_micros(250);
 /// Input that has waited for an I/O thread for this long precedes a timeout. Asking those threads
 /// before every timeout would wake them up to once a millisecond.
@@ -41,6 +43,8 @@ struct Shared<E> {
     core: RefCell<Core<E>>,
     /// `None` while the driver is scheduled.
     driver: Cell<Option<Waker>>,
+    /// The driver has yet to see the latest event.
+    has_new_event: Cell<bool>,
     dialer: Dialer,
     /// The address and task of each connection that the endpoint keeps open.
     dials: RefCell<HashMap<String, (String, Task<()>)>>,
@@ -74,6 +78,7 @@ impl<E: Endpoint + 'static> Reactor<E> {
         let reactor = Self(Rc::new(Shared {
             core: Core::new(endpoint).into(),
             driver: Cell::new(None),
+            has_new_event: Cell::new(false),
             dialer,
             dials: RefCell::default(),
             authenticator,
@@ -82,10 +87,7 @@ impl<E: Endpoint + 'static> Reactor<E> {
         }));
         let driver = reactor.clone();
         // tokio's budget would end a batch after 128 writes, and `Links` bounds the bytes instead.
-        spawn_task(unconstrained(poll_fn(move |context| {
-            driver.end_batch(context);
-            Poll::<()>::Pending
-        })));
+        spawn_task(unconstrained(driver.end_batches()));
         spawn_task(reactor.clone().read_inbox());
         spawn_task(reactor.clone().deliver_timeouts());
         spawn_task(reactor.clone().announce_revocations());
@@ -95,6 +97,7 @@ impl<E: Endpoint + 'static> Reactor<E> {
 
     /// Borrows the core for an event, and schedules the end of its batch.
     fn begin_event(&self) -> RefMut<'_, Core<E>> {
+        self.0.has_new_event.set(true);
         if let Some(driver) = self.0.driver.take() {
             driver.wake();
         }
@@ -214,12 +217,30 @@ impl<E: Endpoint + 'static> Reactor<E> {
         }
     }
 
-    fn end_batch(&self, context: &mut Context<'_>) {
-        let dial_requests = self.0.core.borrow_mut().end_batch();
-        self.0.io_threads.balance_load(read_clock());
-        self.0.driver.set(Some(context.waker().clone()));
-        for (name, address) in dial_requests {
-            self.update_dial(name, address);
+    async fn end_batches(self) {
+        loop {
+            let dial_requests = self.0.core.borrow_mut().end_batch();
+            let now = read_clock();
+            self.0.io_threads.balance_load(now);
+            self.0.has_new_event.set(false);
+            for (name, address) in dial_requests {
+                self.update_dial(name, address);
+            }
+            poll_fn(|context| match self.0.has_new_event.get() {
+                true => Poll::Ready(()),
+                false => {
+                    self.0.driver.set(Some(context.waker().clone()));
+                    Poll::Pending
+                }
+            })
+            .await;
+            // The batch continues only as long as each poll brings more events.
+            while self.0.io_threads.is_in_use()
+                && read_clock() < now + BUSY_BATCH_INTERVAL
+                && self.0.has_new_event.take()
+            {
+                yield_now().await;
+            }
         }
     }
 }
