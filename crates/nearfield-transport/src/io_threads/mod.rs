@@ -137,7 +137,6 @@ impl IoThreads {
             (state.thread_index).store(connection.thread_index.unwrap_or(NO_THREAD), Relaxed);
         }
         self.is_in_use.store(is_in_use, Relaxed);
-        crate::runtime::LIMITS_WAKE_RATE.set(is_in_use);
     }
 
     /// A turn's duration includes any wait for a core, which further threads would only lengthen.

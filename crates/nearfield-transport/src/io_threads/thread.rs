@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use tokio::runtime::Handle;
+use tokio::runtime::{Builder, Handle};
 
 use super::cpu_meter::CpuMeter;
 use crate::{Task, lock_mutex, request_short_time_slice};
@@ -31,7 +31,7 @@ struct WakeList {
 
 impl IoThread {
     pub(super) fn start(index: usize) -> io::Result<Arc<Self>> {
-        let runtime = crate::runtime::create_builder().build()?;
+        let runtime = Builder::new_current_thread().enable_all().build()?;
         let thread = Arc::new(Self {
             runtime: runtime.handle().clone(),
             wake_list: Arc::default(),
@@ -52,7 +52,6 @@ impl IoThread {
         builder.spawn(move || {
             *lock_mutex(&this.cpu_meter) = Some(CpuMeter::for_current_thread());
             request_short_time_slice();
-            crate::runtime::LIMITS_WAKE_RATE.set(true);
             runtime.block_on(pending::<()>())
         })?;
         Ok(thread)
