@@ -25,11 +25,23 @@ devices that it is not ready. So it reports a value of its own, and loses its sh
 `benchmarks/worker_pools.py`: 60 functions on three nodes, `concurrency = 4`, 240 requests/s of 50 ms by Zipf's law, and models that load in 2 s.
 The deadline is 10 s and `idle_timeout` 10 s. The first phase starts with only `min_workers` loaded.
 
+These runs had four phases of 10 s, models of 8 MiB and a `dev` build, on a busy 32-core host. The variants of one round ran side by side, and the last row's
+six runs did so later. No quiet machine has repeated them.
+
+| Pools | Results of about 9,600 | Workers' private memory in GiB: mean; peak | p99 after the first phase |
+|---|---|---|---|
+| Fixed, three runs | All | 15.2; 15.2 | 76 to 106 ms |
+| `min_workers = 1`, three runs | All | 3.9 to 4.0; 4.0 | 1.8 to 2.8 s |
+| `min_workers = 0`, three runs before the last change of admission below | 99.61%, 99.95%, 99.98% | 2.1 to 2.6; 3.1 | 3.0 to 3.6 s |
+| `min_workers = 0`, six runs | All | 1.8 to 2.1; 2.5 | 3.5 to 4.0 s |
+
+The price is the tail: a function that jumps to the top of the ranking waits for one load, and then for its backlog.
+
 Each part by itself, with `min_workers = 0` and three phases of 10 s. These are single runs on a host with a load average of 250, so only large differences count:
 
 | Variant | `busy` of about 7,150 | Mean workers | p99 after the first phase | Workers for 20 requests/s of one function on six nodes |
 |---|---|---|---|---|
-| Chosen | 0 | 112 | 3.6 s | 2 |
+| Chosen, before the last change of admission | 0 | 112 | 3.6 s | 2 |
 | Each node decides alone | 42 | 141 | 1.5 s | 6 |
 | The queue's limit and predicted wait apply during a load | 697 | 91 | over 1% failed | |
 | They apply again as soon as no worker can be added | 0, and 45 in an earlier run | 104 | 3.9 s | |
@@ -38,7 +50,14 @@ Deciding alone has the better tail, because a function that becomes popular alre
 that for those who want it, so it needs no switch.
 
 The 45 refusals were a wrong guess: that the exception could end with the growth. The requests of the last two seconds were still queued
-then, beyond the limit, and had eight seconds left. So the limit now returns four horizons later, while the predicted wait applies at once.
+then, beyond the limit, and had eight seconds left. So the limit returns four horizons later.
+
+The second wrong guess was that the predicted wait could apply at once. After a cold start all 60 backlogs share the slots, so a popular function's share is one slot, and
+the prediction ignores that the others will soon be done. A few such refusals then closed the edge router's window, which refused more: 68 of 7,136 in the worst of five runs.
+Now both return together. In an overload that follows a growth, requests therefore fail near their deadlines, not at once, for four horizons.
+
+Five clusters that were started together without CPU priority, on a host with a load average of 170, lost their replicas' quorums and nearly all requests. The
+same five with priority did not. Fixed pools were not tried under that starvation.
 
 ## How many
 

@@ -36,23 +36,19 @@ impl<S: Storage> Executor<S> {
         options: &SchedulingOptions,
         remote_count: usize,
     ) -> Admission {
-        let growing_pool = self.scaler.pools.get(&index).filter(|pool| {
-            pool.has_extended_queue(now)
+        let config = self.catalog.get_installed(index);
+        let admission =
+            (self.scheduler).decide_admission(now, index, config, options, remote_count);
+        if let Admission::TooLate { .. } | Admission::QueueFull { .. } = admission {
+            if (self.scaler.pools.get(&index)).is_some_and(|pool| pool.has_extended_queue(now))
                 && self.scheduler.count_waiting_jobs(index) < MAX_EXTENDED_QUEUE_LENGTH
                 && !self.inputs.is_half_full()
-        });
-        let remote_count = growing_pool.map_or(remote_count, |_| usize::MAX);
-        let config = self.catalog.get_installed(index);
-        match (self.scheduler).decide_admission(now, index, config, options, remote_count) {
-            Admission::TooLate { .. } if growing_pool.is_some_and(|pool| pool.can_grow(now)) => {
-                Admission::Queued
+            {
+                return Admission::Queued;
             }
-            refusal @ (Admission::TooLate { .. } | Admission::QueueFull { .. }) => {
-                self.scaler.record_miss(index);
-                refusal
-            }
-            admission => admission,
+            self.scaler.record_miss(index);
         }
+        admission
     }
 
     /// Begins and ends the surveys that are due.

@@ -96,14 +96,9 @@ impl Pool {
         std::mem::take(&mut self.missed_count)
     }
 
-    /// Returns whether a longer queue would get more workers, on this node or another.
-    pub fn can_grow(&self, now: Time) -> bool {
-        now >= self.exhausted_until
-    }
-
-    /// Returns whether the queue may exceed its capacity, because workers are or were recently missing.
+    /// Returns whether a longer queue would get more workers on some node, or recently would have.
     pub fn has_extended_queue(&self, now: Time) -> bool {
-        self.can_grow(now) || now < self.draining_until
+        now >= self.exhausted_until || now < self.draining_until
     }
 
     /// Adopts the conclusion of a survey by any node.

@@ -167,6 +167,23 @@ fn backlog_of_a_start_does_not_count_against_the_queue_until_it_has_had_time_to_
 }
 
 #[test]
+fn backlog_of_a_start_is_no_reason_to_predict_that_a_request_will_be_late() {
+    let mut cluster = create_cold_cluster(1);
+    set_workers(&mut cluster, 0, [1, 0, 0]);
+    cluster.measure_runtime(PLAIN, 80);
+    send_burst(&mut cluster, 15);
+    cluster.advance_time(100);
+    (0..NODE_COUNT).for_each(|node_index| set_workers(&mut cluster, node_index, [1, 0, 0]));
+    for (number, delay_ms, expected) in [(100, 300, None), (101, 21_000, BUSY)] {
+        cluster.advance_time(delay_ms);
+        let call = Call::new().with_lifetime(300);
+        let token = cluster.send_call(0, &create_plain_identity(number), call);
+        cluster.advance_time(OVERFLOW_MS + 1);
+        assert_eq!(cluster.get_reply(token), expected);
+    }
+}
+
+#[test]
 fn full_queue_is_refused_once_no_node_can_start_a_worker() {
     let mut cluster = create_cold_cluster(1);
     (0..NODE_COUNT).for_each(|node_index| set_workers(&mut cluster, node_index, [1, 0, 0]));
