@@ -56,6 +56,21 @@ runs against the same servers, fell from 1,907, 2,149 and 1,938 µs to 1,302, 1,
 The Python binding already shared a `bytes` object, the C library can borrow a buffer, and all hash a blob once. But `sha2` 0.10 hashes in
 software on 64-bit Arm unless a feature is set. Version 0.11 detects the instructions. No Arm machine was available to measure that.
 
+## One window for a whole frame on every link
+
+On a LAN the window stays at 512 KiB, and on a busy cluster each refill waits in the same queues again. The commit "Pull an input of up to
+4 MiB in one window on every link" tries the alternative, and the next one reverts it. Six pairs of runs of the frame mix on a quiet 32-core
+host, at 3,750 first-seen requests/s per node, which saturated the busiest node:
+
+| Window | p99 of a frame's upload, ms | Crops without a result, of about 144,000 |
+|---|---|---|
+| From the link | 229, 480, 514, 563, 439, 543 | 0, 384, 225, 382, 230, 432 |
+| The whole frame | 215, 270, 289, 364, 314, 378 | 177, 383, 340, 1,421, 484, 1,175 |
+
+The second always ran after the first, so the order may explain part of the losses. At 1,500/s on a busy host, four runs each in mixed order
+showed no difference beyond the noise (93 to 740 ms against 74 to 388). Results count for more than a saturated node's p99, so the window
+still follows the link. It deserves another run on a quiet host below saturation, where frames' p99 is near its target.
+
 ## Overlapping the claim with the upload's end
 
 This was bounded by measurement, and not built. In local runs of the frame mix, a frame's claim took 0.5 ms at the median with 1,000
