@@ -83,6 +83,22 @@ Loading 4 million OCR results as fast as possible, in three alternating runs:
 still passes through the tree's compactions. The tree's cost grew with the store. That of result files does not, except for the index: a unit test of its merge
 policy bounds that at 20 rewrites of 12 bytes, at a billion results.
 
+One run each of 10 and 100 million results is in `docs/internals/storage.md`. Directly after 99.5 million imports, with index merges and filters
+outstanding, unpaced writes reached only 38,573 a second at 68 µs each; the benchmark reads on its writing thread whenever a filter passes a key. At 10 million they reached 153,442.
+Export and import together copied 312,000 results a second, about 100 MB/s, on one thread at both sizes. The prototype had 1,080,000, but did not decompress and decode each result.
+
+Three nodes at 5,000 results a second, one run each. The figures of release 0.6.0 are the reviewer's, from a busy host:
+
+| A retention of 30 s, against none | Release 0.6.0 | Format 4 |
+|---|---|---|
+| CPU for each result | 1.4 times | 1.03 times |
+| Bytes written for each | 1,430 more | 391 fewer, since no file is merged |
+| Peak size over live results | 1.8 | 1.10 |
+
+On a host with a load average of 180, the same test gave a size ratio of 1.58. The cause was not established; the threads that delete files run at low priority.
+
+A store of release 0.6.0 with 250,000 results, 103 MB, had been converted within 5 s of the new release's start, on a busy host.
+
 ## What failed
 
 - The first fill of 100 million results ran into its time limit halfway. An importer reads what its store has in the same window, to skip duplicates, and the benchmark
