@@ -168,6 +168,16 @@ fn a_name_that_may_have_results_is_never_given_to_other_code() {
         create_readiness(0, Some("no module")),
     );
     assert!(!deploy_code(&mut cluster, 3));
+
+    assert!(deploy_code(&mut cluster, 2));
+    let change = FunctionChange::Discard {
+        version: "3".into(),
+        digest: [2; 32],
+    };
+    let function = NAME.into();
+    (cluster.submit_operation(Operation::ChangeFunction { function, change })).unwrap();
+    cluster.run_for(seconds(1));
+    assert!(!deploy_code(&mut cluster, 3));
 }
 
 #[test]

@@ -305,6 +305,40 @@ pub fn replica_that_has_missed_a_longer_retention_ignores_a_later_counter() {
     cluster.expect_outcome(Call::Lookup, 2, 1);
 }
 
+/// The same with two replicas, in a cluster that is large enough for the counter to advance without them.
+#[test]
+fn replicas_that_have_missed_a_longer_retention_ignore_a_later_counter() {
+    let mut cluster = start_cluster(7);
+    let replicas = cluster.get_replicas(0);
+    let request = (1..)
+        .find(|other| cluster.get_replicas(*other) == replicas)
+        .unwrap();
+    let [first, second, third] = [0, 1, 2].map(|index| replicas[index]);
+    cluster.expect_outcome(Call::Claim, first, 0);
+    run_for_seconds(&mut cluster, 5);
+    cluster.expect_outcome(Call::Claim, first, request);
+    run_for_seconds(&mut cluster, RETENTION_SECONDS - 6);
+    for node in [second, third] {
+        cluster.nodes[node].is_isolated = true;
+    }
+    cluster.wait_until(4, |cluster| !has_copy(cluster, first));
+    let version = create_version(&cluster, [None; 2]);
+    commit_change(&mut cluster, FunctionChange::Deploy(version));
+    run_for_seconds(&mut cluster, 5);
+    cluster.run_call(Call::Lookup, first, 0);
+    cluster.run_call(Call::Lookup, second, request);
+    for node in [second, third] {
+        cluster.nodes[node].is_isolated = false;
+        let storage = cluster.get_engine(node).get_storage();
+        assert!(
+            storage.has_outcome(compute_key(request)),
+            "the result has expired early"
+        );
+    }
+    run_for_seconds(&mut cluster, 2);
+    cluster.expect_outcome(Call::Lookup, second, request);
+}
+
 #[test]
 fn deletion_by_age_selects_by_the_time_of_the_save() {
     let mut cluster = start_cluster(3);
