@@ -66,3 +66,5 @@ The change, 7b88d726, was reverted for two reasons.
   message was not kept, and the host was busy.
 
 The 80% goal is an expected failure again, as release 0.6.0 misses it too. Seed 0 must still serve 35% in that phase.
+
+A [later redesign](transit-time-window.md) restored the 80%.

@@ -1,5 +1,6 @@
 //! What the simulated network schedules for later.
 
+use nearfield_wire::Time;
 use slotmap::DefaultKey;
 
 use crate::host::HostId;
@@ -21,7 +22,12 @@ impl SocketId {
 }
 
 pub enum NetworkEvent {
-    Dial { from: HostId, to: HostId },
+    /// Dials that follow `prompt_until` are spread.
+    Dial {
+        from: HostId,
+        to: HostId,
+        prompt_until: Time,
+    },
     Flush(SocketId, Priority),
     SendWindow(SocketId),
     Deliver(SocketId),

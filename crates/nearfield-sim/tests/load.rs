@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use nearfield_sim::load::{LoadOptions, PhaseReport, Situation, measure_situation};
+use rayon::prelude::*;
 
 fn create_options(compute_nodes: u16) -> LoadOptions {
     LoadOptions {
@@ -134,19 +135,37 @@ fn cpu_overload_does_not_collapse() {
     }
 }
 
+fn check_threefold_overload(seed: u64) {
+    let options = LoadOptions {
+        seed,
+        ..create_options(3)
+    };
+    let phases = measure_situation(Situation::CpuOverload, options).phases;
+    let share = phases[4].result_rate / phases[0].result_rate;
+    assert!(
+        share >= 0.8,
+        "the backlog persists with seed {seed}: {share}"
+    );
+}
+
 /// Release 0.6.0 relapsed with about half of all seeds.
 #[test]
 fn three_times_the_highest_rate_is_served_at_80_percent_after_6_s() {
-    for seed in 1..8 {
-        let options = LoadOptions {
-            seed,
-            ..create_options(3)
-        };
-        let phases = measure_situation(Situation::CpuOverload, options).phases;
-        let share = phases[4].result_rate / phases[0].result_rate;
-        assert!(
-            share >= 0.8,
-            "the backlog persists with seed {seed}: {share}"
-        );
+    (1..8).into_par_iter().for_each(check_threefold_overload);
+}
+
+mod known_issues {
+    use super::*;
+
+    /// Once packets queue for 100 ms, probes and lookups keep the switch saturated.
+    #[test]
+    #[should_panic(expected = "requests are lost in PhaseReport { name: \"back")]
+    fn zone_return_does_not_saturate_a_half_used_switch() {
+        for phase in &measure_phases(Situation::ZoneLossOnSwitch, 18).1[1..] {
+            assert!(
+                phase.get_result_share() >= 0.999,
+                "requests are lost in {phase:?}"
+            );
+        }
     }
 }

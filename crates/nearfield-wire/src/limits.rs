@@ -61,6 +61,20 @@ pub fn is_stale(lifetime: Duration, input_delay: Duration) -> bool {
     input_delay > lifetime.max(MIN_STALE_DELAY)
 }
 
+/// A compute node redials promptly for this long after a peer's host has last answered. Until then, a
+/// connection may save its lease.
+pub const PROMPT_REDIAL_PERIOD: Duration = Duration::from_secs(7);
+/// The same after the first dial. A node that has lost its lease restarts, and has none to save.
+pub const FIRST_PROMPT_REDIAL_PERIOD: Duration = Duration::from_secs(1);
+const MAX_REDIAL_SPREAD: Duration = Duration::from_secs(4);
+
+/// Returns the upper bound of the random delay that it adds before a dial, `elapsed` after the
+/// end of that period. A zone's nodes then return one by one, and their handshakes, routes and
+/// catch-up leave the network to requests. See `journal/zone-return.md`.
+pub fn get_redial_spread(elapsed: Duration) -> Duration {
+    (2 * elapsed).min(MAX_REDIAL_SPREAD)
+}
+
 // A 1.5 s pause, with a report lost on either side of it, must not reach the timeout.
 const _: () = assert!(1500 + 4 * PROGRESS_INTERVAL.as_millis() < PROGRESS_TIMEOUT.as_millis());
 const _: () = assert!(MAX_PARAMS_BYTES <= MAX_BLOB_BYTES);

@@ -33,6 +33,14 @@ const MAX_LOOKUPS_PER_SWEEP: usize = 128;
 /// lookup is slow.
 const MAX_QUEUED_ADVANCE_AGE: Duration = Duration::from_millis(1500);
 
+/// The back-off of lookups begins at a claim time of 10 ms, and reaches its maximum at 60 ms.
+const LOOKUP_BACKOFF_ROUND_TRIPS: u32 = 20;
+const MAX_LOOKUP_BACKOFF: Duration = Duration::from_secs(1);
+
+const _: () = assert!(
+    MAX_LOOKUP_BACKOFF.as_millis() + PROGRESS_INTERVAL.as_millis()
+        < MAX_QUEUED_ADVANCE_AGE.as_millis()
+);
 const _: () = assert!(
     WAITER_TIMEOUT.as_millis() > PROGRESS_TIMEOUT.as_millis() + PROGRESS_INTERVAL.as_millis()
 );
@@ -46,6 +54,8 @@ impl<S: Storage> Executor<S> {
         // A lookup whose end is still among the events must not start again.
         self.process_events(now, out);
         self.start_deferred_lookups(now);
+        // One that this replica answers alone has ended already.
+        self.process_events(now, out);
         self.review_waiting_jobs(now, out);
         self.repeat_inconclusive_queries(now, out);
         self.sweep_submissions(now, out);
@@ -180,11 +190,13 @@ impl<S: Storage> Executor<S> {
     /// and neither a refusal nor a progress report is due by then. Most jobs claim sooner, so a short
     /// queue adds few messages. See `journal/congestion-feedback.md`.
     pub(super) fn start_or_defer_lookup(&mut self, now: Time, key: Key, function_index: usize) {
+        let backoff = self.get_lookup_backoff();
         let job = self.jobs.get_job_mut(key);
-        let (lookup_end, deadline) = (now + 2 * PROGRESS_INTERVAL, job.waiters.get_deadline());
+        let lookup_end = now + backoff + 2 * PROGRESS_INTERVAL;
+        let deadline = job.waiters.get_deadline();
         job.has_deferred_lookup = self
             .next_sweep
-            .is_some_and(|time| time < now + MIN_REPORTED_AGE)
+            .is_some_and(|time| time < now + MIN_REPORTED_AGE + backoff)
             && self.engine.is_probably_new(key)
             && !(self.scheduler).would_finish_late(lookup_end, function_index, deadline);
         if !job.has_deferred_lookup {
@@ -192,10 +204,20 @@ impl<S: Storage> Executor<S> {
         }
     }
 
+    /// Returns how long a queued job's lookups are postponed. Slow claims lengthen the queue, and its
+    /// lookups would slow them further. See `journal/zone-return.md`.
+    fn get_lookup_backoff(&self) -> Duration {
+        (LOOKUP_BACKOFF_ROUND_TRIPS * self.scheduler.estimate_round_trip())
+            .saturating_sub(MIN_REPORTED_AGE)
+            .min(MAX_LOOKUP_BACKOFF)
+    }
+
     /// Also repeats a lookup that a hand-off has interrupted, since its job reports no progress yet.
     fn start_deferred_lookups(&mut self, now: Time) {
+        let backoff = self.get_lookup_backoff();
         let is_due = |job: &Job| {
-            (job.has_deferred_lookup || job.is_looking_up) && matches!(job.phase, Phase::Queued(_))
+            (job.is_looking_up || job.has_deferred_lookup && now - job.phase_started_at >= backoff)
+                && matches!(job.phase, Phase::Queued(_))
         };
         for key in self.jobs.list_keys(is_due) {
             self.start_lookup(now, key);
@@ -204,8 +226,11 @@ impl<S: Storage> Executor<S> {
 
     /// Another node may start or save a queued identity, which then needs no slot here.
     fn look_up_queued_jobs(&mut self, now: Time) {
+        let backoff = self.get_lookup_backoff();
         let keys = self.jobs.list_keys(|job| {
-            matches!(job.phase, Phase::Queued(_)) && now - job.phase_started_at >= PROGRESS_INTERVAL
+            matches!(job.phase, Phase::Queued(_))
+                && now - job.phase_started_at >= PROGRESS_INTERVAL.max(backoff)
+                && now - job.operation_started_at >= backoff
         });
         // Each sweep takes a different share of a long queue.
         let stride = keys.len().div_ceil(MAX_LOOKUPS_PER_SWEEP).max(1);

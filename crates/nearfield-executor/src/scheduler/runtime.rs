@@ -13,6 +13,10 @@ const SAMPLE_COUNT: usize = 16;
 /// does not make the next requests seem late.
 const MAX_OUTLIER_RATIO: u32 = 4;
 
+/// Runs that are this long, and end within the spread of each other, may have met the same stall.
+const MIN_STALL: Duration = Duration::from_millis(200);
+const STALL_END_SPREAD: Duration = Duration::from_millis(25);
+
 /// A longer first call of a worker may have loaded a model.
 const MAX_PLAIN_FIRST_RUN: Duration = Duration::from_millis(100);
 
@@ -89,7 +93,9 @@ impl RuntimeEstimator {
     }
 
     pub fn record_run(&mut self, now: Time, duration: Duration, size: usize) {
-        if self.warm_up_count > 0 {
+        if self.is_repeated_stall(now, duration) {
+            return;
+        } else if self.warm_up_count > 0 {
             self.warm_up_count -= 1;
             self.is_provisional |= duration > MAX_PLAIN_FIRST_RUN;
         } else if std::mem::take(&mut self.is_provisional) {
@@ -98,6 +104,19 @@ impl RuntimeEstimator {
         self.add_sample(duration, size);
         self.load = self.get_load(now) + 1.0 - self.compute_decay(duration);
         self.load_updated_at = now;
+    }
+
+    /// A stall of the node delays all its runs, and they end together. They count as one outlier.
+    fn is_repeated_stall(&self, now: Time, duration: Duration) -> bool {
+        let Some(runtime) = self.runtime else {
+            return false;
+        };
+        let is_outlier =
+            |duration: Duration| duration > MIN_STALL.max(MAX_OUTLIER_RATIO * runtime.median);
+        let mut earlier = self.samples.iter().rev().map(|sample| is_outlier(sample.0));
+        is_outlier(duration)
+            && now - self.load_updated_at <= STALL_END_SPREAD
+            && (earlier.next(), earlier.next()) == (Some(true), Some(false))
     }
 
     fn compute_decay(&self, duration: Duration) -> f64 {

@@ -13,7 +13,6 @@ use crate::network::HostLink;
 use crate::scenario::{Scenario, Topology};
 use crate::simulation::Simulation;
 
-const DEVICES_PER_EDGE: usize = 75;
 /// The port has nine zone routers for 150 compute nodes, which backed up at well under one core each.
 /// A smaller cluster gets slower ones.
 const ZONE_ROUTER_CORES_PER_COMPUTE_NODE: f64 = 4.5 / 150.0;
@@ -21,10 +20,27 @@ const STALL_DURATION: Duration = Duration::from_millis(30);
 const NODE_BYTES_PER_SECOND: f64 = 10e9 / 8.0;
 const DEVICE_BYTES_PER_SECOND: f64 = 1e9 / 8.0;
 
+/// The proportions of a cluster.
+#[derive(Clone, Copy)]
+pub(super) struct Shape {
+    pub slots: u32,
+    pub devices_per_edge: usize,
+    pub min_zone_routers_per_zone: usize,
+    /// Divides the requests among the zones.
+    pub zone_shares: [f64; ZONE_COUNT],
+}
+
+pub(super) const PORT_SHAPE: Shape = Shape {
+    slots: 8,
+    devices_per_edge: 75,
+    min_zone_routers_per_zone: 1,
+    zone_shares: [1.0; ZONE_COUNT],
+};
+
 impl LoadRun {
-    /// Starts a cluster with one core per node. `zone_shares` divides the requests among the zones.
-    pub(super) fn start(options: LoadOptions, zone_shares: [f64; ZONE_COUNT]) -> Self {
-        let scenario = create_scenario(options.compute_nodes.into());
+    /// Starts a cluster with one core per node.
+    pub(super) fn start(options: LoadOptions, shape: Shape) -> Self {
+        let scenario = create_scenario(options.compute_nodes.into(), shape);
         let rng = SmallRng::seed_from_u64(options.seed);
         let mut simulation = Simulation::new(scenario, rng, options.trace);
         let zone_router_speed = ZONE_ROUTER_CORES_PER_COMPUTE_NODE
@@ -52,7 +68,7 @@ impl LoadRun {
                 .for_each(|host| schedule_stall(&mut simulation, host, mean_interval));
         }
         Self {
-            traffic: Traffic::new(&simulation, options.seed, zone_shares),
+            traffic: Traffic::new(&simulation, options.seed, shape.zone_shares),
             simulation,
             options,
             phases: Vec::new(),
@@ -105,23 +121,23 @@ fn schedule_stall(simulation: &mut Simulation, host: HostId, mean_interval: Dura
 }
 
 /// Latencies and syncs are those of separate virtual machines.
-fn create_scenario(compute_count: usize) -> Scenario {
+fn create_scenario(compute_count: usize, shape: Shape) -> Scenario {
     let edge_count = (compute_count * 8 / 3).next_multiple_of(ZONE_COUNT);
     let mut scenario = Scenario::new(Topology {
         zone_count: ZONE_COUNT,
-        zone_routers_per_zone: (1 + compute_count / 48).min(3),
+        zone_routers_per_zone: (1 + compute_count / 48).clamp(shape.min_zone_routers_per_zone, 3),
         edge_count,
         compute_count,
         spare_count: 1,
         controller_count: 3,
-        device_count: DEVICES_PER_EDGE * edge_count,
+        device_count: shape.devices_per_edge * edge_count,
     });
     scenario.network.min_latency_seconds = 0.001;
     scenario.network.max_latency_seconds = 0.003;
     scenario.network.bulk_delay = Duration::ZERO;
     scenario.max_sync_seconds = 0.005;
     scenario.max_wake_up_seconds = 0.000_1;
-    scenario.compute.slots = 8;
+    scenario.compute.slots = shape.slots;
     // Any request may fail.
     scenario.fault_count = 1;
     // The caches of all nodes share one machine's memory. These hold the last seconds.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use nearfield_wire::Role;
 
+use super::cluster::{PORT_SHAPE, Shape};
 use super::traffic::{DEADLINE, REQUESTS_PER_COMPUTE_NODE};
 use super::{LoadOptions, LoadRun, PhaseReport};
 use crate::function::IMAGE_BYTES;
@@ -11,7 +12,6 @@ use crate::host::{HostId, Input};
 use crate::network::{Channel, Uplink};
 use crate::simulation::Simulation;
 
-const EVEN_ZONES: [f64; 3] = [1.0; 3];
 const WARM_UP_PERIOD: Duration = Duration::from_millis(500);
 const TRIGGER_SECONDS: u32 = 3;
 /// What is left of the CPU time or of the uplink's rate during the trigger.
@@ -23,6 +23,14 @@ const STALL_DURATIONS: [Duration; 3] = [
     Duration::from_millis(600),
     Duration::from_secs(1),
 ];
+/// With few requests per link, hardly any messages share a packet.
+const SPARSE_SHAPE: Shape = Shape {
+    slots: 1,
+    devices_per_edge: 10,
+    min_zone_routers_per_zone: 3,
+    ..PORT_SHAPE
+};
+const SWITCH_UTILIZATION: f64 = 0.5;
 const SERVER_ROLES: [Role; 3] = [Role::Compute, Role::ZoneRouter, Role::Edge];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, strum::Display)]
@@ -30,6 +38,8 @@ const SERVER_ROLES: [Role; 3] = [Role::Compute, Role::ZoneRouter, Role::Edge];
 pub enum Situation {
     /// One zone of three is cut off for 15 s, and returns
     ZoneLoss,
+    /// The same with one worker per node, behind a switch whose packet rate is half used
+    ZoneLossOnSwitch,
     /// A compute node is restarted, and another joins
     NodeRestart,
     /// 80% and 90% of all workers are busy, and the zones get 45%, 33% and 22% of the requests
@@ -67,11 +77,25 @@ impl Situation {
             Self::BusyZone => [62.0, 19.0, 19.0],
             // One standard deviation of what `bench` gives 126 edge routers.
             Self::ZoneLoss => [31.0, 37.0, 32.0],
-            _ => EVEN_ZONES,
+            _ => PORT_SHAPE.zone_shares,
         };
-        let mut run = LoadRun::start(options, zone_shares);
+        let shape = match self {
+            Self::ZoneLossOnSwitch => SPARSE_SHAPE,
+            _ => PORT_SHAPE,
+        };
+        let mut run = LoadRun::start(
+            options,
+            Shape {
+                zone_shares,
+                ..shape
+            },
+        );
         match self {
-            Self::ZoneLoss => run.cut_off_zone(),
+            Self::ZoneLoss => {
+                run.run_steady_phase();
+                run.cut_off_zone(1.0)
+            }
+            Self::ZoneLossOnSwitch => run.cut_off_zone_on_switch(),
             Self::NodeRestart => run.restart_and_add_nodes(),
             Self::HighUtilization | Self::BusyZone => {
                 run.run_steady_phase();
@@ -113,20 +137,33 @@ impl LoadRun {
     }
 
     /// The cut outlasts the leases, so the zone's compute nodes return as new incarnations.
-    fn cut_off_zone(&mut self) {
-        self.run_steady_phase();
+    fn cut_off_zone(&mut self, load: f64) {
         let paths = self.list_paths_of_first_zone();
         for &(from, to) in &paths {
             (self.simulation.network).block_path(&mut self.simulation.timeline, from, to);
         }
-        self.run_phase("cut 0-1 s", 1, 1.0);
-        self.run_phase("cut 1-4 s", 3, 1.0);
-        self.run_phase("cut 4-15 s", 11, 1.0);
+        self.run_phase("cut 0-1 s", 1, load);
+        self.run_phase("cut 1-4 s", 3, load);
+        self.run_phase("cut 4-15 s", 11, load);
         for &(from, to) in &paths {
             (self.simulation.network).unblock_path(&mut self.simulation.timeline, from, to);
         }
-        self.run_phase("back 0-3 s", 3, 1.0);
-        self.run_phase("back 3-10 s", 7, 1.0);
+        self.run_phase("back 0-3 s", 3, load);
+        self.run_phase("back 3-10 s", 7, load);
+    }
+
+    fn cut_off_zone_on_switch(&mut self) {
+        let load = f64::from(SPARSE_SHAPE.slots) / f64::from(PORT_SHAPE.slots);
+        self.share_processor(&[Role::ZoneRouter], 1.0);
+        self.send_requests(4 * WARM_UP_PERIOD, load);
+        let seconds = 2;
+        self.simulation.network.switch.packet_count = 0;
+        self.run_phase("steady", seconds, load);
+        let switch = &mut self.simulation.network.switch;
+        let period = Duration::from_secs(seconds.into()).mul_f64(SWITCH_UTILIZATION);
+        switch.packet_duration = period / switch.packet_count;
+        self.send_requests(Duration::from_millis(200), load);
+        self.cut_off_zone(load);
     }
 
     fn restart_and_add_nodes(&mut self) {
@@ -258,7 +295,7 @@ fn set_extra_sync_delay(simulation: &mut Simulation, delay: Duration) {
 /// have a result and the p99 is under a quarter of the deadline.
 fn overload_cpu(options: LoadOptions) -> Vec<PhaseReport> {
     let measure_load = |load, phases: &[(&str, u32)]| {
-        let mut run = LoadRun::start(options, EVEN_ZONES);
+        let mut run = LoadRun::start(options, PORT_SHAPE);
         run.share_processor(&SERVER_ROLES, 0.15);
         run.send_requests(WARM_UP_PERIOD, 0.2);
         run.send_requests(2 * WARM_UP_PERIOD, load);

@@ -7,11 +7,13 @@
 mod bandwidth;
 mod faults;
 mod outbox;
+mod switch;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use nearfield_wire::limits::{PROMPT_REDIAL_PERIOD, get_redial_spread};
 use nearfield_wire::{FaceId, Peer, Role, Time};
 use rand::Rng;
 use slotmap::{DefaultKey, SlotMap};
@@ -19,6 +21,7 @@ use slotmap::{DefaultKey, SlotMap};
 use self::bandwidth::UplinkSender;
 pub use self::bandwidth::{Channel, HostLink, Uplink};
 pub use self::outbox::HostOutbox;
+use self::switch::Switch;
 use crate::cpu::Processors;
 use crate::host::{Frames, HostId, Input};
 use crate::network_event::{NetworkEvent, Priority, SocketId};
@@ -88,6 +91,8 @@ struct Socket {
     in_flight: VecDeque<(Time, Segment)>,
     is_delivery_scheduled: bool,
     stalled_until: Time,
+    /// When a segment last arrived, unless the socket has sent one since.
+    received_at: Time,
 }
 
 /// A connection as the process sees it. It lasts until the process has handled its close.
@@ -104,6 +109,7 @@ struct Interface {
     /// The hosts that the process dials, each with the current connection to it.
     dial_targets: BTreeMap<HostId, Option<FaceId>>,
     is_device: bool,
+    is_compute: bool,
     is_powered: bool,
     is_listening: bool,
     /// The end of the process's latest batch, before which it writes nothing.
@@ -123,6 +129,7 @@ pub struct Network {
     /// Indexed by [`HostId`]. Without them, bytes and handshakes take no time.
     pub host_links: Vec<HostLink>,
     pub uplink: Option<Uplink>,
+    pub switch: Switch,
     /// Here, so that an outbox can charge what it sends.
     pub cpu: Processors,
     pub dial_count: u64,
@@ -138,6 +145,7 @@ impl Network {
                 (
                     Interface {
                         is_device: peer.role == Role::Device,
+                        is_compute: peer.role == Role::Compute,
                         ..Default::default()
                     },
                     (peer.name.clone(), host),
@@ -152,6 +160,7 @@ impl Network {
             blocked_paths: BTreeMap::new(),
             host_links: Vec::new(),
             uplink: None,
+            switch: Switch::default(),
             cpu: Processors::default(),
             dial_count: 0,
             loss_probability: 0.0,
@@ -184,7 +193,11 @@ impl Network {
 
     pub fn handle_event(&mut self, timeline: &mut Timeline, event: NetworkEvent) {
         match event {
-            NetworkEvent::Dial { from, to } => self.dial_host(timeline, from, to),
+            NetworkEvent::Dial {
+                from,
+                to,
+                prompt_until,
+            } => self.dial_host(timeline, from, to, prompt_until),
             NetworkEvent::Flush(id, _)
             | NetworkEvent::SendWindow(id)
             | NetworkEvent::Deliver(id)
@@ -238,17 +251,37 @@ impl Network {
             .is_some_and(|sockets| sockets[id.side].face.is_some())
     }
 
-    fn schedule_redial(timeline: &mut Timeline, from: HostId, to: HostId) {
-        let time = timeline.now + timeline.draw_duration(REDIAL_SECONDS);
-        timeline.schedule_event(time, Event::Network(NetworkEvent::Dial { from, to }));
+    fn schedule_redial(timeline: &mut Timeline, from: HostId, to: HostId, prompt_until: Time) {
+        let spread = get_redial_spread(timeline.now - prompt_until).as_secs_f64();
+        let mut time = timeline.now + timeline.draw_duration(REDIAL_SECONDS);
+        if spread > 0.0 {
+            time += Duration::from_secs_f64(timeline.rng.random_range(0.0..spread));
+        }
+        timeline.schedule_event(
+            time,
+            Event::Network(NetworkEvent::Dial {
+                from,
+                to,
+                prompt_until,
+            }),
+        );
     }
 
-    fn dial_host(&mut self, timeline: &mut Timeline, from: HostId, to: HostId) {
+    fn dial_host(
+        &mut self,
+        timeline: &mut Timeline,
+        from: HostId,
+        to: HostId,
+        mut prompt_until: Time,
+    ) {
         if self.interfaces[from].dial_targets.get(&to) != Some(&None) {
             return;
         }
         if !self.interfaces[to].is_listening || !self.are_connected(from, to) {
-            return Self::schedule_redial(timeline, from, to);
+            if !self.interfaces[from].is_compute || self.are_connected(from, to) {
+                prompt_until = timeline.now + PROMPT_REDIAL_PERIOD;
+            }
+            return Self::schedule_redial(timeline, from, to, prompt_until);
         }
         let dialer = SocketId {
             connection: self.connections.insert(Default::default()),
@@ -297,6 +330,7 @@ impl Network {
             self.model.min_latency_seconds..=self.model.max_latency_seconds
         };
         let sent_at = self.pass_host_links(timeline.now, hosts, segment.count_bytes());
+        let sent_at = sent_at.max(self.pass_switch(timeline.now, id, &segment));
         let arrival = sent_at + timeline.draw_duration(latency);
         self.get_socket(id).in_flight.push_back((arrival, segment));
         self.schedule_delivery(timeline, id);
@@ -324,6 +358,7 @@ impl Network {
         }
         let segment = self.get_socket(id).in_flight.pop_front_if(|_| !is_stalled);
         self.schedule_delivery(timeline, id);
+        self.get_socket(id.get_remote()).received_at = timeline.now;
         match (segment, face) {
             (None, _) => {}
             (Some((_, Segment::Close)), _) => self.close_socket(timeline, id.get_remote()),

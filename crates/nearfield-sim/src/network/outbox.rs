@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use nearfield_wire::limits::{FIRST_PROMPT_REDIAL_PERIOD, PROMPT_REDIAL_PERIOD};
 use nearfield_wire::{FaceId, Outbox};
 
 use super::{Network, SOCKET_BUFFER_BYTES, Segment};
@@ -38,7 +39,8 @@ impl HostOutbox<'_> {
         if let Some(current) = interface.dial_targets.get_mut(&face.remote)
             && current.take_if(|current| *current == id).is_some()
         {
-            Network::schedule_redial(self.timeline, self.host, face.remote);
+            let prompt_until = self.timeline.now + PROMPT_REDIAL_PERIOD;
+            Network::schedule_redial(self.timeline, self.host, face.remote, prompt_until);
         }
         face.has_opened.then_some(face.remote)
     }
@@ -165,7 +167,9 @@ impl Outbox for HostOutbox<'_> {
         let targets = &mut self.network.interfaces[self.host].dial_targets;
         if let std::collections::btree_map::Entry::Vacant(target) = targets.entry(remote) {
             target.insert(None);
-            self.network.dial_host(self.timeline, self.host, remote);
+            let prompt_until = self.timeline.now + FIRST_PROMPT_REDIAL_PERIOD;
+            self.network
+                .dial_host(self.timeline, self.host, remote, prompt_until);
         }
     }
 

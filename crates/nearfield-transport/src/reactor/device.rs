@@ -78,7 +78,10 @@ impl<E: Endpoint + Send + 'static> DeviceReactor<E> {
     }
 
     async fn keep_connected(self: Arc<Self>, name: String, address: String) {
-        let (mut backoff, peer) = (RedialBackoff::new(), Peer::new_node(&name, Role::Edge, ""));
+        let (mut backoff, peer) = (
+            RedialBackoff::new(Role::Device),
+            Peer::new_node(&name, Role::Edge, ""),
+        );
         loop {
             let outcome = self.serve_dialed(&peer, &address).await;
             backoff.wait_after_dial(&name, &address, outcome).await;

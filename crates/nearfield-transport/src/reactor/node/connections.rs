@@ -191,7 +191,11 @@ impl<E: Endpoint + 'static> Reactor<E> {
     }
 
     async fn keep_connected(self, name: String, address: String) {
-        let (mut backoff, mut known_address) = (RedialBackoff::new(), None);
+        let role = match &self.0.dialer {
+            Dialer::Node(context) => context.node.role,
+            Dialer::Device(_) => Role::Device,
+        };
+        let (mut backoff, mut known_address) = (RedialBackoff::new(role), None);
         loop {
             let outcome = self.serve_dialed(&name, &address, &mut known_address).await;
             backoff.wait_after_dial(&name, &address, outcome).await;
