@@ -50,7 +50,7 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
         "--sole-executor",
         type=int,
         metavar="CORES",
-        help=f"run every function on {SOLE_EXECUTOR}, which shares that many cores only with its workers",
+        help=f"run every function on {SOLE_EXECUTOR}, with that many cores for it and its workers",
     )
     parser.add_argument("--up", default="", help="more options, as in --up='--zones 2'")
     parser.add_argument("--data-parent", help="on a real disk [default: TMPDIR]")

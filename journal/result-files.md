@@ -106,3 +106,24 @@ A store of release 0.6.0 with 250,000 results, 103 MB, had been converted within
 - Two shortcuts of the executor asked whether a key is new without a prefetch. That went unnoticed with a filter that passes 1% of new keys. At a billion results it
   passes most, and each would have been a read on the event loop. They now decline unless the answer is in memory.
 - With filters of 288 MiB, a billion results would exceed 512 MiB during a merge: the rest of the store has 100 MB at 11,000 writes a second, and 210 MB then. The default is now 224 MiB.
+
+## For comparison: format 3 in a cluster
+
+Three compute nodes share one ext4 disk on a busy 32-core host. `nearfield bench --workload distinct` fills them, and each
+then gains 600 results a second, without images or TLS. These are runs of
+`benchmarks/operations.py large-store --cold read restart` and `benchmarks/operations.py large-store delete repair`.
+
+| Results per node | 1.2 million | 11.6 million |
+|---|---|---|
+| Disk space per result | 431 bytes | 422 bytes |
+| Memory at the peak of a repair | 171 MiB | 303 MiB |
+| p99 of a stored result that is read from disk | 2.4 | 6.1, 2.6 |
+| A planned restart | 0.7 s, 0.7 s | 1.1 s, 0.8 s |
+| Repair of an empty disk under load | 373 s, 383 s | Over an hour, extrapolated from 120 s |
+| p99 before; during that repair | 28, 27; 33, 36 | 30; 36 |
+| Until a deleted tenth has returned three quarters of its space | 32 s, 33 s | 221 s, 223 s, 247 s |
+
+The last three rows used stores that were filled offline with copies of real results, and their p99 is the median of 5 s windows.
+A node of the port gains 350 million results a week, which has not been tested. By extrapolation, its repair would take
+38 hours.
+
