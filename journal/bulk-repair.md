@@ -70,9 +70,15 @@ unpaced copies by key raise the p99 (`zone-loss.md`). Above 262,144 missed write
 
 ## Pacing
 
-A sender reads the kernel's smoothed round-trip time after each chunk, and slows down while it is 1 ms above its minimum.
+A sender reads the kernel's smoothed round-trip time as it sends, and slows down while it is 1 ms above its minimum.
 
 | Step | Local, 3 nodes |
 |---|---|
 | First version | 6.3 MB/s. Delayed acknowledgements looked like a queue of 2 to 6 ms on loopback, and a lower rate made them worse, so it stayed at its minimum. |
 | `TCP_QUICKACK` after each read, and a delay must last four chunks | 89 MB/s. One thread imports about 75 MB/s, half of its CPU time in Zstandard, which it needs to find each result's date and ballot. |
+| Two scans per peer | 112 to 140 MB/s for 900,000 results, start included, under 600 requests/s. But 44 MB/s for 1.9 million, and on a link shaped to 300 Mbit/s the p99 rose from 28 to 60 ms, as with a plain TCP stream (32 to 63). |
+| Adjust every 64 KiB instead of every 384, start at 16 MB/s, ignore a falling estimate, and raise `SO_RCVLOWAT` while the receiver decodes | 54 and 84 MB/s. One path's rate still fell to 2 MB/s: on a busy host a single packet waits milliseconds for the receiver's thread. |
+| A queue also needs over two unacknowledged packets | 85 and 152 MB/s, with three of four connections at or near the limit of their rate. At 300 Mbit/s it took 21 of 37 MB/s, and the p99 did not rise (132 ms before, 116 during), but the host's load of over 100 would have hidden a small rise. |
+
+The target of 200 MB/s with a p99 within 20% has not been shown, and nothing was measured on a quiet host. The next steps are that measurement, and an
+importer that does not decompress. A node that had missed 280,000 of 380,000 results was ready 1.7 s after its start.

@@ -10,7 +10,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use futures_util::future::LocalBoxFuture;
 use nearfield_wire::Role;
 use socket2::SockRef;
@@ -19,6 +19,7 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 pub use self::pacing::BulkPacing;
+use self::pacing::{PIECE_BYTES, RoundTrips, set_receiver_busy};
 use crate::handshake::{self, HANDSHAKE_TIMEOUT, NodeConnection};
 use crate::{BoxedStream, LocalNode, Runtime, create_runtime};
 
@@ -112,6 +113,7 @@ impl BulkConnection {
                 socket,
                 pacing,
                 peer_name: peer.name,
+                round_trips: RoundTrips::default(),
             }))
         };
         std::thread::Builder::new()
@@ -129,22 +131,28 @@ pub struct BulkStream {
     socket: Arc<TcpStream>,
     pacing: Arc<BulkPacing>,
     peer_name: String,
+    round_trips: RoundTrips,
 }
 
 impl BulkStream {
     pub fn send_frame(&mut self, frame: &[u8]) -> io::Result<()> {
-        (self.pacing).wait_to_send(&self.peer_name, &self.socket, frame.len())?;
-        let stream = &mut self.stream;
         let header = (u32::try_from(frame.len()).map_err(io::Error::other)?).to_be_bytes();
-        let write = async {
-            let mut bytes = bytes::Buf::chain(&header[..], frame);
-            stream.write_all_buf(&mut bytes).await?;
-            stream.flush().await
-        };
-        (self.runtime).block_on(async { timeout(IDLE_TIMEOUT, write).await? })
+        let mut bytes = Buf::chain(&header[..], frame);
+        while bytes.has_remaining() {
+            let mut piece = Buf::take(&mut bytes, PIECE_BYTES);
+            let (name, length) = (&self.peer_name, piece.remaining());
+            (self.pacing).wait_to_send(name, &self.socket, &mut self.round_trips, length)?;
+            let write = async {
+                self.stream.write_all_buf(&mut piece).await?;
+                self.stream.flush().await
+            };
+            (self.runtime).block_on(async { timeout(IDLE_TIMEOUT, write).await? })?;
+        }
+        Ok(())
     }
 
     pub fn receive_frame(&mut self) -> io::Result<Bytes> {
+        set_receiver_busy(&self.socket, false)?;
         let (stream, socket) = (&mut self.stream, SockRef::from(&*self.socket));
         let read = async {
             let length = stream.read_u32().await? as usize;
@@ -164,6 +172,7 @@ impl BulkStream {
             Ok(frame)
         };
         let frame = (self.runtime).block_on(async { timeout(IDLE_TIMEOUT, read).await? })?;
+        set_receiver_busy(&self.socket, true)?;
         self.pacing.wait_after_receive(frame.len());
         Ok(frame.into())
     }

@@ -15,18 +15,22 @@ use nix::libc;
 
 /// The queueing delay above which a sender slows down.
 const TARGET_DELAY: Duration = Duration::from_millis(1);
-/// Per frame.
-const RATE_INCREASE: f64 = 1.04;
-const RATE_DECREASE: f64 = 0.85;
-/// The delay must last for this many frames. A receiver that pauses also delays a few acknowledgements.
-const FILTER_LENGTH: usize = 4;
+/// A busy receiver may delay the acknowledgement of this many packets, so they show no queue.
+const MAX_DELAYED_PACKETS: u32 = 2;
+/// A sender adjusts its rate before each piece of this length.
+pub(super) const PIECE_BYTES: usize = 64 << 10;
+const RATE_INCREASE: f64 = 1.01;
+const RATE_DECREASE: f64 = 0.9;
 /// In bytes per second. The minimum lets a repair end on a network that requests saturate.
-const INITIAL_RATE: f64 = 64e6;
+const INITIAL_RATE: f64 = 16e6;
 const MIN_RATE: f64 = 1e6;
 /// The minimum covers one to two of these, so that it follows a change of the route.
 const BASE_PERIOD: Duration = Duration::from_secs(60);
 /// A thread that has slept for too long makes up for at most this time.
 const MAX_BURST: Duration = Duration::from_millis(4);
+
+/// The latest smoothed round-trip times of one connection, newest first.
+pub(super) type RoundTrips = [Duration; 3];
 
 /// Shared by all bulk connections of a node.
 pub struct BulkPacing {
@@ -43,8 +47,6 @@ struct Path {
     /// The lowest round-trip times of the current and the previous period.
     base_delays: [Duration; 2],
     period_start: Instant,
-    /// The consecutive frames that have found a queue.
-    delayed_count: usize,
 }
 
 impl Path {
@@ -53,22 +55,30 @@ impl Path {
             rate: INITIAL_RATE,
             base_delays: [Duration::MAX; 2],
             period_start: now,
-            delayed_count: 0,
         }
     }
 
-    fn update_rate(&mut self, now: Instant, round_trip: Duration, max_rate: f64) -> f64 {
+    fn update_rate(
+        &mut self,
+        now: Instant,
+        round_trips: RoundTrips,
+        unacknowledged_count: u32,
+        max_rate: f64,
+    ) -> f64 {
+        let [round_trip, previous, earlier] = round_trips;
         if now - self.period_start >= BASE_PERIOD {
             (self.base_delays, self.period_start) = ([round_trip, self.base_delays[0]], now);
         }
         self.base_delays[0] = self.base_delays[0].min(round_trip);
         let base_delay = self.base_delays[0].min(self.base_delays[1]);
-        let has_queue = round_trip - base_delay > TARGET_DELAY.max(base_delay / 8);
-        self.delayed_count = if has_queue { self.delayed_count + 1 } else { 0 };
-        self.rate *= match self.delayed_count {
-            0 => RATE_INCREASE,
-            1..FILTER_LENGTH => 1.0,
-            _ => RATE_DECREASE,
+        let has_queue = round_trip - base_delay > TARGET_DELAY.max(base_delay / 8)
+            && unacknowledged_count > MAX_DELAYED_PACKETS;
+        // The estimate falls while a queue drains, and after one late acknowledgement.
+        let is_lasting = round_trip > previous.mul_f64(0.98) && previous > earlier.mul_f64(0.98);
+        self.rate *= match (has_queue, is_lasting) {
+            (false, _) => RATE_INCREASE,
+            (true, false) => 1.0,
+            (true, true) => RATE_DECREASE,
         };
         self.rate = self.rate.max(MIN_RATE).min(max_rate);
         self.rate
@@ -91,15 +101,21 @@ impl BulkPacing {
         &self,
         peer_name: &str,
         socket: &TcpStream,
+        round_trips: &mut RoundTrips,
         byte_count: usize,
     ) -> io::Result<()> {
         self.wait_for_turn(&self.send_time, byte_count);
-        let (now, round_trip) = (Instant::now(), read_round_trip(socket)?);
+        let (now, info) = (Instant::now(), read_tcp_info(socket)?);
+        *round_trips = [
+            Duration::from_micros(info.tcpi_rtt.into()),
+            round_trips[0],
+            round_trips[1],
+        ];
         let rate = (self.paths.lock().expect("a panic aborts"))
             .entry(peer_name.into())
             .or_insert_with(|| Path::new(now))
-            .update_rate(now, round_trip, self.bytes_per_second);
-        set_pacing_rate(socket, rate as u64)
+            .update_rate(now, *round_trips, info.tcpi_unacked, self.bytes_per_second);
+        set_socket_option(socket, libc::SO_MAX_PACING_RATE, rate as u64)
     }
 
     pub(super) fn wait_after_receive(&self, byte_count: usize) {
@@ -117,8 +133,7 @@ impl BulkPacing {
     }
 }
 
-/// Returns the kernel's smoothed estimate.
-fn read_round_trip(socket: &TcpStream) -> io::Result<Duration> {
+fn read_tcp_info(socket: &TcpStream) -> io::Result<libc::tcp_info> {
     // SAFETY: an all-zero `tcp_info` is valid, and the kernel writes at most `size` bytes of it.
     unsafe {
         let (mut info, mut size) = (
@@ -133,21 +148,22 @@ fn read_round_trip(socket: &TcpStream) -> io::Result<Duration> {
             value,
             &raw mut size,
         ))?;
-        Ok(Duration::from_micros(info.tcpi_rtt.into()))
+        Ok(info)
     }
 }
 
-fn set_pacing_rate(socket: &TcpStream, bytes_per_second: u64) -> io::Result<()> {
-    let (value, size) = ((&raw const bytes_per_second).cast(), size_of::<u64>() as _);
+/// Linux acknowledges data that the application has yet to read at once only below the low-water mark. The
+/// sender would take later acknowledgements for a queue in the network.
+pub(super) fn set_receiver_busy(socket: &TcpStream, is_busy: bool) -> io::Result<()> {
+    let low_water_mark: libc::c_int = if is_busy { libc::c_int::MAX } else { 1 };
+    set_socket_option(socket, libc::SO_RCVLOWAT, low_water_mark)
+}
+
+fn set_socket_option<T>(socket: &TcpStream, name: libc::c_int, value: T) -> io::Result<()> {
+    let (value, size) = ((&raw const value).cast(), size_of::<T>() as _);
     // SAFETY: `value` points to `size` bytes that outlive the call.
     Errno::result(unsafe {
-        libc::setsockopt(
-            socket.as_raw_fd(),
-            libc::SOL_SOCKET,
-            libc::SO_MAX_PACING_RATE,
-            value,
-            size,
-        )
+        libc::setsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, name, value, size)
     })?;
     Ok(())
 }
@@ -158,23 +174,25 @@ mod tests {
 
     const MAX_RATE: f64 = 250e6;
 
-    /// Sends 2,000 frames through a queue that drains at `capacity`. Returns the mean rate and the
+    /// Sends 2,000 pieces through a queue that drains at `capacity`. Returns the mean rate and the
     /// longest delay of the second half.
     fn simulate_bottleneck(path: &mut Path, capacity: f64, base_delay: Duration) -> (f64, f64) {
-        const FRAME_BYTES: f64 = 384e3;
+        const LENGTH: f64 = PIECE_BYTES as f64;
+        let mut round_trips = RoundTrips::default();
         let (mut now, mut queued_bytes) = (path.period_start, 0f64);
         let (mut seconds, mut max_delay) = (0.0, 0f64);
         for index in 0..2000 {
             let delay = queued_bytes / capacity;
-            let round_trip = base_delay + Duration::from_secs_f64(delay);
-            let interval = FRAME_BYTES / path.update_rate(now, round_trip, MAX_RATE);
-            queued_bytes = (queued_bytes + FRAME_BYTES - capacity * interval).max(0.0);
+            round_trips.rotate_right(1);
+            round_trips[0] = base_delay + Duration::from_secs_f64(delay);
+            let interval = LENGTH / path.update_rate(now, round_trips, u32::MAX, MAX_RATE);
+            queued_bytes = (queued_bytes + LENGTH - capacity * interval).max(0.0);
             now += Duration::from_secs_f64(interval);
             if index >= 1000 {
                 (seconds, max_delay) = (seconds + interval, max_delay.max(delay));
             }
         }
-        (1000.0 * FRAME_BYTES / seconds, max_delay)
+        (1000.0 * LENGTH / seconds, max_delay)
     }
 
     #[test]
@@ -184,15 +202,26 @@ mod tests {
             let (rate, delay) =
                 simulate_bottleneck(&mut path, capacity, Duration::from_micros(200));
             assert!(rate > 0.7 * capacity.min(MAX_RATE), "{rate} of {capacity}");
-            assert!(delay < 0.005, "{delay} s at {capacity}");
+            assert!(delay < 0.003, "{delay} s at {capacity}");
         }
+    }
+
+    #[test]
+    fn late_acknowledgements_of_a_few_packets_do_not_lower_the_rate() {
+        let now = Instant::now();
+        let mut path = Path::new(now);
+        path.update_rate(now, [Duration::from_micros(20); 3], 0, MAX_RATE);
+        let round_trips = [Duration::from_millis(5); 3];
+        assert!(path.update_rate(now, round_trips, MAX_DELAYED_PACKETS, MAX_RATE) > INITIAL_RATE);
     }
 
     #[test]
     fn a_longer_route_is_no_queue_after_two_periods() {
         let mut path = Path::new(Instant::now());
         simulate_bottleneck(&mut path, 1e9, Duration::from_micros(200));
-        let (rate, _) = simulate_bottleneck(&mut path, 1e9, Duration::from_millis(5));
+        let (rate, _) = (0..2)
+            .map(|_| simulate_bottleneck(&mut path, 1e9, Duration::from_millis(5)))
+            .collect::<Vec<_>>()[1];
         assert!(rate > 0.9 * MAX_RATE, "{rate}");
     }
 }
