@@ -58,7 +58,8 @@ export function renderVersions(overview) {
   const trafficByVersion = new Map(recent_traffic.map((traffic) => [formatVersion(traffic), traffic]));
   const rows = versions.map((version) => {
     const workers = `${version.ready_workers} of ${version.expected_workers}${version.dead_workers ? `, ${version.dead_workers} dead` : ""}`;
-    const isDegraded = version.dead_workers > 0 || (version.gets_requests && version.ready_workers === 0 && !version.starts_on_demand);
+    const isDegraded =
+      version.dead_workers > 0 || (version.gets_requests && version.ready_workers === 0 && !version.starts_on_demand);
     return [
       version.function,
       createVersionCell(version),

@@ -74,7 +74,7 @@ function createRepairTiles(repairs) {
   const seconds = Math.max(...repairs.map((repair) => repair.remaining_seconds ?? Infinity));
   const copiedBytes = sumField("copied_bytes");
   const amounts = `${formatBytes(copiedBytes)} of ${formatBytes(copiedBytes + sumField("remaining_bytes"))}`;
-  const receivers = repairs.length === 1 ? repairs[0].node : `${repairs.length} nodes`;
+  const receivers = repairs.length === 1 ? repairs[0]?.node : `${repairs.length} nodes`;
   return [
     createTile(
       "Repair left",
