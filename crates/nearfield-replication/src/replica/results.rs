@@ -34,14 +34,22 @@ impl<S: Storage> Replica<S> {
         (self.database.discard_rules.unused_shards).insert(shards.clone());
     }
 
-    /// Adds the results of a bulk copy, and returns the sequence number of its record if it has any.
-    pub fn commit_import(&mut self, import: Import<ImportFiles<S>>) -> StorageResult<Option<u64>> {
-        if import.summary.result_count == 0 {
+    /// Adds the results of a bulk copy of `shards`, and returns the sequence number of its record if it has any.
+    pub fn commit_import(
+        &mut self,
+        shards: &Range<Shard>,
+        import: Import<ImportFiles<S>>,
+    ) -> StorageResult<Option<u64>> {
+        let sequence = if import.summary.result_count > 0 {
+            Some(self.database.commit_import(import)?)
+        } else if self.database.list_damaged_shards().overlaps(shards) {
+            // A record may have become readable again, while the store's cache and `entries` lack it.
+            self.database.storage.commit_import(import.files)?;
+            None
+        } else {
             return Ok(None);
-        }
-        let shards = import.summary.shards.clone();
-        let sequence = self.database.commit_import(import)?;
-        let keys = Vec::from_iter(self.iter_records(&shards).map(|(key, _)| key));
+        };
+        let keys = Vec::from_iter(self.iter_records(shards).map(|(key, _)| key));
         for &key in &keys {
             self.entries[&key].outcome = self.load_outcome(key)?;
         }
@@ -51,7 +59,7 @@ impl<S: Storage> Replica<S> {
         for key in keys.into_iter().chain(job_keys) {
             self.update_entry(key, |_, _| ())?;
         }
-        Ok(Some(sequence))
+        Ok(sequence)
     }
 
     /// Reads the outcome of `key` for a vote.
@@ -63,4 +71,30 @@ impl<S: Storage> Replica<S> {
         self.expired_counter = self.expired_counter.max(counter).max(discarded_counter);
         Ok(outcome.map(Arc::new))
     }
+}
+
+#[test]
+fn an_empty_import_reloads_a_damaged_result_that_is_readable_again() {
+    use nearfield_membership::{Incarnation, NodeId};
+
+    use crate::database::Database;
+    use crate::{MemoryStorage, ResultImporter, StoredResult};
+
+    let (map, key) = (crate::model::create_initial_map(), Key([0; 32]));
+    let database = Database::open(MemoryStorage::new(), &map, Incarnation::new(NodeId(0), 1));
+    let mut replica = Replica::load(database.unwrap()).unwrap();
+    let result = StoredResult::create(key, &"/ocr".parse().unwrap(), &[], 0, &Default::default());
+    let (record, promise) = (
+        result.clone().with_counter(1).record,
+        result.with_counter(2).record,
+    );
+    replica.database.write_outcome(key, &record, None).unwrap();
+    replica.database.storage.damage_results(key);
+    (replica.update_record(key, |claims| claims.raise_promise(promise.header.ballot))).unwrap();
+    assert!(replica.entries[&key].outcome.is_none());
+
+    replica.database.write_outcome(key, &record, None).unwrap();
+    let import = replica.database.storage.create_importer().finish().unwrap();
+    assert_eq!(replica.commit_import(&(0..1), import), Ok(None));
+    assert_eq!(replica.entries[&key].outcome.as_deref(), Some(&record));
 }

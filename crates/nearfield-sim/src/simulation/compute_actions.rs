@@ -91,8 +91,9 @@ impl Simulation {
                     return self.exit_process(host, "write error");
                 }
                 // Salvaging nothing is the worst case.
-                Action::Exit(ExitReason::Storage(StorageError::Corrupt(_)))
-                    if self.faults.lost_disks.contains(&host) =>
+                Action::Exit(ExitReason::Storage(StorageError::Corrupt(message)))
+                    if message.starts_with("no peer has replaced")
+                        && self.faults.damaged_disks.remove(&host) =>
                 {
                     self.exit_process(host, "damage without a complete peer");
                     return self.hosts[host].disk.replace_content(MemoryStorage::new());

@@ -136,6 +136,7 @@ impl Simulation {
                 for test_request in &self.workload.test_requests {
                     if self.timeline.rng.random_ratio(3, 4) && disk.damage_results(test_request.key)
                     {
+                        self.faults.damaged_disks.insert(host);
                         self.recorder.coverage.increment("disk", "damaged result");
                     }
                 }

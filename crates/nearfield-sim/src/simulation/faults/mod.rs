@@ -67,6 +67,8 @@ pub struct FaultState {
     message_filters: MessageFilters,
     /// The hosts that have lost a disk since the cluster was last fully replicated.
     pub lost_disks: BTreeSet<HostId>,
+    /// The hosts that have had damaged results since they last salvaged their stores.
+    pub damaged_disks: BTreeSet<HostId>,
 }
 
 impl Simulation {

@@ -147,7 +147,8 @@ impl Repair {
         match result {
             Ok(import) => {
                 context.shared.counters.outcomes_copied += import.summary.result_count;
-                scan.phase = Phase::Confirming(context.replica.commit_import(import)?);
+                scan.phase =
+                    Phase::Confirming(context.replica.commit_import(&scan.shards, import)?);
                 scanner.scans[index] = Some(scan);
             }
             Err(CopyError::Import(ImportError::OutOfSpace)) => {
