@@ -35,10 +35,11 @@ the second since, and the one that they share fails as well, the other two have 
 **Tests.** `model/job_outcomes.rs` tries 720 orders for each kind of removal. The simulator's `jobs` suite crashes the executor at the outcome's second copy
 and deletes the outcome. Speed was not measured.
 
-## A restart can erase the retained outcome
+## A restart erased the retained outcome
 
-An independent reviewer (a model) found this by reading; it was not reproduced. A start updates every key that has a claim record before the
+An independent reviewer (a model) found this by reading. A start updates every key that has a claim record before the
 first map is known. If the job's end had been prepared, the replica then cannot show that the outcome follows the job's horizon, and drops it.
 
 Keeping it whenever the map is behind was rejected. A repeated submit can rewrite the same generation with a newer horizon, and a kept outcome would then end an
-accepted job. Keeping it only at a start is safe once the index entry is written before the job's record. That order needs the model check first.
+accepted job. So the retained outcome records its horizon, and a start keeps it for the same generation and horizon.
+`removed_outcome_ends_a_job_whose_replicas_restart_during_its_end` failed before that change. The model check has no such restart.

@@ -257,6 +257,40 @@ fn job_whose_executor_crashes_before_its_end_does_not_run_again_when_its_outcome
     }
 }
 
+/// The promise for the job's end makes a starting replica update the job before it has a map.
+#[test]
+fn removed_outcome_ends_a_job_whose_replicas_restart_during_its_end() {
+    let mut cluster = create_cluster_with_retention();
+    send_request(&mut cluster, 0, Method::Submit, &create_plain_identity(0));
+    let frames = end_run(&mut cluster, Ok(b""));
+    deliver_frames(&mut cluster, frames);
+    cluster.hosts[0].is_paused = false;
+    let frames = cluster.hosts[0].run_batch(cluster.now, &mut cluster.network);
+    cluster.hosts[0].is_paused = true;
+    let replica_frames = (frames.into_iter())
+        .filter(|(face, _)| [1, 2].contains(&cluster.network.get_peer(*face)))
+        .collect();
+    deliver_frames(&mut cluster, replica_frames);
+    assert_eq!(cluster.count_job_copies(), [0, 1, 1]);
+    drop(cluster.network.hold_inputs(0));
+    let disks = std::array::from_fn(|index| cluster.get_disk(index).clone());
+    cluster.restart_with_disks(disks);
+    remove_outcome(
+        &mut cluster,
+        &create_plain_identity(0),
+        PLAIN,
+        Removal::Deletion,
+    );
+    cluster.move_shards([1, 2]);
+    cluster.advance_time(10_000);
+    assert_eq!(
+        cluster.count_executions(),
+        0,
+        "the finished job has run again"
+    );
+    assert_eq!(cluster.count_job_copies(), [0; 3]);
+}
+
 /// Returns the count that `delete` shows for `PLAIN`.
 fn count_saved_outcomes(cluster: &mut Cluster) -> usize {
     let selector = Selector::new(PLAIN.parse().unwrap());

@@ -6,6 +6,7 @@ use nearfield_wire::Key;
 use serde::{Deserialize, Serialize};
 
 use super::{Database, StorageResult};
+use crate::job::RemovalHorizon;
 use crate::job::convert_job_key;
 use crate::outcome::OutcomeRecord;
 use crate::{Ballot, CancellationRecord, JobEvent, JobState, Storage, Table};
@@ -20,6 +21,8 @@ const END_PREFIX: [u8; 2] = [0xff, 2];
 pub(crate) struct RetainedOutcome {
     /// That of the job.
     pub generation: Ballot,
+    /// The job's horizon, which was shown not to cover the outcome.
+    pub horizon: Option<RemovalHorizon>,
     pub record: OutcomeRecord,
 }
 

@@ -80,6 +80,15 @@ impl<S: Storage> Replica<S> {
         let Some(body) = record.get_job_body().filter(|body| body.job.is_pending()) else {
             return Ok(());
         };
+        let (generation, horizon) = (body.job.generation, body.horizon);
+        // A starting replica has no map yet, and keeps what it has decided for the same submit.
+        if self.lifetimes.map_version == 0
+            && (self.database.find_retained_outcome(job_key)).is_some_and(|retained| {
+                (retained.generation, retained.horizon) == (generation, horizon)
+            })
+        {
+            return Ok(());
+        }
         let outcome = (self.read_live_outcome(convert_job_key(job_key))?).filter(|outcome| {
             !outcome.is_tombstone()
                 && (body.horizon)
@@ -90,8 +99,11 @@ impl<S: Storage> Replica<S> {
             if record.header.kind == OutcomeKind::Result {
                 record.body = Body::Inline(Bytes::new());
             }
-            let generation = body.job.generation;
-            RetainedOutcome { generation, record }
+            RetainedOutcome {
+                generation,
+                horizon,
+                record,
+            }
         });
         self.database.set_retained_outcome(job_key, retained)
     }
