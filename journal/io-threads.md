@@ -89,6 +89,21 @@ spread over 60 threads. Scaling the durations to each thread's CPU time, and gat
 In a local overload over HTTP/1, slow replies made the client open more connections. Their TLS handshakes took about 40% of the edge router's protocol thread, and
 checking their tokens 7%. While it is busy, I/O threads now run the handshakes of callers. The gain was not measured. Handshakes between nodes stay on the protocol thread.
 
+### All changes together
+
+In three more runs at commit 3c93abb5, other tenants took 30% to 43% of the machine's CPU time during the second and third.
+
+| | First run | Second | Third |
+|---|---|---|---|
+| Crops/s of one process, with everything on eight cores, as a share of one core's SHA-256 rate (aim 0.5) | 0.55 | 0.35 | 0.40 |
+| 1,875/s per node: results, %; p99 of crops and frames | 100; 35 and 51 | 98.0; infinite | 100; 104 and 211 |
+| 3,750/s per node | 99.7; 125 and 438 | 62.9; infinite | 71.6; infinite |
+| Violations that the generator reported, at those two loads | 0; 0 | 1; 6 | 0; 1 |
+
+The summaries do not name the kind of those violations, and it is unknown. The comparison with the peer exceeded the 70 s that I had given it, so there is no
+quiet figure for a small node. One local run, before the last three changes, had 1,530 µs of server CPU for 64 KiB, against 1,447 at b355f7fc and 1,487 for the peer. For 256 KiB it
+had 2,920, 3,310 and 3,127. That is far from the aims of 0.7 and 0.5 times the peer.
+
 ## What limits it now
 
 | Aim | Reached | Limit |
