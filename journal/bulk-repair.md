@@ -79,6 +79,7 @@ A sender reads the kernel's smoothed round-trip time as it sends, and slows down
 | Two scans per peer | 112 to 140 MB/s for 900,000 results, start included, under 600 requests/s. But 44 MB/s for 1.9 million, and on a link shaped to 300 Mbit/s the p99 rose from 28 to 60 ms, as with a plain TCP stream (32 to 63). |
 | Adjust every 64 KiB instead of every 384, start at 16 MB/s, ignore a falling estimate, and raise `SO_RCVLOWAT` while the receiver decodes | 54 and 84 MB/s. One path's rate still fell to 2 MB/s: on a busy host a single packet waits milliseconds for the receiver's thread. |
 | A queue also needs over two unacknowledged packets | 85 and 152 MB/s, with three of four connections at or near the limit of their rate. At 300 Mbit/s it took 21 of 37 MB/s, and the p99 did not rise (132 ms before, 116 during), but the host's load of over 100 would have hidden a small rise. |
+| The same, 1.5 million results, with less other load | 141 and 164 MB/s, start included, and 170 and 195 MB/s over the first 1.3 s. The p99 went from 66 to 41 ms in one run, and from 27 to 39 in the other. |
 
 The target of 200 MB/s with a p99 within 20% has not been shown, and nothing was measured on a quiet host. The next steps are that measurement, and an
 importer that does not decompress. A node that had missed 280,000 of 380,000 results was ready 1.7 s after its start.
