@@ -102,7 +102,8 @@ In three more runs at commit 3c93abb5, other tenants took 30% to 43% of the mach
 
 The summaries do not name the kind of those violations, and it is unknown. The comparison with the peer exceeded the 70 s that I had given it, so there is no
 quiet figure for a small node. One local run, before the last three changes, had 1,530 µs of server CPU for 64 KiB, against 1,447 at b355f7fc and 1,487 for the peer. For 256 KiB it
-had 2,920, 3,310 and 3,127. That is far from the aims of 0.7 and 0.5 times the peer.
+had 2,920, 3,310 and 3,127. That is far from the aims of 0.7 and 0.5 times the peer. A later local run had 1,642 against 1,446 for 64 KiB, so the small node
+seems to have lost, not gained. Which of the changes since b355f7fc costs that is not known.
 
 ## What limits it now
 
