@@ -195,3 +195,40 @@ No answer was wrong and nothing ran twice. The late replies that were printed we
 
 So the question is answered only in part. Coordination is not the limit: claim and store stayed at about two round trips each. The network is, and
 these machines cannot show the port's load with whole frames.
+
+## After I/O threads, shared inputs and result files (commit deee1a30)
+
+The same quiet 32-core EPYC and command as in the first table, with three runs of 8 s that alternated with b355f7fc and shared its generator. No run lost over 3 s
+to waiting virtual CPUs. The output was filtered to fit, and the filter dropped the line with the count of violations; every run exited with 0.
+
+| First-seen/s per node | Servers | First-seen requests without a result | Crops' p99 | ÷ floor | Frames' p99 | ÷ floor | Server CPU, µs |
+|---|---|---|---|---|---|---|---|
+| 1,875 | Before | 4,617; 4,911; 2,717 of about 45,000 | Infinite | | Infinite | | 1,368; 1,168; 1,219 |
+| 1,875 | After | 0; 0; 0 | 35, 35, 33 | 1.49, 1.43, 1.43 | 50, 50, 48 | 1.96, 1.97, 1.88 | 1,749; 1,721; 1,713 |
+| 3,750 | Before | 46,523; 44,265; 40,781 of about 90,000 | Infinite | | Infinite | | Saturated |
+| **3,750** | After | **338**; 0; 0 | 136, 65, 70 | **5.4, 2.5, 2.7** | 419, 153, 165 | **16, 5.9, 6.2** | 1,450; 1,466; 1,443 |
+
+The limit is unchanged: a floor of 23 to 27 ms, and 331 µs of server CPU, or 543 with real TCP. So the latency at the port's normal load is within twice
+the limit, and the CPU time is 2.7 times the higher limit at the target. The rest is the run with the median p99 at 3,750/s.
+
+| Phase, ms | Crops' p50 | p99 | Main delay of the slowest 1% | Frames' p50 | p99 | Main delay |
+|---|---|---|---|---|---|---|
+| To the node | 1.8 | **35.9** | **100%** | 1.8 | 35.6 | |
+| Upload | | | | 6.9 | **109** | **100%** |
+| Queue | 1.2 | 4.1 | | 1.2 | 4.0 | |
+| Claim | 2.0 | 7.1 | | 2.0 | 7.2 | |
+| Hand-off | 1.2 | 5.1 | | 1.3 | 5.1 | |
+| Store | 2.0 | 7.2 | | 2.0 | 7.1 | |
+| Reply | 2.1 | 12.1 | | 2.0 | 10.8 | |
+
+| Threads; the shares are the busiest one's | Cores | User | Kernel | Disk | Waiting for a core | Idle |
+|---|---|---|---|---|---|---|
+| Compute protocol threads | 2.4 | **62%** | **22%** | 0% | 9% | **8%** |
+| Compute I/O threads | 3.1 | 44% | 18% | 0% | 9% | 28% |
+| Edge protocol threads | 1.4 | 19% | 8% | 0% | 19% | 53% |
+| Edge I/O threads | 7.1 | 40% | 21% | 0% | 9% | 30% |
+| Generator | 4.9 | 17% | 15% | 0% | 14% | 55% |
+
+**What stands in the way.** The slowest requests still wait before the node has read them. The busiest node's protocol thread is idle for 8% of the time, so a burst
+queues in front of it. It needs less work per request or a second thread, and its [profile is flat](io-threads.md#what-limits-it-now). The edge routers' I/O threads are the
+largest CPU cost, at 630 µs a request against a limit of 313.
