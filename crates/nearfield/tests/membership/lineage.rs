@@ -3,6 +3,7 @@
 use std::process::Command;
 
 use anyhow::Result;
+use nearfield_daemon::monitor::status::RoleStatus;
 use nearfield_daemon::node::REFUSED_EXIT_CODE;
 use nearfield_testkit::local::FaultAction::{Kill, Restart, RestartEmpty};
 use nearfield_testkit::local::harness::{LocalCluster, build_ocr_params, wait_until};
@@ -107,9 +108,12 @@ fn a_node_with_a_fork_exits_and_rejoins_with_an_empty_disk() -> Result<()> {
     apply_faults(&cluster, Kill, &OTHER_NODES)?;
     cluster.apply_fault(Kill, "compute-0")?;
     cluster.apply_fault(Restart, "compute-0")?;
-    wait_for_map(&cluster, "compute-0 has synced a later map", |map| {
-        (map.find_node("compute-0")).is_some_and(|node| node.generation > 1)
+    wait_until("compute-0 has a later map", TIMEOUT, || {
+        let detail = cluster.get_status("compute-0").map(|status| status.detail);
+        Ok(matches!(detail, Ok(RoleStatus::Compute(status)) if status.redundancy.is_some()))
     })?;
+    // The node has requested that sync, but no status reports its end.
+    std::thread::sleep(std::time::Duration::from_secs(1));
     cluster.apply_fault(Kill, "compute-0")?;
     apply_faults(&cluster, Kill, &CONTROLLERS)?;
     apply_faults(&cluster, RestartEmpty, &CONTROLLERS)?;
