@@ -81,5 +81,18 @@ A sender reads the kernel's smoothed round-trip time as it sends, and slows down
 | A queue also needs over two unacknowledged packets | 85 and 152 MB/s, with three of four connections at or near the limit of their rate. At 300 Mbit/s it took 21 of 37 MB/s, and the p99 did not rise (132 ms before, 116 during), but the host's load of over 100 would have hidden a small rise. |
 | The same, 1.5 million results, with less other load | 141 and 164 MB/s, start included, and 170 and 195 MB/s over the first 1.3 s. The p99 went from 66 to 41 ms in one run, and from 27 to 39 in the other. |
 
-The target of 200 MB/s with a p99 within 20% has not been shown, and nothing was measured on a quiet host. The next steps are that measurement, and an
+The target of 200 MB/s with a p99 within 20% has not been shown. The next step is an
 importer that does not decompress. A node that had missed 280,000 of 380,000 results was ready 1.7 s after its start.
+
+## On a quiet machine
+
+Three runs at commit e912297a, on a 32-core EPYC, with three nodes of 900,000 results and 600 requests/s. Other tenants delayed the first run's virtual CPUs by 38 s in all.
+No request failed. The repair's time includes the node's start, and under 2 s of it gives the p99 only about a thousand samples.
+
+| | Runs | Aim |
+|---|---|---|
+| Repair of an empty disk, MB/s | 158, 161, 164 | 200 |
+| p99 during it, against 24.6 ms before | 30.1, 32.0, 31.4 | 29.5 |
+| Until the deleted older half has returned its space, s | 2.5, 3.2, 4.1 | About 7 |
+| p99 during that, against 24.5 ms before | 33.8, 28.5, 27.8 | 29.4 |
+| A stored result of 8 or 64 MiB, as a share of a plain verified stream | 0.16, 0.20, 0.21 | 0.2 |
