@@ -25,6 +25,7 @@ const RESERVED_DESCRIPTOR_COUNT: u64 = 16_384;
 
 /// What a node knows about itself.
 pub struct NodeContext {
+    /// This node's [view](ClusterConfig::select_node_view) of the cluster file.
     pub config: ClusterConfig,
     pub config_path: PathBuf,
     pub node: NodeConfig,
@@ -38,17 +39,16 @@ pub struct NodeContext {
 impl NodeContext {
     /// Loads the node that `arguments` name, which must have one of `roles`.
     pub fn load(arguments: &NodeArguments, roles: &[Role]) -> anyhow::Result<Rc<Self>> {
-        let config = ClusterConfig::load(&arguments.config)?;
-        let node = config
-            .find_node(&arguments.node)
+        let config = ClusterConfig::load(&arguments.config)?
+            .select_node_view(&arguments.node)
             .with_context(|| {
                 format!(
                     "{} has no node named {:?}",
                     arguments.config.display(),
                     arguments.node
                 )
-            })?
-            .clone();
+            })?;
+        let node = (config.find_node(&arguments.node).cloned()).expect("a view has its own node");
         ensure!(
             roles.contains(&node.role),
             "node {} has role {}, which this command does not run",

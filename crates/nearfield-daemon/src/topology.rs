@@ -14,7 +14,7 @@ use crate::process::NodeContext;
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// An edge router or a compute node dials its zone's routers. A zone router dials those before it
-/// in the cluster file, so each pair has one link.
+/// in the cluster file, in every site, so each pair has one link.
 pub(crate) fn list_upstreams<'a>(
     nodes: impl IntoIterator<Item = &'a NodeConfig>,
     node: &NodeConfig,
@@ -22,7 +22,10 @@ pub(crate) fn list_upstreams<'a>(
     (nodes.into_iter())
         .filter(|upstream| upstream.role == Role::ZoneRouter)
         .take_while(|upstream| upstream.name != node.name)
-        .filter(|upstream| node.role == Role::ZoneRouter || upstream.zone == node.zone)
+        .filter(|upstream| {
+            node.role == Role::ZoneRouter
+                || (&upstream.site, &upstream.zone) == (&node.site, &node.zone)
+        })
 }
 
 /// Dials the node's upstreams among `nodes`. Links to others stay, since those may still be draining.
@@ -58,7 +61,7 @@ pub fn find_unused_zone_router(
     })
 }
 
-/// Passes the cluster file's nodes to `handle_nodes` now, and again whenever they change.
+/// Passes the nodes of this node's view to `handle_nodes` now, and again whenever they change.
 pub(crate) fn watch_nodes(
     context: Rc<NodeContext>,
     handle_nodes: impl Fn(&NodeContext, &[NodeConfig]) + 'static,
@@ -82,10 +85,12 @@ pub(crate) fn watch_nodes(
                 // `install` sets the file's group after its content, so the read is repeated.
                 Err(ConfigError::Read { .. }) => continue,
                 Err(error) => tracing::warn!(%error, "the changed cluster file is ignored"),
-                Ok(config) if config.find_node(&context.node.name).is_none() => {
-                    tracing::warn!("the changed cluster file is ignored, since it lacks this node");
-                }
-                Ok(config) => handle_nodes(&context, &config.nodes),
+                Ok(config) => match config.select_node_view(&context.node.name) {
+                    Some(view) => handle_nodes(&context, &view.nodes),
+                    None => tracing::warn!(
+                        "the changed cluster file is ignored, since it lacks this node"
+                    ),
+                },
             }
             last_stamp = stamp;
         }

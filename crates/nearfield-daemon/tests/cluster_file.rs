@@ -96,6 +96,29 @@ fn errors_name_the_file_line_and_key() {
 }
 
 #[test]
+fn only_a_zone_router_sees_another_site_and_only_its_zone_routers() {
+    let (_, tables) = VALID_FILE.split_once("\n\n").unwrap();
+    let second_site = (tables.replace("-0\"", "-1\"\nsite = \"east\"")).replace(":700", ":701");
+    let config = load_text(&format!("{VALID_FILE}{second_site}")).unwrap();
+    for (name, expected) in [
+        ("edge-0", "zone-router-0 edge-0"),
+        ("edge-1", "zone-router-1 edge-1"),
+        ("zone-router-1", "zone-router-0 zone-router-1 edge-1"),
+    ] {
+        let view = config.select_node_view(name).unwrap();
+        let names = Vec::from_iter(view.nodes.iter().map(|node| &*node.name));
+        assert_eq!(names.join(" "), expected);
+        assert_eq!(view.list_sites(), ["main", "east"]);
+    }
+}
+
+#[test]
+fn a_zone_needs_a_zone_router_of_its_own_site() {
+    let error = load_text(&format!("{VALID_FILE}site = \"east\"")).unwrap_err();
+    assert!(error.contains("no zone-router in site \"east\""), "{error}");
+}
+
+#[test]
 fn a_data_directory_without_a_cluster_suggests_starting_one() {
     let directory = tempfile::tempdir().unwrap();
     let arguments = ClusterArguments {

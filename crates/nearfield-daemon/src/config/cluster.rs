@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use nearfield_executor::ComputeSettings;
 use nearfield_membership::function::{FunctionConfig, StandInSettings};
@@ -38,6 +39,9 @@ pub struct ClusterConfig {
     pub control: ControlSettings,
     #[serde(rename = "node")]
     pub nodes: Vec<NodeConfig>,
+    /// All the file's nodes, in a [view](Self::select_site) that has only some in `nodes`.
+    #[serde(skip)]
+    pub file_nodes: Option<Arc<[NodeConfig]>>,
     /// The content of `functions_file`, and the stand-ins. [`load`](Self::load) fills it.
     #[serde(skip)]
     pub functions: Vec<FunctionConfig>,
@@ -57,6 +61,7 @@ impl Default for ClusterConfig {
             store: StoreSettings::default(),
             control: ControlSettings::default(),
             nodes: Vec::new(),
+            file_nodes: None,
             functions: Vec::new(),
         }
     }
@@ -186,7 +191,7 @@ impl ClusterConfig {
         )?;
         let routed_zones: HashSet<_> = self
             .list_nodes(Role::ZoneRouter)
-            .map(|node| &node.zone)
+            .map(|node| (&node.site, &node.zone))
             .collect();
         let (mut names, mut addresses) = (HashSet::new(), HashSet::new());
         for (index, node) in self.nodes.iter().enumerate() {
@@ -208,9 +213,12 @@ impl ClusterConfig {
                 )?;
             }
             require(
-                node.role == Role::Controller || routed_zones.contains(&node.zone),
+                node.role == Role::Controller || routed_zones.contains(&(&node.site, &node.zone)),
                 format_args!("node[{index}].zone"),
-                format_args!("zone {:?} has no zone-router", node.zone),
+                format_args!(
+                    "zone {:?} has no zone-router in site {:?}",
+                    node.zone, node.site
+                ),
             )?;
         }
         Ok(())

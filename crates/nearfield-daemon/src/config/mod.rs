@@ -6,6 +6,7 @@ mod control;
 mod document;
 mod functions_file;
 mod router;
+mod sites;
 
 pub use arguments::{ClusterArguments, DEFAULT_DATA_DIRECTORY, NodeArguments};
 pub use cluster::{CONFIG_VERSION, ClusterConfig};

@@ -103,11 +103,12 @@ impl Dashboard {
         let client = AdminClient::for_node(&context.local).with_timeout(NODE_TIMEOUT);
         let (config_path, initial_nodes) =
             (context.config_path.clone(), context.config.nodes.clone());
+        let site = context.node.site.clone();
         // Polling hundreds of nodes takes too much CPU time for the thread that renews leases.
         let task = tokio::task::spawn_blocking(move || {
             // Nodes join without a restart of the controllers.
-            let nodes =
-                ClusterConfig::load(&config_path).map_or(initial_nodes, |config| config.nodes);
+            let nodes = ClusterConfig::load(&config_path)
+                .map_or(initial_nodes, |config| config.select_site(&site).nodes);
             let poll = create_runtime()?.block_on(poll_cluster(&client, &nodes, last_poll.take()));
             Ok(last_poll.insert(poll).json.clone())
         });

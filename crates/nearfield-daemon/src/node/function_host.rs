@@ -39,7 +39,7 @@ fn create_sandbox(context: &NodeContext) -> anyhow::Result<Sandbox> {
     let config = &context.config;
     // Each of these may be a link to another disk.
     let mut hidden_paths = vec![config.data_directory.join("nodes")];
-    for node in &config.nodes {
+    for node in config.list_file_nodes() {
         let directory = config.get_node_directory(&node.name);
         let store_directory = directory.join(STORE_DIRECTORY_NAME);
         hidden_paths.extend(

@@ -2,7 +2,7 @@
 
 mod node;
 
-pub use node::{GpuId, Listener, NodeConfig, is_valid_label, split_address};
+pub use node::{DEFAULT_SITE, GpuId, Listener, NodeConfig, is_valid_label, split_address};
 
 /// The name of the cluster file in a local cluster's data directory.
 pub const CLUSTER_FILE_NAME: &str = "cluster.toml";

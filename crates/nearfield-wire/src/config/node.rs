@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 use crate::config::{InvalidKey, require};
 use crate::{FunctionName, Peer, Role};
 
+/// The site of a node without the key `site`.
+pub const DEFAULT_SITE: &str = "main";
+
 /// One of a node's two listeners.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -47,6 +50,9 @@ impl fmt::Display for GpuId {
 pub struct NodeConfig {
     pub name: String,
     pub role: Role,
+    #[serde(default = "get_default_site", skip_serializing_if = "is_default_site")]
+    pub site: String,
+    /// Zones of different sites are unrelated, even if they have the same name.
     pub zone: String,
     /// `HOST:PORT` for devices on an edge router, and for other nodes elsewhere.
     pub ndn_address: String,
@@ -72,6 +78,14 @@ pub struct NodeConfig {
     pub open_prefixes: Option<Vec<FunctionName>>,
 }
 
+fn get_default_site() -> String {
+    DEFAULT_SITE.into()
+}
+
+fn is_default_site(site: &str) -> bool {
+    site == DEFAULT_SITE
+}
+
 impl NodeConfig {
     pub fn new(
         name: String,
@@ -83,6 +97,7 @@ impl NodeConfig {
         Self {
             name,
             role,
+            site: get_default_site(),
             zone,
             ndn_address,
             http_address,
@@ -109,7 +124,11 @@ impl NodeConfig {
     }
 
     pub fn validate(&self, has_credentials: bool) -> Result<(), InvalidKey> {
-        for (key, label) in [("name", &self.name), ("zone", &self.zone)] {
+        for (key, label) in [
+            ("name", &self.name),
+            ("site", &self.site),
+            ("zone", &self.zone),
+        ] {
             require(
                 is_valid_label(label),
                 key,

@@ -1,0 +1,46 @@
+//! Views of the cluster file. A site is a whole cluster, so code that needs one map gets one site's view.
+
+use nearfield_wire::Role;
+use nearfield_wire::config::NodeConfig;
+
+use crate::config::ClusterConfig;
+
+impl ClusterConfig {
+    /// Returns every site of the file, also in a view, in the order of their first nodes.
+    pub fn list_sites(&self) -> Vec<&str> {
+        let mut sites = Vec::new();
+        for node in self.list_file_nodes() {
+            if !sites.contains(&&*node.site) {
+                sites.push(&*node.site);
+            }
+        }
+        sites
+    }
+
+    /// Returns every node of the file, including those that this view lacks.
+    pub fn list_file_nodes(&self) -> &[NodeConfig] {
+        self.file_nodes.as_deref().unwrap_or(&self.nodes)
+    }
+
+    /// Returns the view that has only the nodes of `site`.
+    pub fn select_site(&self, site: &str) -> Self {
+        self.create_view(|node| node.site == site)
+    }
+
+    /// Returns the view of the node `name`: its site, and for a zone router all zone routers.
+    pub fn select_node_view(&self, name: &str) -> Option<Self> {
+        let own = self.find_node(name)?;
+        Some(self.create_view(|node| {
+            node.site == own.site || [node.role, own.role] == [Role::ZoneRouter; 2]
+        }))
+    }
+
+    fn create_view(&self, is_visible: impl Fn(&NodeConfig) -> bool) -> Self {
+        let file_nodes = self.list_file_nodes();
+        Self {
+            nodes: Vec::from_iter(file_nodes.iter().filter(|node| is_visible(node)).cloned()),
+            file_nodes: Some(file_nodes.into()),
+            ..self.clone()
+        }
+    }
+}
