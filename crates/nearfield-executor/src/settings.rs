@@ -1,5 +1,6 @@
 //! The `[compute]` table of the cluster file.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use nearfield_membership::function::FunctionConfig;
@@ -38,6 +39,8 @@ pub struct ComputeSettings {
     /// Whether functions are kept from the credentials and the stores, and their daemons from
     /// outliving a killed node.
     pub sandbox: bool,
+    /// Holds the files that functions name in `secrets`. The sandbox hides it.
+    pub secrets_directory: Option<PathBuf>,
     /// How long a short function's claim and store wait for two replicas before they ask the third.
     /// Zero asks all three at once, which costs CPU. See journal/hedged-quorums.md.
     #[serde(with = "humantime_serde")]
@@ -60,6 +63,7 @@ impl Default for ComputeSettings {
             blob_cache_bytes: 128 << 20,
             memory_reserve_percent: 10,
             sandbox: true,
+            secrets_directory: None,
             hedge_delay: Duration::from_millis(4),
             repair_bytes_per_second: 256 << 20,
         }
@@ -72,6 +76,18 @@ impl ComputeSettings {
             self.memory_reserve_percent <= 100,
             "memory_reserve_percent",
             "must be from 0 to 100",
+        )?;
+        require(
+            self.sandbox || self.secrets_directory.is_none(),
+            "secrets_directory",
+            "needs compute.sandbox = true, since every function could otherwise read every secret",
+        )?;
+        // Commands copy the cluster file to other directories and hosts.
+        require(
+            (self.secrets_directory.as_ref())
+                .is_none_or(|path| path.is_absolute() && path.parent().is_some()),
+            "secrets_directory",
+            "must be the absolute path of a directory that holds only secrets",
         )?;
         let largest_input_bytes = (MAX_PARAMS_BYTES + MAX_BLOB_BYTES) as u64;
         [

@@ -56,6 +56,7 @@ struct ScannedFile {
 pub struct FileScanner {
     entries: Mutex<HashMap<PathBuf, (Stamp, ScannedFile)>>,
     search: CredentialSearch,
+    secrets_directory: Option<PathBuf>,
 }
 
 impl FileScanner {
@@ -64,6 +65,15 @@ impl FileScanner {
         Self {
             entries: Mutex::default(),
             search: CredentialSearch::new(credentials_directory),
+            secrets_directory: None,
+        }
+    }
+
+    /// Refuses the files in `secrets_directory`, since every function can read a package.
+    pub fn with_secrets_directory(self, secrets_directory: Option<PathBuf>) -> Self {
+        Self {
+            secrets_directory,
+            ..self
         }
     }
 
@@ -81,8 +91,19 @@ impl FileScanner {
     ) -> Result<(Manifest, Option<PackageError>), PackageError> {
         let mut refusal = check_external_scripts(config, None).err();
         let mut manifest = Manifest::default();
+        let secrets_directory =
+            (self.secrets_directory.as_ref()).and_then(|path| path.canonicalize().ok());
         for path in list_pinned_paths(config)? {
             let full_path = config.directory.join(&path);
+            if let Some(directory) = &secrets_directory
+                && (full_path.canonicalize()).is_ok_and(|path| path.starts_with(directory))
+            {
+                return Err(PackageError::Invalid(format!(
+                    "{} is in compute.secrets_directory, and every function can read a pinned file; \
+                     exclude it in `files` with a leading '!', and name it in `secrets`",
+                    full_path.display()
+                )));
+            }
             let file = self.scan_file(&full_path, searches_archives)?;
             if file.has_credential {
                 refusal.get_or_insert(PackageError::Private(full_path));

@@ -9,8 +9,7 @@ use std::rc::Rc;
 use nearfield_membership::function::FunctionConfig;
 
 use crate::gateway::Gateway;
-use crate::process::IdleWorkers;
-use crate::process::ResourceMonitor;
+use crate::process::{IdleWorkers, ResourceMonitor, SecretsStatus};
 use crate::startup::StartupLimiter;
 use crate::{Event, FunctionCounters, Sandbox, SandboxMechanism, WorkerStatus};
 
@@ -18,7 +17,8 @@ pub struct RunnerOptions {
     pub node_name: String,
     /// The file to which stand-ins append a line as they start. It is created only if there is one.
     pub execution_log_path: PathBuf,
-    /// A directory for the blobs of running programs. The runner deletes its contents.
+    /// A directory for the blobs of running programs and the copies of secrets, which the sandbox must
+    /// hide. The runner deletes its contents.
     pub scratch_directory: PathBuf,
     /// An absolute path. It holds each function's `HOME`, which outlasts versions and restarts.
     pub homes_directory: PathBuf,
@@ -58,6 +58,7 @@ pub(crate) struct FunctionContext {
     pub index: usize,
     pub status: RefCell<WorkerStatus>,
     pub counters: Cell<FunctionCounters>,
+    pub secrets: SecretsStatus,
 }
 
 impl FunctionContext {

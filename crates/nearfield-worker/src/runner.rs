@@ -10,7 +10,7 @@ use nearfield_membership::function::{FunctionConfig, FunctionKind};
 use nearfield_transport::{Task, spawn_scoped_task, spawn_task};
 
 use crate::context::{FunctionContext, RunnerContext, RunnerOptions};
-use crate::process::{IdleWorkers, Program, WorkerPool};
+use crate::process::{IdleWorkers, Program, WorkerPool, maintain_secrets};
 use crate::run::{Execution, Run};
 use crate::stand_in::{self, StandIn, StandInHost};
 use crate::startup::StartupLimiter;
@@ -91,6 +91,7 @@ impl Runner {
             index: function_index,
             status: RefCell::default(),
             counters: Cell::default(),
+            secrets: Default::default(),
         });
         let create_stand_in = |plan_execution, cpu_share| {
             let options = &self.context.options;
@@ -102,7 +103,7 @@ impl Runner {
             let task = spawn_scoped_task(async move { context.set_start_error(None) });
             Ok((Implementation::StandIn(stand_in), vec![task]))
         };
-        let (implementation, tasks) = match context.config.kind {
+        let (implementation, mut tasks) = match context.config.kind {
             FunctionKind::Worker => {
                 let (pool, tasks) = WorkerPool::start(context.clone());
                 (Implementation::Workers(pool), tasks)
@@ -120,6 +121,9 @@ impl Runner {
                 create_stand_in(stand_in::stack_plan::plan_execution, cpu_share)?
             }
         };
+        if !context.config.secrets.is_empty() {
+            tasks.push(spawn_scoped_task(maintain_secrets(context.clone())));
+        }
         let function = Function {
             context,
             implementation,

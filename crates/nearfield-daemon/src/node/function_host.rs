@@ -60,6 +60,7 @@ fn create_sandbox(context: &NodeContext) -> anyhow::Result<Sandbox> {
     Ok(Sandbox {
         hidden_paths,
         read_only_paths,
+        secrets_directory: config.compute.secrets_directory.clone(),
         ..Sandbox::default()
     })
 }

@@ -158,6 +158,7 @@ impl FunctionConfig {
     pub fn compute_digest(&self, files_digest: Option<Sha256Digest>) -> Sha256Digest {
         let mut keys = self.list_result_keys().to_vec();
         keys.retain(|(key, _)| *key != "calls" || !self.calls.is_empty());
+        keys.retain(|(key, _)| *key != "secrets" || !self.secrets.is_empty());
         let input = json!([keys, files_digest]);
         compute_sha256(input.to_string().as_bytes())
     }
@@ -194,6 +195,7 @@ impl FunctionConfig {
             environment: self.environment.clone(),
             blobs: self.blobs.clone(),
             calls: self.calls.clone(),
+            secrets: self.secrets.clone(),
             requirements: self.requirements.clone(),
             nodes: self.nodes.clone(),
             labels: self.labels.clone(),
@@ -225,7 +227,7 @@ impl FunctionConfig {
         }
     }
 
-    fn list_result_keys(&self) -> [(&'static str, Value); 7] {
+    fn list_result_keys(&self) -> [(&'static str, Value); 8] {
         let calls = BTreeSet::from_iter(self.calls.iter().map(ToString::to_string));
         let (kind, command) = self.get_pinned_command();
         [
@@ -236,6 +238,7 @@ impl FunctionConfig {
             ("blobs", json!(BTreeSet::from_iter(&self.blobs))),
             ("requirements", json!(self.requirements)),
             ("calls", json!(calls)),
+            ("secrets", json!(BTreeSet::from_iter(&self.secrets))),
         ]
     }
 }

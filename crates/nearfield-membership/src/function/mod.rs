@@ -17,6 +17,8 @@ pub const OCR_STAND_IN_NAME: &str = "/port/ocr-container-id";
 pub const STACK_PLAN_STAND_IN_NAME: &str = "/port/stack-plan";
 /// The node sets it for a function with the key `gpus`.
 pub const GPU_VARIABLE: &str = "CUDA_VISIBLE_DEVICES";
+/// The node sets it for a function with the key `secrets`.
+pub const SECRETS_VARIABLE: &str = "NEARFIELD_SECRETS";
 const DEFAULT_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 const STAND_IN_MAX_RUNTIME: Duration = Duration::from_secs(3600);
 
@@ -118,6 +120,9 @@ pub struct FunctionConfig {
     /// Variables added to the node's environment.
     #[serde(default)]
     pub environment: BTreeMap<String, String>,
+    /// The files of `compute.secrets_directory` that the function may read.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub secrets: Vec<String>,
     /// The most executions at once on one node. With `None`, only the node's slots limit them.
     /// Loading sets it for every worker function.
     pub concurrency: Option<u32>,
@@ -215,6 +220,7 @@ impl FunctionConfig {
             files: None,
             requirements: None,
             environment: BTreeMap::new(),
+            secrets: Vec::new(),
             concurrency: None,
             min_workers: None,
             idle_timeout: None,

@@ -8,7 +8,7 @@ use nearfield_wire::config::{InvalidKey, NodeConfig, require};
 use nearfield_wire::limits::MAX_VERSION_BYTES;
 use serde::{Deserialize, Deserializer};
 
-use super::{FunctionConfig, FunctionKind, GPU_VARIABLE};
+use super::{FunctionConfig, FunctionKind, GPU_VARIABLE, SECRETS_VARIABLE};
 
 pub(super) fn deserialize_version<'de, D: Deserializer<'de>>(
     deserializer: D,
@@ -28,6 +28,9 @@ impl FunctionConfig {
     const MAX_BATCH_SIZE: u32 = 1024;
     /// No process fits in less, so a smaller value is in another unit.
     const MIN_MEMORY_BYTES: u64 = 1 << 20;
+    const MAX_SECRET_COUNT: usize = 64;
+    /// `NAME_MAX` of Linux.
+    const MAX_SECRET_NAME_BYTES: usize = 255;
     const MAX_DURATION: Duration = Duration::from_hours(100 * 366 * 24);
 
     pub fn validate(&self, nodes: &[NodeConfig]) -> Result<(), InvalidKey> {
@@ -39,6 +42,7 @@ impl FunctionConfig {
         )?;
         self.validate_worker_keys()?;
         self.validate_paths()?;
+        self.validate_secrets()?;
         if let Some(memory_bytes) = self.memory_bytes {
             require(
                 self.kind != FunctionKind::Fault,
@@ -159,6 +163,39 @@ impl FunctionConfig {
             )?;
         }
         Ok(())
+    }
+
+    fn validate_secrets(&self) -> Result<(), InvalidKey> {
+        if self.secrets.is_empty() {
+            return Ok(());
+        }
+        require(
+            self.kind != FunctionKind::Fault,
+            "secrets",
+            "does not apply to kind \"fault\"",
+        )?;
+        require(
+            self.secrets.len() <= Self::MAX_SECRET_COUNT,
+            "secrets",
+            format!("must list at most {} files", Self::MAX_SECRET_COUNT),
+        )?;
+        let is_name_byte = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
+        for (index, name) in self.secrets.iter().enumerate() {
+            // The message omits the value, which may be a secret's content.
+            require(
+                (1..=Self::MAX_SECRET_NAME_BYTES).contains(&name.len())
+                    && name.bytes().all(is_name_byte)
+                    && !name.starts_with('.'),
+                format!("secrets[{index}]"),
+                "must be the name of a file directly in compute.secrets_directory: ASCII letters, \
+                 digits, '-', '_' and '.', without a leading '.'",
+            )?;
+        }
+        require(
+            !self.environment.contains_key(SECRETS_VARIABLE),
+            "secrets",
+            format!("sets {SECRETS_VARIABLE}, so `environment` must not"),
+        )
     }
 
     fn validate_worker_keys(&self) -> Result<(), InvalidKey> {

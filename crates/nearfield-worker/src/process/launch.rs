@@ -9,7 +9,9 @@ use std::sync::LazyLock;
 use std::time::Duration;
 use std::{env, io};
 
-use nearfield_membership::function::{FunctionClass, FunctionConfig, FunctionKind};
+use nearfield_membership::function::{
+    FunctionClass, FunctionConfig, FunctionKind, SECRETS_VARIABLE,
+};
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
 use nix::unistd::{Pid, getpgrp};
@@ -18,6 +20,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 
 use super::environment::defer_variables;
 use super::resource_monitor::TreeUsage;
+use super::secrets::wait_for_secrets;
 use super::{home, reaper};
 use crate::context::{FunctionContext, RunnerContext};
 use crate::sandbox::{SANDBOX_VARIABLE, Sandbox, SandboxMechanism, can_restrict_signals};
@@ -168,8 +171,14 @@ impl ProcessTree {
     ) -> Result<PreparedCommand, String> {
         let home_directory = home::create_directory(function).await?;
         let mut sandbox = function.runner.options.sandbox.clone();
+        let secrets_directory = wait_for_secrets(function).await?;
+        if let Some(directory) = &secrets_directory {
+            command.env(SECRETS_VARIABLE, directory);
+        }
         if let Some(sandbox) = &mut sandbox {
+            (sandbox.hidden_paths).extend(sandbox.secrets_directory.take());
             sandbox.mechanism = Some(choose_mechanism(&function.runner, sandbox).await?);
+            sandbox.read_only_paths.extend(secrets_directory);
         }
         home::share_python_user_base(function, &mut command, sandbox.as_mut()).await;
         defer_variables(command.as_std_mut());

@@ -26,6 +26,7 @@ mod request_writer;
 mod resource_monitor;
 mod resource_sampler;
 mod seccomp;
+mod secrets;
 mod sentinel;
 mod shared_memory;
 mod successor;
@@ -39,6 +40,7 @@ use nearfield_transport::offload_if_large;
 pub(crate) use pool::WorkerPool;
 pub(crate) use program::Program;
 pub(crate) use resource_monitor::ResourceMonitor;
+pub(crate) use secrets::{SecretsStatus, maintain_secrets};
 
 async fn convert_params_to_json(params: Bytes) -> Result<String, String> {
     let json = offload_if_large(params.len(), move || {

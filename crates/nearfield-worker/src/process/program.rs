@@ -23,6 +23,7 @@ use super::calls::open_endpoint;
 use super::diagnostics::Diagnostics;
 use super::gpus::GpuAssignment;
 use super::launch::{PreparedCommand, ProcessTree, build_command, describe_spawn_error};
+use super::secrets::wait_for_secrets;
 use super::watchdog::{Assignment, watch_process};
 use super::{convert_params_to_json, reaper};
 use crate::context::FunctionContext;
@@ -104,10 +105,11 @@ impl Program {
         }
     }
 
-    /// Marks the function as unavailable while it is not installed.
+    /// Marks the function as unavailable while it is not installed, or lacks a secret.
     pub async fn monitor_availability(self: Rc<Self>) {
         let mut outcome = check_executable(&self.function.config);
         loop {
+            outcome = outcome.and(wait_for_secrets(&self.function).await.map(drop));
             self.function.set_start_error(outcome.clone().err());
             match outcome {
                 Ok(()) => self.start_failed.notified().await,

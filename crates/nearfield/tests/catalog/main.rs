@@ -6,6 +6,7 @@ mod pinning;
 mod removal;
 mod saved_results;
 mod scaling;
+mod secrets;
 mod settings;
 mod standby;
 mod support;

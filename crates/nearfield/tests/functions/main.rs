@@ -10,6 +10,7 @@ mod resources;
 mod retention;
 mod sandbox;
 mod scheduling;
+mod secrets;
 mod shared_memory;
 mod successors;
 mod workers;

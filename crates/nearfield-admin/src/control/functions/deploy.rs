@@ -95,7 +95,8 @@ impl ControllerClient {
             "--activate needs a file with one version of each function"
         );
         let map = self.read_map().await?;
-        let scanner = FileScanner::new(self.config.credentials.as_deref());
+        let scanner = FileScanner::new(self.config.credentials.as_deref())
+            .with_secrets_directory(self.config.compute.secrets_directory.clone());
         let packages = (configs.into_iter())
             .map(|config| LocalPackage::scan(config, &scanner, &map))
             .collect::<anyhow::Result<Vec<_>>>()?;

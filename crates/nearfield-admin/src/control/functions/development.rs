@@ -30,7 +30,8 @@ impl ControllerClient {
     ) -> anyhow::Result<Vec<String>> {
         let deadline = Instant::now() + timeout;
         let map = self.retry_until(deadline, || self.read_map()).await?;
-        let scanner = FileScanner::new(self.config.credentials.as_deref());
+        let scanner = FileScanner::new(self.config.credentials.as_deref())
+            .with_secrets_directory(self.config.compute.secrets_directory.clone());
         let configs = self.config.functions.iter().cloned();
         let declarations = configs.map(|config| scan_declaration(config, &scanner, &map));
         let declarations = declarations.collect::<anyhow::Result<Vec<_>>>()?;

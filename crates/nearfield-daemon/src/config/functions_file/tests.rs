@@ -69,6 +69,17 @@ fn errors_name_the_line_and_the_key() {
             append("memory_bytes = '2G'"),
             ":6: function[0].memory_bytes",
         ),
+        (append("secrets = 'a'"), ":6: function[0].secrets"),
+        (append("secrets = ['']"), ":6: function[0].secrets[0]"),
+        (
+            append("secrets = ['a', '..']"),
+            ":6: function[0].secrets[1]",
+        ),
+        (append("secrets = ['a/b']"), ":6: function[0].secrets[0]"),
+        (
+            append("secrets = ['a']\nenvironment = { NEARFIELD_SECRETS = '/' }"),
+            ":6: function[0].secrets",
+        ),
         (append("gpus = 1"), ":6: function[0].gpus"),
         (
             append("files = ['*.py', '../a']"),
@@ -134,6 +145,8 @@ fn the_digest_covers_the_result_keys_and_no_others() {
         ("requirements = 'r.txt'", Some("requirements")),
         ("calls = ['/port/ocr']", Some("calls")),
         ("calls = []", None),
+        ("secrets = ['password']", Some("secrets")),
+        ("secrets = []", None),
         ("retention = '1d'\nconcurrency = 3\ndirectory = 'a'", None),
     ] {
         let other = load(keys);

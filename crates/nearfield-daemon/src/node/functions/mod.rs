@@ -54,7 +54,10 @@ impl FunctionHost {
     pub fn start(context: Rc<NodeContext>, reactor: Reactor<Driver>) -> Rc<Self> {
         let host = Rc::new(Self {
             packages: Packages::new(storage::create_store(&context)),
-            scanner: Arc::new(FileScanner::new(context.config.credentials.as_deref())),
+            scanner: Arc::new(
+                FileScanner::new(context.config.credentials.as_deref())
+                    .with_secrets_directory(context.config.compute.secrets_directory.clone()),
+            ),
             context,
             reactor,
         });
