@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use nearfield_replication::{Engine, Storage, StorageError};
 use nearfield_wire::{Key, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::recent_map::RecentMap;
+use crate::recent_map::{MAX_ENTRY_COUNT, RecentMap};
 
 /// A lock ends after this long if its coordinator has failed. If the rounds take longer and a run
 /// starts, the commit finds it and the cancellation fails.
@@ -97,6 +98,24 @@ pub(crate) struct CancellationTable {
 }
 
 impl CancellationTable {
+    /// Restores a fence for each recent cancellation on the disk, since a router may still repeat
+    /// its call. The cutoffs are lost, so the fences fail no call, and any other one replaces them.
+    pub fn load(now: Time, engine: &Engine<impl Storage>) -> Result<Self, StorageError> {
+        let mut table = Self::default();
+        let cancellation = Cancellation {
+            is_for_orphan: true,
+            ..Cancellation::default()
+        };
+        for key in engine
+            .list_cancelled_keys(MAX_ENTRY_COUNT)?
+            .into_iter()
+            .rev()
+        {
+            table.record_fence(now, key, &cancellation, 0);
+        }
+        Ok(table)
+    }
+
     pub fn find_fence(&self, key: Key) -> Option<Fence> {
         (self.find_cancellation(key)).map(|cancellation| cancellation.fence)
     }

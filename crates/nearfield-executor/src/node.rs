@@ -12,6 +12,7 @@ use nearfield_wire::{
     Channel, Endpoint, FaceId, Frame, Outbox, Packet, Peer, Role, Sha256Digest, Time,
 };
 
+use crate::cancellations::CancellationTable;
 use crate::catalog::{Catalog, propose_versions};
 use crate::peers::Peers;
 use crate::scheduler::Scheduler;
@@ -258,9 +259,9 @@ impl<S: Storage> ComputeNode<S> {
                 settings,
                 self.config.seed,
             )?;
-            let executor =
-                self.executor
-                    .insert(Executor::new(&self.config, catalog, scheduler, engine));
+            let cancellations = CancellationTable::load(now, &engine)?;
+            let executor = Executor::new(&self.config, catalog, scheduler, engine, cancellations);
+            let executor = self.executor.insert(executor);
             executor.set_map(now, incarnation, map, out);
             self.peers
                 .iter_faces()

@@ -5,7 +5,7 @@ use std::hash::Hash;
 
 use crate::HashMap;
 
-const MAX_ENTRY_COUNT: usize = 65_536;
+pub(crate) const MAX_ENTRY_COUNT: usize = 65_536;
 
 #[derive(Debug)]
 pub(crate) struct RecentMap<K, V> {

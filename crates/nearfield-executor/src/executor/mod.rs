@@ -92,6 +92,7 @@ impl<S: Storage> Executor<S> {
         catalog: Catalog,
         scheduler: Scheduler,
         mut engine: Engine<S>,
+        cancellations: CancellationTable,
     ) -> Self {
         engine.set_work_spawner(config.work_spawner.clone());
         let (settings, descriptor) = (&config.settings, &config.descriptor);
@@ -112,7 +113,7 @@ impl<S: Storage> Executor<S> {
             scaler: Scaler::default(),
             reads: SharedReads::default(),
             queries: Queries::default(),
-            cancellations: CancellationTable::default(),
+            cancellations,
             submissions: Submissions::new(settings.submission_memory_bytes),
             unanswered_submit_keys: BTreeSet::new(),
             package_handover: PackageHandover::default(),

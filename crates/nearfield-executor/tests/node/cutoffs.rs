@@ -379,20 +379,21 @@ fn call_that_has_started_a_run_is_not_cancelled_after_a_failover() {
     );
 }
 
-mod known_issues {
-    use super::*;
+/// A router repeats a detached call that no device would confirm.
+#[test]
+fn earlier_call_starts_no_run_after_every_replica_has_restarted() {
+    let (mut cluster, ..) = cancel_request();
+    let disks = std::array::from_fn(|index| cluster.get_disk(index).clone());
+    cluster.restart_with_disks(disks);
+    (cluster.hosts.iter_mut()).for_each(|host| host.confirms_cancellations = false);
+    cluster.advance_time(2000);
+    send_detached_call(&mut cluster, 2);
+    cluster.advance_time(2000);
+    assert_eq!(cluster.count_executions(), 0, "the cancelled call has run");
 
-    /// Fences are only in memory. A router repeats a detached call that no device would confirm.
-    #[test]
-    #[should_panic(expected = "the cancelled call has run")]
-    fn earlier_call_starts_no_run_after_every_replica_has_restarted() {
-        let (mut cluster, ..) = cancel_request();
-        let disks = std::array::from_fn(|index| cluster.get_disk(index).clone());
-        cluster.restart_with_disks(disks);
-        (cluster.hosts.iter_mut()).for_each(|host| host.confirms_cancellations = false);
-        cluster.advance_time(2000);
-        send_detached_call(&mut cluster, 2);
-        cluster.advance_time(2000);
-        assert_eq!(cluster.count_executions(), 0, "the cancelled call has run");
-    }
+    let token = send_detached_call(&mut cluster, 2);
+    cluster.advance_time(10);
+    let started_at = cluster.now;
+    confirm_call(&mut cluster, 2, token, 1, started_at);
+    assert_eq!(cluster.count_executions(), 1, "a later call has not run");
 }

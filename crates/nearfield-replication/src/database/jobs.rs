@@ -1,4 +1,4 @@
-//! The two indexes of job records in [`Table::Expiry`]: pending jobs by key, and cancellations by time.
+//! The indexes of job records in [`Table::Expiry`]: pending jobs by key, and cancellations by time.
 
 use std::ops::ControlFlow;
 
@@ -11,10 +11,12 @@ use crate::job::convert_job_key;
 use crate::outcome::OutcomeRecord;
 use crate::{Ballot, CancellationRecord, JobEvent, JobState, Storage, Table};
 
-/// Both follow the index of failures.
+/// All follow the index of failures.
 const PENDING_PREFIX: [u8; 2] = [0xff, 0];
 const CANCELLATION_PREFIX: [u8; 2] = [0xff, 1];
-const END_PREFIX: [u8; 2] = [0xff, 2];
+/// The cancellations of identities that have never had a job, whose records have the identifier 0.
+const CALL_CANCELLATION_PREFIX: [u8; 2] = [0xff, 2];
+const END_PREFIX: [u8; 2] = [0xff, 3];
 
 /// The outcome that this disk has had beside a pending job, without the content of a result.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -32,13 +34,11 @@ fn encode_pending_key(job_key: Key) -> Vec<u8> {
 
 /// The latest cancellation has the lowest key.
 fn encode_cancellation_key(cancellation: &CancellationRecord) -> Vec<u8> {
-    let (time, id) = (!cancellation.logical_time, cancellation.id);
-    [
-        &CANCELLATION_PREFIX[..],
-        &time.to_be_bytes(),
-        &id.to_be_bytes(),
-    ]
-    .concat()
+    let time = (!cancellation.logical_time).to_be_bytes();
+    match cancellation.id {
+        0 => [&CALL_CANCELLATION_PREFIX[..], &time, &cancellation.key.0].concat(),
+        id => [&CANCELLATION_PREFIX[..], &time, &id.to_be_bytes()].concat(),
+    }
 }
 
 fn find_cancellation(job_key: Key, record: &OutcomeRecord) -> Option<CancellationRecord> {
@@ -153,14 +153,40 @@ impl<S: Storage> Database<S> {
         Ok(())
     }
 
-    /// Lists the latest `limit` cancellations whose keys satisfy `is_selected`. It waits for the disk.
+    /// Lists the latest `limit` cancelled jobs whose keys satisfy `is_selected`. It waits for the disk.
     pub fn list_cancellations(
         &self,
         limit: usize,
         is_selected: impl Fn(Key) -> bool,
     ) -> StorageResult<Vec<CancellationRecord>> {
+        self.read_cancellations(
+            &CANCELLATION_PREFIX,
+            &CALL_CANCELLATION_PREFIX,
+            limit,
+            is_selected,
+        )
+    }
+
+    /// Lists the keys of the latest cancelled jobs and calls, up to half of `limit` for each.
+    pub fn list_cancelled_keys(&self, limit: usize) -> StorageResult<Vec<Key>> {
+        let jobs = self.list_cancellations(limit / 2, |_| true)?;
+        let calls =
+            self.read_cancellations(&CALL_CANCELLATION_PREFIX, &END_PREFIX, limit / 2, |_| true)?;
+        Ok(Vec::from_iter(
+            jobs.iter()
+                .chain(&calls)
+                .map(|cancellation| cancellation.key),
+        ))
+    }
+
+    fn read_cancellations(
+        &self,
+        start: &[u8],
+        end: &[u8],
+        limit: usize,
+        is_selected: impl Fn(Key) -> bool,
+    ) -> StorageResult<Vec<CancellationRecord>> {
         let mut cancellations = Vec::new();
-        let (start, end) = (&CANCELLATION_PREFIX, &END_PREFIX);
         (self.storage).scan(Table::Expiry, start, end, &mut |_, value| {
             let cancellation = postcard::from_bytes::<CancellationRecord>(value).ok();
             cancellations.extend(cancellation.filter(|cancellation| is_selected(cancellation.key)));

@@ -36,6 +36,11 @@ impl<S: Storage> Engine<S> {
     ) -> Result<Vec<CancellationRecord>, StorageError> {
         (self.acceptor.replica.database).list_cancellations(limit, |key| self.is_replica(key))
     }
+
+    /// Lists up to `limit` recently cancelled keys on this disk. It waits for the disk.
+    pub fn list_cancelled_keys(&self, limit: usize) -> Result<Vec<Key>, StorageError> {
+        self.acceptor.replica.database.list_cancelled_keys(limit)
+    }
 }
 
 /// Returns the event that ends an operation on `job_key`. `content` has the loaded inputs.

@@ -44,7 +44,7 @@ pub enum JobUpdate {
     /// so it may precede the canceller's confirmation, and needs no release.
     Lock,
     /// Ends `generation`, which the caller's `Lock` has returned. Without a pending job it still stores
-    /// a new generation, which no earlier submit can replace.
+    /// a new generation, which no earlier submit can replace, and records that calls were cancelled.
     Cancel { generation: Ballot },
 }
 
@@ -188,6 +188,9 @@ impl JobOperation {
                     }
                     _ => {}
                 }
+            }
+            (Some(JobUpdate::Cancel { .. }), JobState::Finished | JobState::Cancelled) => {
+                return end_job(ballot, JobState::Cancelled);
             }
             (Some(JobUpdate::Lock | JobUpdate::Cancel { .. }), _) if !is_pending => {
                 body.job.generation = ballot
