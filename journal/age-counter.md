@@ -89,12 +89,22 @@ It is not fixed. A separate file for the snapshot would leave one large write in
 only in the counter would remove that too. But operators and tests copy `raft-state` as one atomic file, and two files need a
 new format with its crash cases.
 
-## What remains
+## A restarted controller's first value is doubtful
 
-A restarted controller cannot tell which of the reported readings were committed, so its first map version commits the
-highest, before half of the members have synced it. If most nodes stop in that moment and the controllers' disks then go back,
-what that version expired can return. The nodes that expired it are a fork by then, and the expected-failure test has to give
-up both of their disks. Closing it needs replicas to answer `unavailable` for those outcomes until the first commit of each epoch.
+A restarted controller cannot tell which of the reported readings were committed. Its first map version used to commit the
+highest, before half of the members had synced it. If most nodes stopped in that moment and the controllers' disks then went back,
+what that version had expired returned.
+
+| Option | Verdict |
+|---|---|
+| Have half of the members sync the value before the first map version | A restarted node has no replica before its registration, which needs that version. It would take a second path to the disk. |
+| Commit only the highest value that a node reports as committed | The lost log may have committed one more, which a silent node has applied. |
+| Commit that, and mark the highest reading as doubtful | Chosen. Replicas already answer `unavailable` where an expiry is undecidable, and the first ordinary commit ends the doubt. |
+| The same with each node's latest report, which would delete the record of first reports | Safe, but every election would then fail the requests for outcomes that expire in that second. |
+
+The cost is one `unavailable` for an outcome past its retention, during one sync after the controllers restart.
+
+## What remains
 
 If the compute disks go back too, nothing records the higher value.
 

@@ -49,8 +49,8 @@ pub enum Rule {
     ResumeAgeFromNodes,
     /// The counter commits a reading only once half of the members have synced it.
     StoreAgeOnHalf,
-    /// A new leader's first committed value comes only from each node's first report.
-    ResumeAgeFromFirstReports,
+    /// A new leader commits a reported reading only once half of the members have synced it again.
+    DoubtResumedAge,
     /// A new leader ignores the values of epochs other than its map's.
     IgnoreOtherAgeEpochs,
     /// The map version that lengthens a retention deletes what has expired by then.

@@ -34,6 +34,7 @@ impl Age {
         let counter = AgeCounter {
             epoch,
             seconds,
+            doubtful_seconds: 0,
             reading_seconds: seconds,
         };
         let map_version = u64::MAX;
@@ -105,6 +106,11 @@ impl Age {
     /// Returns the highest value that the counter can have at `now`, by which outcomes are dated.
     pub fn compute_max_seconds(&self, now: Time) -> Option<u64> {
         Some((self.bounds?.compute_max_seconds(now)).max(self.get_seconds()?))
+    }
+
+    /// Returns whether a value that the controllers may have lost has reached `expires_at`.
+    pub fn is_doubtful(&self, expires_at: u64) -> bool {
+        (self.committed).is_some_and(|known| expires_at <= known.counter.doubtful_seconds)
     }
 
     /// Returns whether peers expire outcomes by values that this node cannot apply.

@@ -124,9 +124,16 @@ impl Lifetimes {
         self.is_deleted(record) || self.get_expiry(record).is_some_and(is_due)
     }
 
-    /// Returns whether peers may have expired `record` in an epoch that this node has missed.
+    /// Returns whether peers may have expired `record` in an epoch that this node has missed, or by a
+    /// value that the controllers have lost.
     pub fn is_expiry_undecidable(&self, record: &OutcomeRecord) -> bool {
-        self.age.has_missed_epoch() && self.may_be_due(self.get_expiry(record), Duration::ZERO)
+        self.is_expiry_doubtful(record)
+            || self.age.has_missed_epoch()
+                && self.may_be_due(self.get_expiry(record), Duration::ZERO)
+    }
+
+    pub fn is_expiry_doubtful(&self, record: &OutcomeRecord) -> bool {
+        (self.get_expiry(record)).is_some_and(|expires_at| self.age.is_doubtful(expires_at))
     }
 
     /// Returns whether one replica may answer with `record`. Near its expiry, the replicas that have a

@@ -185,6 +185,7 @@ fn create_cluster_with_retention() -> Cluster {
         delta.age = Some(AgeCounter {
             epoch,
             seconds: 0,
+            doubtful_seconds: 0,
             reading_seconds: 0,
         });
     });

@@ -119,6 +119,7 @@ mod tests {
         AgeCounter {
             epoch,
             seconds,
+            doubtful_seconds: 0,
             reading_seconds: seconds,
         }
     }

@@ -27,6 +27,14 @@ struct NodeReports {
     latest: AgeReport,
 }
 
+/// The fields of the first [`AgeCounter`] of a leader.
+#[derive(Clone, Copy, Debug, Default)]
+struct StartValues {
+    seconds: u64,
+    doubtful_seconds: u64,
+    reading_seconds: u64,
+}
+
 /// The reports of each compute node, by name. Followers keep them too.
 #[derive(Clone, Debug, Default)]
 pub(super) struct AgeReports(BTreeMap<String, NodeReports>);
@@ -52,28 +60,40 @@ impl AgeReports {
         self.0.values_mut().for_each(|reports| reports.first = None);
     }
 
-    /// Returns a new leader's first committed value, and the first reading of its clock.
-    fn find_start_seconds(&self, map: &ClusterMap) -> (u64, u64) {
+    /// Returns the values from which a new leader resumes the counter.
+    fn find_start_values(&self, map: &ClusterMap) -> StartValues {
         let Some(age) = map.get_age() else {
             let seconds = self.find_first_seconds(map.get_cluster_id());
-            return (seconds, seconds);
+            return StartValues {
+                seconds,
+                doubtful_seconds: 0,
+                reading_seconds: seconds,
+            };
         };
         let is_usable = |counter: &AgeCounter| {
             Rule::ResumeAgeFromNodes.is_enforced()
                 && (counter.epoch == age.epoch || !Rule::IgnoreOtherAgeEpochs.is_enforced())
         };
-        let get_reading = |report| match report {
-            AgeReport::Counter(counter) if is_usable(&counter) => counter.reading_seconds,
-            _ => 0,
+        let find_counter = |report| match report {
+            AgeReport::Counter(counter) if is_usable(&counter) => Some(counter),
+            _ => None,
         };
-        let (mut seconds, mut reading_seconds) = (age.seconds, age.reading_seconds);
+        let (mut merged, mut doubtful_seconds) = (age, age.doubtful_seconds);
         for &NodeReports { first, latest } in self.0.values() {
-            // A later reading may be on the disks of a minority only.
-            let first = first.filter(|_| Rule::ResumeAgeFromFirstReports.is_enforced());
-            seconds = seconds.max(get_reading(first.unwrap_or(latest)));
-            reading_seconds = reading_seconds.max(get_reading(latest));
+            merged = merged.merge_values(find_counter(latest).unwrap_or(age));
+            // The log may have committed that reading, but it may also be on a minority of disks.
+            if let Some(first) = find_counter(first.unwrap_or(latest)) {
+                doubtful_seconds = doubtful_seconds.max(first.reading_seconds);
+            }
         }
-        (seconds, reading_seconds.max(seconds))
+        StartValues {
+            seconds: match Rule::DoubtResumedAge.is_enforced() {
+                true => merged.seconds,
+                false => merged.seconds.max(doubtful_seconds),
+            },
+            doubtful_seconds,
+            reading_seconds: merged.reading_seconds.max(doubtful_seconds),
+        }
     }
 
     /// Continues the Unix times of a release up to 0.6.0, so that its dates stay valid. A new
@@ -103,10 +123,8 @@ impl AgeReports {
 #[derive(Clone, Debug)]
 pub(super) struct AgeClock {
     branch: BranchId,
-    /// When this leader resumed the counter, and from which reading.
-    start: Option<(Time, u64)>,
-    /// The committed value of the map version that begins this leader's first epoch.
-    resumed_seconds: u64,
+    /// When this leader resumed the counter, and from which values.
+    start: Option<(Time, StartValues)>,
     /// The last value that each node has reported as synced.
     synced: BTreeMap<NodeId, AgeCounter>,
     /// The highest of those whose reading half of the members have synced.
@@ -122,7 +140,6 @@ impl AgeClock {
         Self {
             branch,
             start: None,
-            resumed_seconds: 0,
             synced: BTreeMap::new(),
             durable: None,
             next_second_at: Time::MAX,
@@ -133,24 +150,24 @@ impl AgeClock {
 
     /// Returns the clock's reading, once `map` has an epoch of this leader.
     pub fn read_clock(&self, now: Time, map: &ClusterMap) -> Option<Duration> {
-        let (started_at, seconds) = self.start?;
+        let (started_at, start) = self.start?;
         (map.get_age()?.epoch.branch == self.branch)
-            .then(|| Duration::from_secs(seconds).saturating_add(now - started_at))
+            .then(|| Duration::from_secs(start.reading_seconds).saturating_add(now - started_at))
     }
 
     /// Gives `draft` the current value, and a new epoch if it needs one. It must be the last edit,
     /// and the map must have been verified.
     pub fn plan_age(&mut self, now: Time, reports: &AgeReports, draft: &mut Draft) {
         let map = draft.get_base();
-        let (started_at, start_seconds) = *self.start.get_or_insert_with(|| {
+        let (started_at, start) = *self.start.get_or_insert_with(|| {
             self.next_second_at = now + Duration::from_secs(1);
-            let (seconds, reading_seconds) = reports.find_start_seconds(map);
-            self.resumed_seconds = seconds;
-            (now, reading_seconds)
+            (now, reports.find_start_values(map))
         });
-        let reading_seconds = start_seconds.saturating_add((now - started_at).as_secs());
+        let reading_seconds = start
+            .reading_seconds
+            .saturating_add((now - started_at).as_secs());
         let seconds = self.get_durable_seconds(map);
-        let lengthens_retention = cutoffs::plan_cutoffs(seconds, draft);
+        let lengthens_retention = cutoffs::plan_cutoffs(seconds.max(start.doubtful_seconds), draft);
         let epoch = match map.get_age() {
             Some(age)
                 if age.epoch.branch == self.branch
@@ -167,18 +184,20 @@ impl AgeClock {
         draft.set_age(AgeCounter {
             epoch,
             seconds,
+            doubtful_seconds: start.doubtful_seconds,
             reading_seconds,
         });
     }
 
     /// Returns the highest value that may be committed on top of `map`.
     fn get_durable_seconds(&self, map: &ClusterMap) -> u64 {
+        let start_seconds = self.start.map_or(0, |(_, start)| start.seconds);
         let Some(age) = map.get_age() else {
-            return self.resumed_seconds;
+            return start_seconds;
         };
         let durable = self.durable.filter(|durable| durable.epoch == age.epoch);
         let seconds = durable.map_or(0, |durable| durable.reading_seconds);
-        seconds.max(age.seconds).max(self.resumed_seconds)
+        seconds.max(age.seconds).max(start_seconds)
     }
 
     /// Records that `node` has synced `counter`.
@@ -234,9 +253,9 @@ impl AgeClock {
         self.next_proposal_at = Time::MAX;
         let age = map.get_age()?;
         let counter = AgeCounter {
-            epoch: age.epoch,
             seconds: self.get_durable_seconds(map),
             reading_seconds: self.read_clock(now, map)?.as_secs(),
+            ..age
         };
         // While most nodes are down, only the log carries the reading to the next leader.
         let is_due = counter.seconds > age.seconds

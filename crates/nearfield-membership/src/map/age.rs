@@ -14,6 +14,9 @@ pub struct AgeCounter {
     pub epoch: MapPosition,
     /// The value by which outcomes expire: a reading that half of the members have synced.
     pub seconds: u64,
+    /// The highest value that a lost log may have committed. Until `seconds` reaches it, the outcomes
+    /// that expire in between are neither served nor expired.
+    pub doubtful_seconds: u64,
     /// A value that the leader's clock has reached. It is at least `seconds`.
     pub reading_seconds: u64,
 }
@@ -24,8 +27,14 @@ impl AgeCounter {
         Self {
             epoch: self.epoch,
             seconds: self.seconds.max(other.seconds),
+            doubtful_seconds: self.doubtful_seconds.max(other.doubtful_seconds),
             reading_seconds: self.reading_seconds.max(other.reading_seconds),
         }
+    }
+
+    /// Returns the highest value by which any replica may have expired outcomes.
+    pub fn get_max_applied_seconds(self) -> u64 {
+        self.seconds.max(self.doubtful_seconds)
     }
 }
 

@@ -38,8 +38,8 @@ impl<S: Storage> Engine<S> {
         self.acceptor.replica.store_age()
     }
 
-    /// Sends the counter to `sender` if its `message` has an outcome that has ended. The notice
-    /// precedes any reply.
+    /// Sends the counter to `sender` if its `message` has an outcome that may have ended. The
+    /// notice precedes any reply.
     pub(super) fn update_lagging_peer(&mut self, sender: NodeId, message: &ClaimMessage) {
         let record = match message {
             ClaimMessage::Request(Request::Store { record, .. }) => record,
@@ -50,7 +50,7 @@ impl<S: Storage> Engine<S> {
             _ => return,
         };
         let lifetimes = &self.acceptor.replica.lifetimes;
-        if lifetimes.has_ended(record)
+        if (lifetimes.has_ended(record) || lifetimes.is_expiry_doubtful(record))
             && let Some(notice) = lifetimes.age.get_notice()
             && Rule::UpdateLaggingPeers.is_enforced()
         {

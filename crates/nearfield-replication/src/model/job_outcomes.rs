@@ -68,6 +68,7 @@ impl Node {
             delta.age = Some(AgeCounter {
                 epoch,
                 seconds: 0,
+                doubtful_seconds: 0,
                 reading_seconds: 0,
             })
         });

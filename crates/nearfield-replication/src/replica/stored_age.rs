@@ -58,7 +58,7 @@ impl<S: Storage> Replica<S> {
                 migration::has_provisional_dates(&self.database)?,
             ),
             // The controllers have resumed from old disks, without this node's report.
-            Some(stored) if counter.seconds < stored.seconds => (true, true),
+            Some(stored) if counter.get_max_applied_seconds() < stored.seconds => (true, true),
             Some(stored) if self.may_defer_age(stored, counter) => return Ok(()),
             Some(_) => (false, false),
         };

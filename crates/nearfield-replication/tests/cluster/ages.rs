@@ -184,12 +184,14 @@ pub fn old_controller_disk_revives_no_result_after_an_outage_of_most_nodes() {
 
 /// The survivors report their readings to the new leader. Its map version makes their disks a fork.
 #[test]
-pub fn election_during_an_outage_of_most_nodes_expires_nothing_that_can_return() {
+fn election_during_an_outage_of_most_nodes_expires_nothing_that_can_return() {
     let (mut cluster, survivors) = start_outage_of_most_nodes();
     let old_map = cluster.get_map().clone();
     run_for_seconds(&mut cluster, RETENTION_SECONDS);
     cluster.controller.handle_leadership(cluster.now, true);
     run_for_seconds(&mut cluster, 3);
+    let age = cluster.get_map().get_age().unwrap();
+    assert!(age.doubtful_seconds <= age.seconds, "{age:?}");
     expect_no_revival(&mut cluster, survivors, old_map, Cluster::force_removal);
 }
 
@@ -373,26 +375,52 @@ fn reported_age_counts_without_the_controller() {
     assert!(matches!(age_seconds, Some(35..=50)), "{age_seconds:?}");
 }
 
-mod known_issues {
-    use super::*;
+/// A restarted controller cannot tell which reported readings were committed, so its first map
+/// version has the highest as doubtful. Most nodes stop again before they store that version.
+#[test]
+pub fn first_value_of_a_restarted_controller_revives_no_result() {
+    let (mut cluster, survivors) = start_outage_of_most_nodes();
+    let old_map = cluster.get_map().clone();
+    run_for_seconds(&mut cluster, RETENTION_SECONDS);
+    cluster.restart_controller(cluster.get_map().clone());
+    run_for_seconds(&mut cluster, 2);
+    let other_nodes = Vec::from_iter((0..7).filter(|node| !survivors.contains(node)));
+    other_nodes
+        .iter()
+        .for_each(|node| cluster.start_node(*node));
+    cluster.run_for_millis(1);
+    other_nodes.iter().for_each(|node| cluster.kill_node(*node));
+    run_for_seconds(&mut cluster, 2);
+    expect_no_revival(&mut cluster, survivors, old_map, Cluster::force_removal);
+}
 
-    /// A restarted controller cannot tell which reported readings were committed, so its first map
-    /// version commits the highest. Most nodes stop again before they store that version.
-    #[test]
-    #[should_panic(expected = "the result has returned")]
-    fn first_value_of_a_restarted_controller_revives_no_result() {
-        let (mut cluster, survivors) = start_outage_of_most_nodes();
-        let old_map = cluster.get_map().clone();
-        run_for_seconds(&mut cluster, RETENTION_SECONDS);
-        cluster.restart_controller(cluster.get_map().clone());
-        run_for_seconds(&mut cluster, 2);
-        let other_nodes = Vec::from_iter((0..7).filter(|node| !survivors.contains(node)));
-        other_nodes
-            .iter()
-            .for_each(|node| cluster.start_node(*node));
-        cluster.run_for_millis(1);
-        other_nodes.iter().for_each(|node| cluster.kill_node(*node));
-        run_for_seconds(&mut cluster, 2);
-        expect_no_revival(&mut cluster, survivors, old_map, Cluster::force_removal);
+#[test]
+fn doubtful_result_is_neither_served_nor_expired_until_half_have_synced_the_counter() {
+    let mut cluster = start_cluster(3);
+    cluster.expect_outcome(Call::Claim, 0, 0);
+    cluster.is_controller_down = true;
+    run_for_seconds(&mut cluster, 2 * RETENTION_SECONDS);
+    assert!(is_saved(&mut cluster, 0));
+    cluster.restart_controller(cluster.get_map().clone());
+    cluster.is_controller_down = false;
+    let is_doubtful = |cluster: &Cluster| {
+        let age = cluster.get_map().get_age().unwrap();
+        age.doubtful_seconds > age.seconds
+    };
+    for _ in 0..3000 {
+        if !is_doubtful(&cluster) {
+            cluster.run_for_millis(1);
+        }
     }
+    cluster.is_controller_down = true;
+    assert!(is_doubtful(&cluster));
+    let event = cluster.run_call(Call::Lookup, 0, 0);
+    let reason = FailureReason::Unavailable;
+    assert!(
+        matches!(event, Event::Failed { reason: actual, .. } if actual == reason),
+        "{event:?}"
+    );
+    cluster.is_controller_down = false;
+    run_for_seconds(&mut cluster, 2);
+    assert!(has_expired(&mut cluster, 0));
 }

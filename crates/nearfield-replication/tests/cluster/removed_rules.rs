@@ -34,8 +34,8 @@ expect_detection! {
     without_store_age_on_half: nearfield_membership::StoreAgeOnHalf,
         crate::ages::old_controller_disk_revives_no_result_after_an_outage_of_most_nodes,
         "has returned";
-    without_resume_age_from_first_reports: nearfield_membership::ResumeAgeFromFirstReports,
-        crate::ages::election_during_an_outage_of_most_nodes_expires_nothing_that_can_return,
+    without_doubt_resumed_age: nearfield_membership::DoubtResumedAge,
+        crate::ages::first_value_of_a_restarted_controller_revives_no_result,
         "has returned";
     without_ignore_other_age_epochs: nearfield_membership::IgnoreOtherAgeEpochs,
         crate::ages::node_that_returns_with_a_higher_counter_ends_no_result_early,

@@ -109,6 +109,7 @@ impl Model {
             draft.set_age(AgeCounter {
                 epoch,
                 seconds: 90,
+                doubtful_seconds: 0,
                 reading_seconds: 90,
             })
         });
