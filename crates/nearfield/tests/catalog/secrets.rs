@@ -7,7 +7,8 @@ use nearfield_testkit::local::harness::wait_for_value;
 use tempfile::TempDir;
 
 use crate::support::{
-    Project, TIMEOUT, WORKER_KEYS, assert_answers, assert_fails_with, call_model, start_cluster,
+    FUNCTION, Project, TIMEOUT, WORKER_KEYS, assert_answers, assert_fails_with, call_model,
+    start_cluster,
 };
 
 fn write_program(project: &Project, version: &str, secrets: &str, paths: &str) -> Result<()> {
@@ -52,6 +53,7 @@ fn a_version_pins_the_names_of_its_secrets_and_not_their_contents() -> Result<()
     let paths = format!("$HOME/../../scratch/*/* {}/*", root.display());
     write_program(&project, "3", "", &paths)?;
     project.deploy(&cluster)?;
+    cluster.run_command(&["function", "activate", FUNCTION, "3"])?;
     assert_answers(&cluster, 0..6, "3", "");
     Ok(())
 }
