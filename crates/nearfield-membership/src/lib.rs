@@ -28,7 +28,7 @@ pub use controller::{
     Traffic, describe_retention_refusal,
 };
 pub use lease::{FENCING_DELAY, HEARTBEAT_INTERVAL, LEASE_DURATION};
-pub use map::placement::{DEFAULT_COPYSET_WIDTH, interleave_zones};
+pub use map::placement::DEFAULT_COPYSET_WIDTH;
 pub use map::*;
 pub use message::*;
 #[cfg(feature = "simulation")]

@@ -124,8 +124,6 @@ pub const FULL_DISK_COPY_BYTES: usize = 8 << 20;
 /// A node whose sync has been pending for this long is not ready, and no reconfiguration waits for it.
 pub const SYNC_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// The number of nodes that record the gaps of one replica.
-pub const OBSERVER_COUNT: usize = 6;
 /// A recorded gap report allows bypassing the replica for this long after it was first sent.
 pub const GAP_REPORT_VALIDITY: Duration = Duration::from_millis(750);
 

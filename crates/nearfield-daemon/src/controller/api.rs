@@ -9,7 +9,7 @@ use hyper::{Method, StatusCode};
 use nearfield_membership::function::{FunctionConfig, FunctionKind};
 use nearfield_membership::{
     ClusterId, ClusterMap, Command, Controller, MapProblem, NodeDescriptor, OperationError, QUORUM,
-    RecoveryError, interleave_zones,
+    RecoveryError,
 };
 use nearfield_transport::http::{self, Request, Response};
 use nearfield_transport::read_clock;
@@ -341,7 +341,7 @@ fn create_initial_map(
     });
     ClusterMap::new(
         cluster_id,
-        interleave_zones(descriptors),
+        descriptors.collect(),
         config.control.0.copyset_width,
     )
     .map_err(|error| Failure::new(ErrorCode::InvalidParams, error.to_string()))

@@ -168,8 +168,8 @@ impl<'a> Draft<'a> {
             .retain(|deletion| deletion.number == self.map.version);
         let is_edited =
             self.map.nodes != self.base.nodes || self.map.copysets != self.base.copysets;
-        let changes_shard_holders =
-            is_edited && self.map.list_shard_holders() != self.base.list_shard_holders();
+        let changes_shard_holders = is_edited
+            && self.map.list_observer_candidates() != self.base.list_observer_candidates();
         let delta = MapDelta {
             changes_shard_holders,
             ends_unpinned_outcomes: false,

@@ -12,6 +12,7 @@ mod history;
 mod lineage;
 pub mod migration;
 mod node;
+mod observers;
 pub(crate) mod placement;
 mod rebuild;
 mod record;
@@ -39,6 +40,7 @@ use lineage::Lineage;
 pub use lineage::{BranchId, MapPosition};
 pub use nearfield_wire::limits::SHARD_COUNT;
 pub use node::*;
+pub use observers::{MAX_OBSERVER_COUNT, Observers};
 pub(crate) use rebuild::{choose_base_map, find_dependent_shards, list_forks, rebuild_map};
 pub use record::MapRecord;
 pub use retention::FormerRetention;
@@ -98,7 +100,7 @@ pub struct MapDelta {
     pub active_versions: BTreeMap<String, String>,
     pub functions: BTreeMap<String, Arc<Function>>,
     pub deletions: Vec<Deletion>,
-    /// The result of [`ClusterMap::list_shard_holders`] has changed.
+    /// The result of [`ClusterMap::list_observer_candidates`] has changed.
     pub changes_shard_holders: bool,
     pub former_members: Option<Vec<FormerMembers>>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -349,16 +351,7 @@ impl ClusterMap {
             .map(|(_, id)| &*self.copysets[usize::from(id.0)])
     }
 
-    /// Returns the zone of each node that has shards, alive or not.
-    pub fn list_shard_holders(&self) -> BTreeMap<NodeId, &str> {
-        self.copysets
-            .iter()
-            .flat_map(|copyset| &copyset.current.members)
-            .map(|member| (member.node, self[member.node].zone.as_str()))
-            .collect()
-    }
-
-    /// Returns how often [`Self::list_shard_holders`] has changed, so that a node which skips
+    /// Returns how often [`Self::list_observer_candidates`] has changed, so that a node which skips
     /// versions can tell whether it has missed a value.
     pub fn get_holder_change_count(&self) -> u64 {
         self.holder_change_count

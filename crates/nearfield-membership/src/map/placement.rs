@@ -3,9 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use super::{
-    Configuration, Copyset, CopysetId, Members, Node, NodeDescriptor, REPLICA_COUNT, SHARD_COUNT,
-};
+use super::{Configuration, Copyset, CopysetId, Members, Node, REPLICA_COUNT, SHARD_COUNT};
 
 /// The number of peers that a node shares shards with, unless the cluster file sets another.
 pub const DEFAULT_COPYSET_WIDTH: usize = 10;
@@ -17,25 +15,6 @@ pub(crate) fn compute_copyset_count(node_count: usize, width: usize) -> usize {
         .saturating_mul(copysets_per_node)
         .div_ceil(REPLICA_COUNT)
         .min(SHARD_COUNT)
-}
-
-/// Orders the nodes of a new cluster so that each zone is spread evenly over the node IDs.
-///
-/// A replica's observers are the nodes that follow its ID in the other zones. With consecutive IDs,
-/// a whole zone would have the same six. See `journal/zone-loss.md`.
-pub fn interleave_zones(descriptors: impl Iterator<Item = NodeDescriptor>) -> Vec<NodeDescriptor> {
-    let mut zone_sizes = BTreeMap::<String, usize>::new();
-    let mut ranked = Vec::from_iter(descriptors.map(|descriptor| {
-        let size = zone_sizes.entry(descriptor.zone.clone()).or_default();
-        *size += 1;
-        (*size - 1, descriptor)
-    }));
-    let node_count = ranked.len();
-    ranked.sort_by_key(|(rank, descriptor)| rank * node_count / zone_sizes[&descriptor.zone]);
-    ranked
-        .into_iter()
-        .map(|(_, descriptor)| descriptor)
-        .collect()
 }
 
 /// A fixed pseudo-random function that breaks ties identically on every controller.

@@ -125,8 +125,8 @@ fn survivor_asks_its_former_observers_while_its_peers_have_missed_a_join() {
 
 /// The write quorum of the former observers need not meet the read quorum of the current ones.
 fn report_gap_to_former_observers(do_replicas_lag: bool) {
-    // Node 12 replaces node 6 among the observers of the survivor.
-    let (coordinator, survivor, continuing_observers) = (1, 10, [0, 2, 3, 5, 11]);
+    // Node 12 replaces node 3 among the observers of the survivor.
+    let (coordinator, survivor) = (1, 10);
     let mut cluster = Cluster::start(12);
     cluster.run_for_millis(2000);
     // The join does not move the shard of this request.
@@ -141,9 +141,9 @@ fn report_gap_to_former_observers(do_replicas_lag: bool) {
     cluster.start_node(12);
     cluster.run_for_millis(3000);
     assert_eq!(cluster.get_copyset(request).current, configuration);
-    let mut other_observers = Vec::from(continuing_observers);
-    other_observers.retain(|node| !lost_nodes.contains(node));
-    let (uninformed_observers, slow_observers) = other_observers.split_at(2);
+    let mut other_observers = cluster.list_observers(survivor);
+    other_observers.retain(|node| !lost_nodes.contains(node) && ![coordinator, 12].contains(node));
+    let (uninformed_observers, slow_observers) = other_observers.split_at(4);
 
     let blocked_links = &mut cluster.network.blocked_links;
     blocked_links.insert((coordinator, survivor));

@@ -136,7 +136,7 @@ fn two_missing_nodes_that_return_with_old_copies_do_not_end_a_doubt() {
     assert!(cluster.get_map().describe_shard_waits().is_empty());
 }
 
-/// The lost replicas and two other observers record the survivor's gap. Those two lose their disks.
+/// The lost replicas and three other observers record the survivor's gap. Those three lose their disks.
 #[test]
 fn observers_with_empty_disks_cannot_deny_a_gap() {
     for restarts_again in [false, true] {
@@ -145,9 +145,9 @@ fn observers_with_empty_disks_cannot_deny_a_gap() {
         let (survivor, lost_nodes) = (scenario.survivor, scenario.lost_nodes);
         let cluster = &mut scenario.cluster;
         cluster.run_for_millis(2000);
-        let is_observer = |node: &usize| node % 3 != survivor % 3 && !lost_nodes.contains(node);
-        let observers = Vec::from_iter((0..9).filter(is_observer));
-        for node in [survivor, observers[2], observers[3]] {
+        let mut observers = cluster.list_observers(survivor);
+        observers.retain(|node| !lost_nodes.contains(node));
+        for &node in observers[3..].iter().chain([&survivor]) {
             for lost_node in lost_nodes {
                 let links = [(node, lost_node), (lost_node, node)];
                 cluster.network.blocked_links.extend(links);
@@ -157,7 +157,7 @@ fn observers_with_empty_disks_cannot_deny_a_gap() {
         scenario.kill_lost_nodes();
         let cluster = &mut scenario.cluster;
         cluster.network.blocked_links.clear();
-        for node in &observers[..2] {
+        for node in &observers[..3] {
             cluster.replace_disk(*node, MemoryStorage::new());
             cluster.run_for_millis(1500);
             if restarts_again {

@@ -81,10 +81,27 @@ pub fn lagging_controller_hears_from_the_replicas_again_after_its_peers_restart(
     expect_waiting_shard(cluster, scenario.survivor);
 }
 
+/// Six of 13 nodes are a minority that has a survivor and a read quorum of its observers.
+const SPLIT_NODE_COUNT: usize = 13;
+
+/// Returns such a minority, which ends with `survivor`, and the other nodes.
+fn split_nodes(
+    cluster: &Cluster,
+    survivor: usize,
+    lost_nodes: [usize; 2],
+) -> (Vec<usize>, Vec<usize>) {
+    let mut minority = cluster.list_observers(survivor);
+    minority.retain(|node| !lost_nodes.contains(node));
+    minority.truncate(SPLIT_NODE_COUNT / 2 - 1);
+    minority.push(survivor);
+    let majority = Vec::from_iter((0..SPLIT_NODE_COUNT).filter(|node| !minority.contains(node)));
+    (minority, majority)
+}
+
 /// The nodes that are dead in the lost versions keep running, and later confirm the old map.
 #[test]
 pub fn minority_of_nodes_does_not_continue_from_a_survivor() {
-    let mut scenario = Scenario::assign_roles(Cluster::start(9));
+    let mut scenario = Scenario::assign_roles(Cluster::start(SPLIT_NODE_COUNT));
     let (cluster, survivor, lost_nodes) = (
         &mut scenario.cluster,
         scenario.survivor,
@@ -92,11 +109,7 @@ pub fn minority_of_nodes_does_not_continue_from_a_survivor() {
     );
     cluster.run_for_millis(2000);
     let stale_map = cluster.get_map().clone();
-    let zone = |node: usize| &stale_map.get_nodes()[node].zone;
-    let observers = (0..9).filter(|node| zone(*node) != zone(survivor));
-    let observers = observers.filter(|node| !lost_nodes.contains(node));
-    let minority = Vec::from_iter(observers.take(3).chain([survivor]));
-    let majority = Vec::from_iter((0..9).filter(|node| !minority.contains(node)));
+    let (minority, majority) = split_nodes(cluster, survivor, lost_nodes);
     for node in &majority {
         cluster.set_isolated(*node, true);
     }
@@ -111,7 +124,7 @@ pub fn minority_of_nodes_does_not_continue_from_a_survivor() {
 
     minority.iter().for_each(|node| cluster.kill_node(*node));
     cluster.restart_controller(stale_map);
-    (0..9).for_each(|node| cluster.set_isolated(node, false));
+    (0..SPLIT_NODE_COUNT).for_each(|node| cluster.set_isolated(node, false));
     cluster.run_for_millis(5000);
     for node in minority.iter().map(usize::to_string) {
         _ = cluster.submit_operation(Operation::ConfirmDead { node });
@@ -157,7 +170,7 @@ fn bare_majority_with_a_restarted_node_does_not_confirm_a_map() {
     );
 }
 
-/// Four of nine nodes run while `change_members` is applied. The other five and the survivor's stale
+/// Six of 13 nodes run while `change_members` is applied. The other seven and the survivor's stale
 /// disk later confirm the old map.
 fn lose_versions_of_a_minority(
     mut scenario: Scenario,
@@ -169,11 +182,7 @@ fn lose_versions_of_a_minority(
     cluster.run_for_millis(2000);
     let stale_map = cluster.get_map().clone();
     let stale_disk = cluster.get_engine(survivor).get_storage().clone();
-    let zone = |node: usize| &stale_map.get_nodes()[node].zone;
-    let observers = (0..9).filter(|node| zone(*node) != zone(survivor));
-    let observers = observers.filter(|node| !lost_nodes.contains(node));
-    let minority = Vec::from_iter(observers.take(3).chain([survivor]));
-    let majority = Vec::from_iter((0..9).filter(|node| !minority.contains(node)));
+    let (minority, majority) = split_nodes(cluster, survivor, lost_nodes);
     let confirm_deaths = |cluster: &mut Cluster, nodes: &[usize]| {
         for _ in 0..15 {
             for node in nodes.iter().map(usize::to_string) {
@@ -193,7 +202,7 @@ fn lose_versions_of_a_minority(
     cluster.restart_controller(stale_map.clone());
     cluster.replace_disk(survivor, stale_disk);
     majority.iter().for_each(|node| cluster.start_node(*node));
-    confirm_deaths(cluster, &minority[..3]);
+    confirm_deaths(cluster, &minority[..minority.len() - 1]);
     cluster.run_for_millis(15_000);
     cluster.expect_outcome(Call::Claim, survivor, 0);
     assert_eq!(cluster.history.count_executions(0), 1);
@@ -203,15 +212,15 @@ fn lose_versions_of_a_minority(
 
 #[test]
 pub fn join_does_not_let_a_minority_continue_from_a_survivor() {
-    let scenario = Scenario::assign_roles(Cluster::start(9));
+    let scenario = Scenario::assign_roles(Cluster::start(SPLIT_NODE_COUNT));
     lose_versions_of_a_minority(scenario, "before the last join or removal", |cluster, _| {
-        cluster.start_node(9)
+        cluster.start_node(SPLIT_NODE_COUNT)
     });
 }
 
 #[test]
 fn removal_does_not_let_a_minority_continue_from_a_survivor() {
-    let scenario = Scenario::assign_roles(Cluster::start(9));
+    let scenario = Scenario::assign_roles(Cluster::start(SPLIT_NODE_COUNT));
     lose_versions_of_a_minority(
         scenario,
         "before the last join or removal",
@@ -225,7 +234,7 @@ fn removal_does_not_let_a_minority_continue_from_a_survivor() {
 
 #[test]
 fn minority_of_nodes_does_not_continue_from_one_of_two_voters() {
-    let mut scenario = Scenario::assign_roles(Cluster::start(9));
+    let mut scenario = Scenario::assign_roles(Cluster::start(SPLIT_NODE_COUNT));
     let [stopped, restarted] = scenario.lost_nodes;
     scenario.cluster.kill_node(stopped);
     scenario.cluster.run_for_millis(15_000);

@@ -18,14 +18,17 @@ fn join_nodes(cluster: &mut Cluster, nodes: std::ops::Range<usize>) {
     cluster.run_for_millis(20);
 }
 
-/// The survivor sees the observers 0, 1, 3, 4, 6 and 7, and later 0, 1, 12, 13, 15 and 16. In
-/// between, its gap is recorded by 12, 13 and the two lost replicas.
+/// The survivor sees the observers of 12 nodes, and later those of 17. In between, its gap is recorded
+/// by a lost replica and by 9, 10, 12 and 13, which leaves a read quorum of both sets without it.
 fn report_gap_to_unseen_observers(is_survivor_restarted: bool) {
     let mut cluster = Cluster::start(12);
     cluster.run_for_millis(2000);
     cluster.nodes[SURVIVOR].is_isolated = true;
     join_nodes(&mut cluster, 12..14);
-    let continuing_observers = [0, 1, 3, 4];
+    assert_eq!(
+        cluster.list_observers(SURVIVOR),
+        [0, 1, 2, 5, 8, 9, 10, 12, 13]
+    );
     let is_suitable = |request: &u32| {
         let is_expected = |node: &usize| *node == SURVIVOR || [0, 4].contains(node);
         cluster.get_replicas(*request).iter().all(is_expected)
@@ -39,13 +42,10 @@ fn report_gap_to_unseen_observers(is_survivor_restarted: bool) {
     blocked_links.extend(
         lost_nodes
             .iter()
-            .chain(&[12, 13])
+            .chain(&[9, 10, 12, 13])
             .map(|node| (*node, SURVIVOR)),
     );
-    let uninformed_observers = continuing_observers
-        .iter()
-        .filter(|node| !lost_nodes.contains(node));
-    blocked_links.extend(uninformed_observers.map(|node| (coordinator, *node)));
+    blocked_links.extend([1, 2, 5, 8].map(|node| (coordinator, node)));
     let stale_disk = cluster.get_engine(lost_nodes[1]).get_storage().clone();
     let outcome = cluster.expect_outcome(Call::Claim, coordinator, request);
 

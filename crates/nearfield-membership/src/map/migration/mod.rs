@@ -167,7 +167,9 @@ impl From<released::ClusterMap> for ClusterMap {
             functions: convert_functions(old.functions),
             deletions: convert_list(old.deletions),
             former_retentions: convert_list(old.former_retentions),
-            holder_change_count: old.holder_change_count,
+            // Those releases chose other observers. A disk that had missed a change of the candidates
+            // has therefore missed a whole set, whose nodes may have recorded its gaps.
+            holder_change_count: old.holder_change_count + 1,
             former_members: convert_list(old.former_members),
             recovery_bases: convert_lineages(old.recovery_bases),
             merged_forks: convert_lineages(old.merged_forks),

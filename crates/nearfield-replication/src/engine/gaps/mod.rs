@@ -6,11 +6,12 @@
 //!
 //! The coordinator owns the [`Permits`], the acceptor the [`Reports`], and repair the [`Polls`].
 
-mod observers;
 mod permits;
 mod polls;
 mod reports;
 mod survivor;
+#[cfg(test)]
+mod upgrade_model;
 
 pub(super) use permits::Permits;
 pub(super) use polls::Polls;

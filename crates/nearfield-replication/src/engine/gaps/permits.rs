@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use nearfield_membership::{CopysetId, Incarnation, NodeId};
 use nearfield_wire::{Shard, Time};
 
-use super::observers::Observers;
 use crate::engine::links::Links;
 use crate::engine::wakeup::Wakeup;
 use crate::limits::{GAP_REPORT_VALIDITY, RETRANSMIT_INTERVAL, TIMER_GRANULARITY};
@@ -110,7 +109,7 @@ impl Permits {
         let mut report = pending_report.unwrap_or_else(|| {
             self.report_count += 1;
             permit.number = self.report_count;
-            let observers = Observers::select_for_replica(&topology.map, replica.node);
+            let observers = topology.map.select_observers(replica.node);
             PendingReport {
                 start_time: now,
                 send_time: now,

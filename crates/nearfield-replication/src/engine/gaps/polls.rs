@@ -3,21 +3,31 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use nearfield_membership::{ClusterMap, Copyset, Incarnation, NodeId};
+use nearfield_membership::{ClusterMap, Copyset, Incarnation, NodeId, Observers};
 use nearfield_wire::{Shard, Time};
 use rangemap::{RangeMap, RangeSet};
 use serde::{Deserialize, Serialize};
 
-use super::observers::Observers;
 use crate::database::{Database, MetadataTag, StorageResult};
 use crate::limits::GAP_REPORT_VALIDITY;
 use crate::message::{Gap, GapMessage, Message, ShardSet};
+use crate::rule::Rule;
 use crate::{Storage, Table};
 
 const TAG: u8 = MetadataTag::PolledShards as u8;
 
 fn encode_key(generation: u32) -> Vec<u8> {
     [&[TAG][..], &generation.to_be_bytes()].concat()
+}
+
+/// Returns a set that can deny no gap, if `map` has had observers that are neither its own nor
+/// those of the map with `holder_change_count`.
+pub(super) fn find_unseen_observers(
+    map: &ClusterMap,
+    holder_change_count: u64,
+) -> Option<Observers> {
+    let change_count = map.get_holder_change_count().abs_diff(holder_change_count);
+    (change_count > 1 && Rule::DistrustUnseenObservers.is_enforced()).then(Observers::default)
 }
 
 /// What a later incarnation needs to check for gaps of the one that wrote this.
@@ -76,7 +86,7 @@ impl Polls {
             unannounced_gaps: Vec::new(),
             poll_times: RangeMap::new(),
             discarded_shards: RangeSet::new(),
-            observers: Observers::select_for_replica(map, local.node),
+            observers: map.select_observers(local.node),
             former_observers: Vec::new(),
             disk_replacement_times: (map.get_nodes().iter())
                 .filter(|node| {
@@ -107,13 +117,13 @@ impl Polls {
                 self.disk_replacement_times.insert(node.id, now);
             }
         }
-        let observers = Observers::select_for_replica(map, self.local.node);
+        let observers = map.select_observers(self.local.node);
         let mut has_changed = observers != self.observers;
         if has_changed {
             self.former_observers
                 .push((now, std::mem::replace(&mut self.observers, observers)));
         }
-        if let Some(unseen) = Observers::find_unseen(map, previous.get_holder_change_count()) {
+        if let Some(unseen) = find_unseen_observers(map, previous.get_holder_change_count()) {
             self.former_observers.push((now, unseen));
             has_changed = true;
         }

@@ -7,11 +7,10 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use nearfield_membership::{ClusterMap, Copyset, Incarnation, NodeId, Reconfiguration};
+use nearfield_membership::{ClusterMap, Copyset, Incarnation, NodeId, Observers, Reconfiguration};
 use nearfield_wire::{Shard, Time};
 
-use super::observers::Observers;
-use super::polls::Polls;
+use super::polls::{Polls, find_unseen_observers};
 use crate::limits::GAP_REPORT_VALIDITY;
 use crate::message::{GapHistory, covers_range};
 use crate::rule::Rule;
@@ -63,7 +62,7 @@ impl SurvivorCheck {
             polled.observer_sets.extend(polls.list_observer_sets(None));
             polled
                 .observer_sets
-                .extend(Observers::find_unseen(map, polled.holder_change_count));
+                .extend(find_unseen_observers(map, polled.holder_change_count));
             (covers_range(&polled.shards, shards), polled.observer_sets)
         };
         let live_observers = observer_sets

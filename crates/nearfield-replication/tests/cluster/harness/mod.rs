@@ -103,6 +103,12 @@ impl Cluster {
             .get_shard_copyset(compute_key(request).get_shard())
     }
 
+    pub fn list_observers(&self, node: usize) -> Vec<usize> {
+        let map = self.get_map();
+        let observers = map.select_observers(map.get_nodes()[node].id).nodes;
+        observers.iter().map(|id| id.to_index()).collect()
+    }
+
     pub fn get_replicas(&self, request: u32) -> Vec<usize> {
         self.get_copyset(request)
             .current
