@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use nearfield_wire::binding::get_site;
 use nearfield_wire::{BlobReference, FunctionName, Reference, Sha256Digest, Source, StageTimes};
 
 use crate::request::Request;
@@ -14,7 +15,7 @@ pub struct CallResult {
     pub content: Bytes,
     /// The function that computed it.
     pub function: FunctionName,
-    /// The function's version, with those of the functions that it may call.
+    /// The function's version, with those of the functions that it may call, and its site.
     pub version: String,
     /// The SHA-256 of the canonical parameters.
     pub params_sha256: Sha256Digest,
@@ -36,6 +37,11 @@ impl PartialEq for CallResult {
 }
 
 impl CallResult {
+    /// Returns the site that computed the result, if the function has `scope = "site"`.
+    pub fn get_site(&self) -> Option<&str> {
+        get_site(&self.version)
+    }
+
     /// Hashes the content, and returns the reference of this result of `request`.
     pub fn to_reference(&self, request: &Request) -> Reference {
         let text = request

@@ -61,12 +61,12 @@ pub fn find_unused_zone_router(
     })
 }
 
-/// Passes the nodes of this node's view to `handle_nodes` now, and again whenever they change.
+/// Passes this node's view of the cluster file to `handle_nodes` now, and again whenever it changes.
 pub(crate) fn watch_nodes(
     context: Rc<NodeContext>,
-    handle_nodes: impl Fn(&NodeContext, &[NodeConfig]) + 'static,
+    handle_nodes: impl Fn(&NodeContext, &ClusterConfig) + 'static,
 ) {
-    handle_nodes(&context, &context.config.nodes);
+    handle_nodes(&context, &context.config);
     spawn_task(async move {
         let mut last_stamp = None;
         loop {
@@ -86,7 +86,7 @@ pub(crate) fn watch_nodes(
                 Err(ConfigError::Read { .. }) => continue,
                 Err(error) => tracing::warn!(%error, "the changed cluster file is ignored"),
                 Ok(config) => match config.select_node_view(&context.node.name) {
-                    Some(view) => handle_nodes(&context, &view.nodes),
+                    Some(view) => handle_nodes(&context, &view),
                     None => tracing::warn!(
                         "the changed cluster file is ignored, since it lacks this node"
                     ),

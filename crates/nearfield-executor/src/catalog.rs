@@ -3,14 +3,15 @@
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
-use nearfield_membership::function::{FunctionClass, FunctionConfig};
+use nearfield_membership::function::{FunctionClass, FunctionConfig, FunctionScope};
 use nearfield_membership::{
     ClusterMap, CodeSource, Function, FunctionVersion, VersionProposal, VersionState,
 };
-use nearfield_wire::binding::{get_own_version, list_qualified_callees, strip_callees};
+use nearfield_wire::binding::{get_own_version, get_site, list_qualified_callees, strip_callees};
 use nearfield_wire::link::{self, FunctionRoute, RouteLineage, VersionRoute};
 use nearfield_wire::{FunctionName, IdentityRef, Sha256Digest, format_name};
 
+use crate::ComputeConfig;
 use crate::peer_message::VersionName;
 
 /// A version that the driver can run. Its index is never reused.
@@ -26,6 +27,7 @@ struct Installed {
 
 #[derive(Default)]
 pub(crate) struct Catalog {
+    site: String,
     functions: BTreeMap<String, Arc<Function>>,
     active_versions: BTreeMap<String, String>,
     /// The number of the latest deletion of each function that has one.
@@ -65,12 +67,16 @@ pub fn propose_versions(functions: &[FunctionConfig]) -> Vec<VersionProposal> {
 }
 
 impl Catalog {
-    /// Installs and offers those of `functions` that run on the node `node_name`.
-    pub fn with_functions(functions: &[FunctionConfig], node_name: &str) -> Self {
-        let mut catalog = Self::default();
-        for config in functions
+    /// Installs and offers those of the functions in `node` that run on it.
+    pub fn new(node: &ComputeConfig) -> Self {
+        let mut catalog = Self {
+            site: node.site.clone(),
+            ..Self::default()
+        };
+        for config in node
+            .functions
             .iter()
-            .filter(|config| config.runs_on_node(node_name))
+            .filter(|config| config.runs_on_node(&node.descriptor.name))
         {
             let index = catalog.install_version(config.clone(), config.compute_digest(None));
             catalog.set_offered(index, true);
@@ -78,9 +84,13 @@ impl Catalog {
         catalog
     }
 
-    /// Returns the index of the served function and code that `identity` names.
+    /// Returns the index of the served function and code that `identity` names. A run under another
+    /// site's identity would give it a second result.
     pub fn find_installed(&self, identity: IdentityRef<'_>) -> Option<usize> {
-        self.find_served(identity.function, strip_callees(identity.version))
+        let index = self.find_served(identity.function, strip_callees(identity.version))?;
+        let is_site_scoped = self.installed[index].config.scope == FunctionScope::Site;
+        let site = get_site(str::from_utf8(identity.version).ok()?);
+        (site == is_site_scoped.then_some(&*self.site)).then_some(index)
     }
 
     /// Returns whether the map lets some node run the code that `identity` names.
@@ -258,12 +268,19 @@ impl Catalog {
             .chain([&config])
             .filter_map(|config| config.retention);
         let versions = other_versions.iter().chain([&active]);
-        let calls = (versions.zip(other_configs.iter().chain([&config])))
+        let versions = versions.zip(other_configs.iter().chain([&config]));
+        let scopes = (versions.clone())
+            .filter(|(_, config)| config.scope == FunctionScope::Site)
+            .map(|(route, config)| (route.version.clone(), config.get_version_scope()))
+            .collect();
+        let calls = versions
             .filter(|(_, config)| !config.calls.is_empty())
             .map(|(route, config)| (route.version.clone(), config.calls.clone()))
             .collect();
         Some(FunctionRoute {
+            site: self.site.clone(),
             calls,
+            scopes,
             qualified_versions,
             deletion_number: self
                 .deletion_numbers

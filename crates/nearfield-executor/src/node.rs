@@ -59,7 +59,7 @@ impl<S: Storage> ComputeNode<S> {
         Ok(Self {
             startup: Some(Startup {
                 storage,
-                catalog: Catalog::with_functions(&config.functions, &config.descriptor.name),
+                catalog: Catalog::new(&config),
                 scheduler: Scheduler::new(&config.settings),
             }),
             config,

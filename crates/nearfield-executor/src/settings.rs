@@ -128,6 +128,8 @@ impl ComputeSettings {
 #[derive(Clone, Debug)]
 pub struct ComputeConfig {
     pub descriptor: NodeDescriptor,
+    /// The site whose map the node follows.
+    pub site: String,
     /// The names of the controllers. The driver dials them, and the zone routers of the node's zone.
     pub controllers: Vec<String>,
     pub launch: Launch,

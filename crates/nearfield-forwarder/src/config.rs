@@ -1,6 +1,7 @@
 //! The settings of one forwarder.
 
 use nearfield_wire::Role;
+use nearfield_wire::config::DEFAULT_SITE;
 use nearfield_wire::transfer::WorkSpawner;
 use serde::{Deserialize, Serialize};
 
@@ -11,6 +12,7 @@ pub const DEFAULT_MAX_DIRECT_LINKS: usize = 128;
 #[derive(Clone, Debug)]
 pub struct ForwarderConfig {
     pub name: String,
+    pub site: String,
     pub zone: String,
     /// [`Role::Edge`] or [`Role::ZoneRouter`].
     pub role: Role,
@@ -36,6 +38,7 @@ impl ForwarderConfig {
     pub fn new(name: impl Into<String>, zone: impl Into<String>, role: Role) -> Self {
         Self {
             name: name.into(),
+            site: DEFAULT_SITE.into(),
             zone: zone.into(),
             role,
             seed: 0,

@@ -39,6 +39,11 @@ pub const EDGE_PROGRESS_MARGIN: Duration = Duration::from_millis(40);
 /// one, and it waits at most this long. That covers a neighbour's restart and the redial.
 pub const ROUTE_TIMEOUT: Duration = Duration::from_millis(1500);
 
+/// A zone router of a cluster with several sites probes the others this often.
+pub const SITE_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+/// It then ignores the routes of those that owe a probe reply for this long. A shorter cut fails no request.
+pub const SITE_SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
+
 /// A draining zone router serves short requests for this long. Longer ones fail over when it exits.
 pub const DRAIN_PERIOD: Duration = Duration::from_millis(500);
 

@@ -51,6 +51,12 @@ pub(super) struct Connection {
     probe_timeout: Duration,
     liveness: Liveness,
     pub is_draining: bool,
+    /// The edge router is in another site than the device.
+    pub is_remote: bool,
+    /// As [`EdgeSite::is_isolated`](nearfield_wire::link::EdgeSite::is_isolated).
+    pub is_isolated: bool,
+    /// It is remote, and the device has not left its own site.
+    pub is_deferred: bool,
     /// The last probe reply followed no [`LinkMessage::NotReady`].
     pub is_ready: bool,
     pub has_not_ready_notice: bool,
@@ -84,6 +90,9 @@ impl Connection {
             probe_timeout,
             liveness: Liveness::Responsive,
             is_draining: false,
+            is_remote: false,
+            is_isolated: false,
+            is_deferred: false,
             is_ready: true,
             has_not_ready_notice: false,
             is_probed: false,
@@ -101,13 +110,17 @@ impl Connection {
         }
     }
 
+    pub fn accepts_calls(&self) -> bool {
+        !self.is_draining && !self.is_deferred
+    }
+
     /// Whether calls may stay with this edge router.
     pub fn is_serving(&self) -> bool {
-        !self.is_draining && self.liveness != Liveness::Lost
+        self.accepts_calls() && self.liveness != Liveness::Lost
     }
 
     pub fn is_responsive(&self) -> bool {
-        !self.is_draining && self.liveness == Liveness::Responsive
+        self.accepts_calls() && self.liveness == Liveness::Responsive
     }
 
     /// Returns the time and the round trip of the last probe reply, if the edge router is responsive.
@@ -126,7 +139,8 @@ impl Connection {
         self.last_sample
             .is_some_and(|(time, _)| time >= self.slow_until)
             && self.is_ready
-            && !(self.is_draining || self.silence.is_suspected())
+            && self.accepts_calls()
+            && !self.silence.is_suspected()
     }
 
     /// Whether the device should compare this edge router with another.
@@ -134,6 +148,7 @@ impl Connection {
         self.slowness + SLOW_PROBE_WEIGHT >= MAX_SLOWNESS
             || self.silence.is_suspected()
             || !self.is_ready
+            || self.is_remote
     }
 
     /// Whether the edge router was prompt, and its host has now not even acknowledged a probe. An

@@ -14,6 +14,7 @@ use super::connection::{Connection, is_slower};
 use super::pool::Pool;
 use super::prober::{Prober, RETENTION_PERIOD};
 use super::redialer::Redialer;
+use super::site::SiteAffinity;
 use crate::Edge;
 
 /// While the active edge router is closed or unreachable, the device dials one more at this interval.
@@ -36,6 +37,7 @@ pub(super) struct Links {
     pub pool: Pool,
     pub prober: Prober,
     pub retry_budget: RetryBudget,
+    pub site: SiteAffinity,
     redialer: Redialer,
     /// The last dial, unless the active edge router has been healthy since.
     last_dial: Option<Time>,
@@ -51,6 +53,7 @@ impl Links {
             prober: Prober::new(silence_timeout / 2),
             retry_budget: RetryBudget::new(MAX_ATTACHED_BYTES),
             redialer: Redialer::new(silence_timeout / 2),
+            site: SiteAffinity::default(),
             last_dial: None,
             dial_interval: DIAL_INTERVAL,
             overloaded_until: Time::ZERO,
@@ -69,6 +72,9 @@ impl Links {
         else {
             return out.close(face);
         };
+        if edge > 0 && !self.pool.has_duplicate() {
+            self.site.send_origin(&self.pool, face, out);
+        }
         let mut open = Connection::new(face, self.prober.probe_timeout);
         open.silence.start_waiting(now);
         open.send_probe(now, out);
@@ -93,6 +99,7 @@ impl Links {
             return;
         };
         self.redialer.record_probe_reply(open.face);
+        self.site.has_first_edge_answered |= edge == 0;
         let is_slow = open.record_probe_reply(now, sent_at, round_trip, other_sample);
         if now < self.overloaded_until && other_sample.is_none() {
             open.slowness = 0;
@@ -132,7 +139,8 @@ impl Links {
         Some(
             probe_timeout
                 .min(self.get_dial_time())
-                .min(self.get_redial_time()),
+                .min(self.get_redial_time())
+                .min(self.site.poll_timeout(&self.pool)),
         )
     }
 
@@ -149,6 +157,7 @@ impl Links {
         }
         let is_idle = self.prober.in_use_until.is_none();
         if self.pool.connections.len() > 1 {
+            self.site.update_connections(now, &mut self.pool);
             self.mark_lost_edges(now, out);
             self.activate_best_edge(now);
         }
@@ -208,7 +217,7 @@ impl Links {
                 edge,
             )
         };
-        let candidates = (self.pool.iter_connections()).filter(|(_, open)| !open.is_draining);
+        let candidates = (self.pool.iter_connections()).filter(|(_, open)| open.accepts_calls());
         let best = candidates.min_by_key(compute_rank).map(|(edge, _)| edge);
         let Some(best) = best.filter(|&edge| edge != self.pool.active) else {
             return;
@@ -227,6 +236,7 @@ impl Links {
             self.dial_interval = OVERLOAD_DIAL_INTERVAL.min(4 * self.dial_interval);
         }
         self.pool.dial_next_edge(out);
+        self.site.record_dial(now);
         self.last_dial = Some(now);
     }
 
@@ -237,6 +247,7 @@ impl Links {
     fn get_dial_time(&self) -> Time {
         let interval = match self.pool.get_active() {
             None => DIAL_INTERVAL,
+            Some(_) if self.site.is_searching() => DIAL_INTERVAL,
             Some(open) if open.is_unreachable() => self.dial_interval,
             Some(open) if open.needs_comparison() => OVERLOAD_DIAL_INTERVAL,
             Some(_) => return Time::MAX,

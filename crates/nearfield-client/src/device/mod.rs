@@ -10,6 +10,7 @@ mod prober;
 mod redialer;
 mod replies;
 mod segments;
+mod site;
 mod slow_link;
 mod uploads;
 

@@ -43,7 +43,7 @@ impl Pool {
 
     /// Returns the connection for new Interests. A silent edge still gets them, as it may only be slow.
     pub fn get_active(&self) -> Option<&Connection> {
-        (self.get_connection(self.active)).filter(|open| !open.is_draining)
+        (self.get_connection(self.active)).filter(|open| open.accepts_calls())
     }
 
     pub fn get_connection(&self, edge: usize) -> Option<&Connection> {

@@ -243,6 +243,9 @@ impl Device {
         }
         match message {
             LinkMessage::Announcement(announcement) => open.is_draining = announcement.draining,
+            LinkMessage::EdgeSite(notice) => {
+                (self.links.site).handle_notice(&mut self.links.pool, source.edge, notice, out)
+            }
             LinkMessage::NotReady => open.has_not_ready_notice = true,
             LinkMessage::ProbeReply(BACKLOG_PROBE_VALUE) => {
                 self.handle_backlog_reply(now, source, out)

@@ -4,6 +4,7 @@ mod failover;
 mod replies;
 mod roaming;
 mod selection;
+mod sites;
 mod slow_link;
 mod transfers;
 

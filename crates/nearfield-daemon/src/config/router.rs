@@ -43,6 +43,7 @@ impl RouterSettings {
     /// Returns the forwarder settings of the router `node`.
     pub fn to_forwarder_config(&self, node: &NodeConfig, seed: u64) -> ForwarderConfig {
         ForwarderConfig {
+            site: node.site.clone(),
             seed,
             max_direct_links: self.max_direct_links,
             limits: self.limits.clone(),

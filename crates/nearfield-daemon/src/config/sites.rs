@@ -1,5 +1,6 @@
 //! Views of the cluster file. A site is a whole cluster, so code that needs one map gets one site's view.
 
+use nearfield_membership::function::list_sites;
 use nearfield_wire::Role;
 use nearfield_wire::config::NodeConfig;
 
@@ -8,13 +9,7 @@ use crate::config::ClusterConfig;
 impl ClusterConfig {
     /// Returns every site of the file, also in a view, in the order of their first nodes.
     pub fn list_sites(&self) -> Vec<&str> {
-        let mut sites = Vec::new();
-        for node in self.list_file_nodes() {
-            if !sites.contains(&&*node.site) {
-                sites.push(&*node.site);
-            }
-        }
-        sites
+        list_sites(self.list_file_nodes())
     }
 
     /// Returns every node of the file, including those that this view lacks.
@@ -22,22 +17,26 @@ impl ClusterConfig {
         self.file_nodes.as_deref().unwrap_or(&self.nodes)
     }
 
-    /// Returns the view that has only the nodes of `site`.
+    /// Returns the view that has only the nodes and functions of `site`.
     pub fn select_site(&self, site: &str) -> Self {
-        self.create_view(|node| node.site == site)
+        self.create_view(site, |node| node.site == site)
     }
 
     /// Returns the view of the node `name`: its site, and for a zone router all zone routers.
     pub fn select_node_view(&self, name: &str) -> Option<Self> {
         let own = self.find_node(name)?;
-        Some(self.create_view(|node| {
+        Some(self.create_view(&own.site, |node| {
             node.site == own.site || [node.role, own.role] == [Role::ZoneRouter; 2]
         }))
     }
 
-    fn create_view(&self, is_visible: impl Fn(&NodeConfig) -> bool) -> Self {
+    fn create_view(&self, site: &str, is_visible: impl Fn(&NodeConfig) -> bool) -> Self {
         let file_nodes = self.list_file_nodes();
+        let default_home = file_nodes.first().map_or(site, |node| &node.site);
+        let mut functions = self.functions.clone();
+        functions.retain(|function| function.runs_at_site(site, default_home));
         Self {
+            functions,
             nodes: Vec::from_iter(file_nodes.iter().filter(|node| is_visible(node)).cloned()),
             file_nodes: Some(file_nodes.into()),
             ..self.clone()

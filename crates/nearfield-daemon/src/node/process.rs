@@ -113,7 +113,8 @@ pub(crate) async fn run_process(
     spawn_task(sample_store_size(reactor.clone()));
     let dialer = reactor.clone();
     let gateway = reactor.inspect(|driver| driver.gateway.clone());
-    watch_nodes(context.clone(), move |context, nodes| {
+    watch_nodes(context.clone(), move |context, view| {
+        let nodes = &view.nodes;
         gateway.replace_edges(calls::select_edges(context, nodes));
         dialer.with(|_, _, links| connect_upstreams(context, nodes, links));
     });
@@ -143,6 +144,7 @@ fn create_config(
             zone: node.zone.clone(),
             address: node.ndn_address.clone(),
         },
+        site: node.site.clone(),
         controllers: cluster
             .list_nodes(Role::Controller)
             .map(|controller| controller.name.clone())

@@ -62,8 +62,11 @@ impl Router {
         );
         let reactor = Reactor::listen(&context.local, RouterEndpoint::new(forwarder))?;
         let dialer = reactor.clone();
-        watch_nodes(context.clone(), move |context, nodes| {
-            dialer.with(|_, _, links| connect_upstreams(context, nodes, links));
+        watch_nodes(context.clone(), move |context, view| {
+            dialer.with(|endpoint, now, links| {
+                (endpoint.forwarder).set_sites(now, view.list_file_nodes(), links);
+                connect_upstreams(context, &view.nodes, links);
+            });
         });
         let router = Rc::new(Self {
             reactor,

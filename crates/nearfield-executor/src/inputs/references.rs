@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use nearfield_membership::ClusterMap;
 use nearfield_replication::{Engine, ReadError, ReadId, Storage};
+use nearfield_wire::binding::get_site;
 use nearfield_wire::transfer::WINDOW_BYTES;
 use nearfield_wire::{ErrorCode, Failure, Key, Reference, Sha256Digest, Time};
 
@@ -27,6 +28,8 @@ pub(crate) struct ReferencedResults {
     /// The reads in progress, each with the index of its reference.
     active_reads: BTreeMap<ReadId, usize>,
     started_count: usize,
+    /// A reference names a function that this site's map lacks.
+    has_unknown_function: bool,
     _memory: Reservation,
 }
 
@@ -38,6 +41,7 @@ impl ReferencedResults {
             failure: None,
             active_reads: BTreeMap::new(),
             started_count: 0,
+            has_unknown_function: false,
             _memory: memory,
         })
     }
@@ -58,8 +62,10 @@ impl ReferencedResults {
         if windows.sum::<u32>() >= MAX_REQUESTED_BYTES {
             return None;
         }
+        let function = reference.function.to_string();
+        self.has_unknown_function |= !map.get_functions().contains_key(&function);
         let qualified = Reference {
-            version: map.qualify_version(&reference.function.to_string(), &reference.version),
+            version: map.qualify_version(&function, &reference.version),
             ..reference.clone()
         };
         let id = ReadId {
@@ -78,7 +84,17 @@ impl ReferencedResults {
             .expect("the job awaits the read");
         match result {
             Ok(content) => _ = self.contents.insert(id.content.sha256, content),
-            Err(error) => self.failure = Some(convert_read_error(&self.references[index], error)),
+            Err(error) => {
+                let reference = &self.references[index];
+                let mut failure = convert_read_error(reference, error);
+                if failure.code == ErrorCode::MissingBlob
+                    && (self.has_unknown_function || get_site(&reference.version).is_some())
+                {
+                    failure.message +=
+                        "; a reference is valid only in the site that stores its result";
+                }
+                self.failure = Some(failure);
+            }
         }
     }
 }

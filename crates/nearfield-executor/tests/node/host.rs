@@ -118,6 +118,7 @@ impl Host {
         network: &mut Network,
     ) -> Self {
         let config = ComputeConfig {
+            site: nearfield_wire::config::DEFAULT_SITE.into(),
             work_spawner: None,
             descriptor,
             controllers: vec![get_name(CONTROLLER)],

@@ -12,6 +12,7 @@ use super::Forwarder;
 use super::refusal::{refuse_unknown_function, refuse_without_routes};
 use crate::params::Refusal;
 use crate::table::face::Face;
+use crate::table::sites::SiteRequest;
 use crate::table::target::Target;
 use crate::table::waiter::{Requester, Waiter};
 use crate::{CallOptions, Observer};
@@ -41,19 +42,25 @@ impl<O: Observer> Forwarder<O> {
             let message = "the device's credential does not allow priority high";
             return Err((ErrorCode::Forbidden, message.into()));
         }
-        match (self.fib.find_function(function), options.version) {
-            (Some(entry), None) => Ok(entry.active.clone()),
-            (Some(_), Some(version)) => self
-                .fib
-                .find_deployed_target(function, version)
-                .ok_or_else(|| {
-                    let message = format!(
-                        "{} has no deployed version {:.MAX_VERSION_BYTES$}",
-                        format_name(function),
-                        strip_digests(version)
-                    );
-                    (ErrorCode::UnknownFunction, message)
-                }),
+        let device_site = face.device_site.borrow();
+        let request = SiteRequest {
+            pattern: options.version,
+            device_site: device_site.as_deref(),
+            method: options.method,
+            has_failed: false,
+        };
+        let target = (self.fib.find_device_target(function, request))
+            .map_err(|failure| (failure.code, failure.message))?;
+        match (target, options.version) {
+            (Some(target), _) => Ok(target),
+            (None, Some(version)) if self.fib.is_listed(function) => {
+                let message = format!(
+                    "{} has no deployed version {:.MAX_VERSION_BYTES$}",
+                    format_name(function),
+                    strip_digests(version)
+                );
+                Err((ErrorCode::UnknownFunction, message))
+            }
             (None, version) => {
                 self.admit_unlisted_function(now, function, version.unwrap_or_default())
             }
@@ -68,7 +75,6 @@ impl<O: Observer> Forwarder<O> {
         function: &[u8],
         named_version: &str,
     ) -> Result<Rc<Target>, Refusal> {
-        (self.fib.check_dispute(function)).map_err(|failure| (failure.code, failure.message))?;
         match format_name(function).parse::<FunctionName>() {
             Ok(name)
                 if name.as_bytes() == function

@@ -62,7 +62,7 @@ impl<O: Observer> Forwarder<O> {
                     (hop.silence.is_suspected() || self.fib.lacks_route(index))
                         && has_alternative(index)
                 }
-                Locality::Sibling | Locality::OtherZone => {
+                Locality::Sibling | Locality::OtherZone | Locality::OtherSite => {
                     hop.silence.is_suspected() || self.fib.lacks_route(index)
                 }
                 _ => hop.silence.is_suspected(),
@@ -98,7 +98,9 @@ impl<O: Observer> Forwarder<O> {
     fn move_entry(&mut self, now: Time, id: EntryId, cause: Cause, out: &mut impl Outbox) {
         let entry = self.pit.get(id);
         if !entry.target.has_route() {
-            if let Err(failure) = self.fib.check_dispute(entry.target.function.as_bytes()) {
+            let refusal = (entry.iter_waiters())
+                .find_map(|waiter| self.find_waiter_target(waiter, &entry.target).err());
+            if let Some(failure) = refusal {
                 let failure = self.replier.create_failure(failure.code, failure.message);
                 self.finish_entry(now, id, Reply::Failure(&failure), out);
             } else if self.fib.has_functions() {
@@ -109,8 +111,10 @@ impl<O: Observer> Forwarder<O> {
             }
             return;
         }
+        let is_cut_off =
+            (self.pit.get_hop(id)).is_some_and(|hop| self.fib.get_hop(hop).is_unreachable);
         if entry.is_pinned() {
-            if cause == Cause::NoNextHop {
+            if cause == Cause::NoNextHop || is_cut_off {
                 let message = "the link closed during the cancellation; repeat it";
                 let failure = self.replier.create_failure(ErrorCode::Unavailable, message);
                 self.finish_entry(now, id, Reply::Failure(&failure), out);
@@ -134,7 +138,7 @@ impl<O: Observer> Forwarder<O> {
         let is_busy = entry
             .get_last_refusal()
             .is_some_and(|failure| failure.code == ErrorCode::Busy);
-        if is_busy && self.pit.get_hop(id).is_none() && !entry.has_progress {
+        if (is_cut_off || is_busy && self.pit.get_hop(id).is_none()) && !entry.has_progress {
             self.fail_unroutable_entry(now, id, out);
         }
     }

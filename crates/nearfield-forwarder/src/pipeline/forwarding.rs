@@ -109,7 +109,7 @@ impl<O: Observer> Forwarder<O> {
     ) {
         self.set_next_hop(now, id, index);
         let (entry, hop) = (self.pit.get(id), self.fib.get_hop(index));
-        let is_crossing = matches!(hop.locality, Locality::Sibling | Locality::OtherZone);
+        let is_crossing = !matches!(hop.locality, Locality::Direct | Locality::Parent);
         let scheduling = entry.get_scheduling_options();
         let mut flags = InterestFlags::NATIVE | InterestFlags::PROGRESS | scheduling.flags;
         flags |= match hop.locality {
@@ -168,7 +168,10 @@ impl<O: Observer> Forwarder<O> {
         let entry = self.pit.get(id);
         let failure = entry.get_last_refusal().cloned().unwrap_or_else(|| {
             let function = &entry.target.function_text;
-            let message = format!("no reachable compute node runs {function}");
+            let message = match &entry.target.remote_site {
+                Some(site) => format!("no reachable compute node of site {site} runs {function}"),
+                None => format!("no reachable compute node runs {function}"),
+            };
             self.replier.create_failure(ErrorCode::Unavailable, message)
         });
         self.finish_entry(now, id, Reply::Failure(&failure), out);

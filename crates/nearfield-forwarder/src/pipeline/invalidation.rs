@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use nearfield_wire::limits::MAX_CLOCK_RATIO;
-use nearfield_wire::link::Announcement;
+use nearfield_wire::link::{Announcement, FunctionRoute};
 use nearfield_wire::{FunctionName, Outbox, Time, Trace};
 
 use super::Forwarder;
@@ -24,9 +24,24 @@ impl<O: Observer> Forwarder<O> {
 
     /// Ensures that no later request for `function` gets a reply that this router has already asked for.
     pub fn invalidate_entries(&mut self, function: &FunctionName) {
+        self.invalidate_targets(|target| target.function == *function);
+    }
+
+    /// Like [`Self::clear_cached_results`], for the site of `route` only.
+    fn clear_route_results(&mut self, route: &FunctionRoute) {
+        let remote_site = Some(&*route.site).filter(|site| *site != self.config.site);
+        if remote_site.is_none() {
+            self.content_store.clear();
+        }
+        self.invalidate_targets(|target| {
+            target.function == route.function && target.remote_site.as_deref() == remote_site
+        });
+    }
+
+    fn invalidate_targets(&mut self, is_selected: impl Fn(&Target) -> bool) {
         for id in self.list_all_entries() {
             let entry = self.pit.get_mut(id);
-            if entry.target.function == *function {
+            if is_selected(&entry.target) {
                 entry.ensure_extension().result.is_invalidated = true;
             }
         }
@@ -37,7 +52,7 @@ impl<O: Observer> Forwarder<O> {
     /// again.
     pub(super) fn clear_outdated_results(&mut self, announcement: &Announcement) {
         for announced in &announcement.functions {
-            let Some(known) = self.fib.find_description(&announced.function) else {
+            let Some(known) = self.fib.find_description(announced.get_key()) else {
                 continue;
             };
             let has_shorter_retention = announced.epoch >= known.epoch
@@ -45,7 +60,7 @@ impl<O: Observer> Forwarder<O> {
                     .retention
                     .is_some_and(|retention| retention < known.retention.unwrap_or(Duration::MAX));
             if has_shorter_retention || announced.deletion_number > known.deletion_number {
-                self.clear_cached_results(&announced.function);
+                self.clear_route_results(announced);
             }
         }
     }
@@ -59,9 +74,9 @@ impl<O: Observer> Forwarder<O> {
         out: &mut impl Outbox,
     ) {
         for announced in &announcement.functions {
-            let known = self.fib.find_description(&announced.function);
+            let known = self.fib.find_description(announced.get_key());
             if known.is_some_and(|known| known.conflicts_with(announced)) {
-                self.clear_cached_results(&announced.function);
+                self.clear_route_results(announced);
                 let is_direct = |hop: &NextHop| hop.locality == Locality::Direct;
                 self.liveness.probe_hops(now, &mut self.fib, is_direct, out);
             }
@@ -107,6 +122,10 @@ pub(super) fn compute_cache_expiry(
     target: &Target,
     age_seconds: Option<u32>,
 ) -> Option<Time> {
+    // A deletion waits only for the routers of its own site.
+    if target.remote_site.is_some() {
+        return None;
+    }
     let retention = get_retention_seconds(fib, target);
     let age = age_seconds.or((retention == u32::MAX).then_some(0))?;
     // The age counter may advance faster than this router's clock.

@@ -1,6 +1,7 @@
 //! Reports the router's readiness, drains it and shuts it down.
 
-use nearfield_wire::link::{FunctionRoute, LinkMessage};
+use nearfield_wire::config::NodeConfig;
+use nearfield_wire::link::{EdgeSite, FunctionRoute, LinkMessage};
 use nearfield_wire::{ErrorCode, Failure, Outbox, Role, Time};
 
 use super::Forwarder;
@@ -13,14 +14,27 @@ use crate::table::next_hop::{Health, Locality, NextHop};
 use crate::timing::{DRAIN_GRACE_PERIOD, DRAIN_PERIOD};
 
 impl<O: Observer> Forwarder<O> {
-    /// Lists the known functions with their active versions and their costs through this router.
+    /// Lists the functions of this router's site, with their active versions and their costs through it.
     pub fn list_functions(&self) -> Vec<FunctionRoute> {
-        self.fib.list_functions(false)
+        let mut routes = self.fib.list_functions(false);
+        routes.retain(|route| route.site == self.config.site);
+        routes
+    }
+
+    /// Takes the sites from `nodes`, which are all those of the cluster file. It may gain a site while the
+    /// router runs.
+    pub fn set_sites(&mut self, now: Time, nodes: &[NodeConfig], out: &mut impl Outbox) {
+        self.fib.sites.set_nodes(nodes);
+        if self.fib.has_sites() && self.config.role == Role::ZoneRouter {
+            self.site_monitor.start_checks(now);
+        }
+        (self.announcer).update_announcements(&self.fib, &self.faces, out);
     }
 
     /// Whether any function is reachable.
     pub fn has_routes(&self) -> bool {
-        self.list_functions()
+        self.fib
+            .list_functions(false)
             .iter()
             .any(|route| route.cost.is_some())
     }
@@ -65,6 +79,17 @@ impl<O: Observer> Forwarder<O> {
 
     pub(super) fn answer_probe(&self, now: Time, face: &Face, value: u64, out: &mut impl Outbox) {
         let id = face.id.expect("frames arrive on connections");
+        if face.is_device() && self.fib.has_sites() {
+            let is_responsive_parent =
+                |hop: &NextHop| hop.locality == Locality::Parent && !hop.silence.is_suspected();
+            let notice = EdgeSite {
+                site: &self.config.site,
+                is_remote: face.device_site.borrow().is_some(),
+                is_isolated: !(self.fib.iter_hops()).any(|(_, hop)| is_responsive_parent(hop))
+                    && !can_zone_serve(now, &self.fib),
+            };
+            LinkMessage::EdgeSite(notice).send(id, out);
+        }
         if face.is_device() && self.announcer.get_drain_start().is_some() {
             // The device may have connected after the announcement.
             self.announcer.send_announcement(face, out);

@@ -35,7 +35,7 @@ use crate::progress::ProgressRelay;
 use crate::replier::Replier;
 use crate::routing::{
     Announcer, DirectLinks, LivenessMonitor, LoadReporter, RerouteSchedule, RouteChanges,
-    WithdrawalMonitor,
+    SiteMonitor, WithdrawalMonitor,
 };
 use crate::shedding::Shedder;
 use crate::table::content_store::ContentStore;
@@ -68,6 +68,7 @@ pub struct Forwarder<O = ()> {
     reroutes: RerouteSchedule,
     liveness: LivenessMonitor,
     withdrawals: WithdrawalMonitor,
+    site_monitor: SiteMonitor,
     direct_links: DirectLinks,
     load: LoadReporter,
     announcer: Announcer,
@@ -88,10 +89,10 @@ impl<O: Observer> Forwarder<O> {
             "role {} is not a router",
             config.role
         );
+        let fib = Fib::new(&config.site, config.neighbour_count);
         Self {
             hasher: FixedState::with_seed(config.seed),
             faces: FaceTable::default(),
-            fib: Fib::new(config.neighbour_count),
             pit: Pit::default(),
             content_store: ContentStore::new(config.limits.content_store_bytes),
             replier: Replier::new(&config, observer),
@@ -106,9 +107,11 @@ impl<O: Observer> Forwarder<O> {
             reroutes: RerouteSchedule::new(),
             liveness: LivenessMonitor::new(config.role),
             withdrawals: WithdrawalMonitor::default(),
+            site_monitor: SiteMonitor::default(),
             direct_links: DirectLinks::new(config.max_direct_links),
             load: LoadReporter::new(&config),
-            announcer: Announcer::new(config.role),
+            announcer: Announcer::new(config.role, &fib),
+            fib,
             progress: ProgressRelay::default(),
             orphans: OrphanQueue::new(),
             shedder: Shedder::default(),
@@ -273,6 +276,10 @@ impl<O: Observer> Forwarder<O> {
             (LinkMessage::ConfirmCall(token, call), _) => {
                 self.confirm_waiter(now, face, token, Some(call), out)
             }
+            (LinkMessage::DeviceOrigin(origin), None) if face.is_device() => {
+                let site = self.fib.sites.find_remote_site(origin);
+                face.device_site.replace(site.map(Box::from));
+            }
             (LinkMessage::Update(update), _) => self.handle_update(now, face, update, out),
             _ => self.replier.statistics.invalid_frames += 1,
         }
@@ -387,6 +394,13 @@ impl<O: Observer> Endpoint for Forwarder<O> {
         if (self.withdrawals).handle_timeout(now, &mut self.fib, &mut self.liveness, out) {
             self.route_changes.record_change(now);
         }
+        if now >= self.site_monitor.get_check_time() {
+            if (self.site_monitor).check_sites(now, &mut self.fib, &mut self.liveness, out) {
+                self.route_changes.record_change(now);
+            }
+            // Load reports change `is_unserved`, without a change of routes.
+            (self.announcer).update_announcements(&self.fib, &self.faces, out);
+        }
         self.expire_entries(now, out);
         self.check_orphaned_entries(now, out);
         self.result_fetcher.handle_timeout(now, &mut send_to(out));
@@ -430,6 +444,7 @@ impl<O: Observer> Endpoint for Forwarder<O> {
             .get_next_timer()
             .min(self.liveness.get_check_time())
             .min(self.withdrawals.get_check_time())
+            .min(self.site_monitor.get_check_time())
             .min(self.reroutes.get_reroute_time())
             .min(self.orphans.get_check_time())
             .min(self.load.get_update_time())

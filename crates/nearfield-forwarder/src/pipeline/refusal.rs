@@ -75,7 +75,7 @@ impl<O: Observer> Forwarder<O> {
     ) -> Option<Rc<str>> {
         let description = self
             .fib
-            .find_description(&format_name(function).parse().ok()?)?;
+            .find_description((&self.config.site, &format_name(function).parse().ok()?))?;
         description
             .list_labels()
             .find(|version| named_version.is_empty() || *version == get_own_version(named_version))

@@ -49,17 +49,18 @@ impl<O: Observer> Forwarder<O> {
             return None;
         }
         let replicas = self.fib.get_replicas(get_shard(&entry.compute_digest()));
+        let site = (entry.target.remote_site.as_deref()).unwrap_or(&self.config.site);
         let may_cross = matches!(entry.scope, Scope::Origin | Scope::Shed);
         list_hops()
             .filter(|(_, hop)| match hop.locality {
                 // A zone router may have a route that the edge router has yet to hear of.
                 Locality::Direct => self.config.role != Role::Edge,
                 Locality::Parent => true,
-                Locality::Sibling | Locality::OtherZone => may_cross,
+                Locality::Sibling | Locality::OtherZone | Locality::OtherSite => may_cross,
             })
             .filter(|(_, hop)| {
                 let mut functions = hop.announcement.functions.iter();
-                functions.any(|listed| listed.function == entry.target.function)
+                functions.any(|listed| listed.get_key() == (site, &entry.target.function))
             })
             .min_by_key(|(index, hop)| {
                 (

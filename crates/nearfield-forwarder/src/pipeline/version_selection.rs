@@ -2,12 +2,15 @@
 
 use std::rc::Rc;
 
-use nearfield_wire::{ErrorCode, Outbox, Time};
+use nearfield_wire::binding::get_own_version;
+use nearfield_wire::link::VersionScope;
+use nearfield_wire::{ErrorCode, Failure, Method, Outbox, Time};
 
 use super::Forwarder;
 use super::lookup::IncomingRequest;
 use crate::Observer;
 use crate::replier::{Reply, Request};
+use crate::table::sites::SiteRequest;
 use crate::table::target::Target;
 use crate::table::waiter::{Requester, Waiter};
 
@@ -21,29 +24,73 @@ impl<O: Observer> Forwarder<O> {
         reply: Reply<'_>,
     ) -> Option<Rc<Target>> {
         let arrived_at = match reply {
-            Reply::Failure(failure)
-                if failure.code == ErrorCode::UnknownFunction
-                    && waiter.requester == Requester::DeviceWithVersion
-                    && !request.target.has_route() =>
-            {
-                let Target {
-                    function,
-                    qualified_version,
-                    ..
-                } = &**request.target;
-                let target = self
+            _ if !request.target.has_route() => {
+                let target = self.find_waiter_target(waiter, request.target).ok()??;
+                let is_named = waiter.requester != Requester::Device;
+                return self
                     .fib
-                    .find_deployed_target(function.as_bytes(), qualified_version)?;
-                return self.fib.select_target(&target, request.params, true).ok();
+                    .select_target(&target, request.params, is_named)
+                    .ok();
             }
             _ if waiter.requester != Requester::Device => return None,
             // A status names its version, and its cancellation or submission has taken effect.
             Reply::Status(_) => return None,
             // No node runs a retired version any more, whenever the request has arrived.
             Reply::Failure(failure) if failure.code == ErrorCode::UnknownFunction => Time::MAX,
+            // With `retry_after_ms`, the function itself has failed.
+            Reply::Failure(failure)
+                if failure.code == ErrorCode::Unavailable
+                    && failure.retry_after_ms.is_none()
+                    && let Some(target) = self.find_failover_target(waiter, request) =>
+            {
+                return Some(target);
+            }
             _ => waiter.arrived_at,
         };
         (self.fib).find_successor(request.target, request.params, arrived_at)
+    }
+
+    /// Looks up `target` again, which had no route when `waiter` arrived.
+    pub(super) fn find_waiter_target(
+        &self,
+        waiter: &Waiter,
+        target: &Target,
+    ) -> Result<Option<Rc<Target>>, Failure> {
+        let device_site = waiter.face.device_site.borrow();
+        let request = SiteRequest {
+            pattern: Some(&*target.qualified_version).filter(|pattern| !pattern.is_empty()),
+            device_site: device_site.as_deref(),
+            method: waiter.method,
+            has_failed: false,
+        };
+        (self.fib).find_device_target(target.function.as_bytes(), request)
+    }
+
+    /// Returns the request's target in another site, if its function has `failover`. A call moves once.
+    #[cold]
+    fn find_failover_target(
+        &mut self,
+        waiter: &Waiter,
+        request: Request<'_>,
+    ) -> Option<Rc<Target>> {
+        let Request { target, params } = request;
+        let function = target.function.as_bytes();
+        let description = self
+            .fib
+            .find_description((&self.config.site, &target.function))?;
+        if target.remote_site.is_some()
+            || waiter.method != Method::Call
+            || description.get_scope(get_own_version(&target.version)) != VersionScope::Failover
+        {
+            return None;
+        }
+        let request = SiteRequest {
+            has_failed: true,
+            ..SiteRequest::default()
+        };
+        let target = self.fib.find_device_target(function, request).ok()??;
+        target.remote_site.as_ref()?;
+        self.fib.select_target(&target, params, false).ok()
     }
 
     /// Moves a request that names no version to the canary if `params` fall in its share, and binds

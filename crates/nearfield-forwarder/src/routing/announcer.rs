@@ -1,6 +1,6 @@
 //! Announces the router's routes, and its drain.
 
-use nearfield_wire::link::{Announcement, LinkMessage, NodeAddress};
+use nearfield_wire::link::{Announcement, LinkMessage, NodeAddress, SiteStatus};
 use nearfield_wire::{Outbox, Role, Time};
 
 use crate::table::face::{Face, FaceTable};
@@ -21,12 +21,14 @@ pub struct Announcer {
 }
 
 impl Announcer {
-    pub fn new(role: Role) -> Self {
-        Self {
+    pub fn new(role: Role, fib: &Fib) -> Self {
+        let mut announcer = Self {
             role,
             announced: Announcements::default(),
             drain_started_at: None,
-        }
+        };
+        announcer.announced = announcer.create_announcements(fib, &FaceTable::default());
+        announcer
     }
 
     pub fn get_drain_start(&self) -> Option<Time> {
@@ -38,7 +40,7 @@ impl Announcer {
         self.update_announcements(fib, faces, out);
     }
 
-    pub fn update_announcements(&mut self, fib: &Fib, faces: &FaceTable, out: &mut impl Outbox) {
+    fn create_announcements(&self, fib: &Fib, faces: &FaceTable) -> Announcements {
         let create_announcement = |is_direct_only| Announcement {
             // A device learns only that its edge router is draining.
             functions: if self.role == Role::Edge {
@@ -49,15 +51,26 @@ impl Announcer {
                 routes
             },
             draining: self.drain_started_at.is_some(),
+            sites: match self.role {
+                Role::Edge => SiteStatus::default(),
+                _ => SiteStatus {
+                    site: fib.sites.own.clone(),
+                    unknown_sites: fib.list_unknown_sites(is_direct_only),
+                },
+            },
             ..Announcement::default()
         };
-        let current = Announcements {
+        Announcements {
             downstream: Announcement {
                 next_hops: self.list_compute_nodes(fib, faces),
                 ..create_announcement(false)
             },
             to_zone_routers: create_announcement(true),
-        };
+        }
+    }
+
+    pub fn update_announcements(&mut self, fib: &Fib, faces: &FaceTable, out: &mut impl Outbox) {
+        let current = self.create_announcements(fib, faces);
         let previous = std::mem::replace(&mut self.announced, current);
         if previous == self.announced {
             return;

@@ -90,7 +90,9 @@ impl LivenessMonitor {
             reroutes.record_alternative(now);
         }
         // An activation waits for an edge router's zone routers, but not for its compute nodes.
-        if self.role != Role::Edge || hop.locality == Locality::Parent {
+        if (self.role != Role::Edge && hop.locality != Locality::OtherSite)
+            || hop.locality == Locality::Parent
+        {
             fib.record_round_trip(sent_at);
         }
     }

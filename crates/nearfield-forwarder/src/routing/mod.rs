@@ -6,6 +6,7 @@ mod direct_links;
 mod liveness;
 mod load;
 mod reroutes;
+mod sites;
 mod withdrawals;
 
 pub use self::announcer::Announcer;
@@ -14,4 +15,5 @@ pub use self::direct_links::DirectLinks;
 pub use self::liveness::LivenessMonitor;
 pub use self::load::{LoadReporter, can_zone_serve};
 pub use self::reroutes::RerouteSchedule;
+pub use self::sites::SiteMonitor;
 pub use self::withdrawals::WithdrawalMonitor;

@@ -46,6 +46,8 @@ pub struct Face {
     pub probed_at: Cell<Time>,
     /// When the peer's last frame, or part of one, arrived.
     pub received_at: Cell<Time>,
+    /// The site that a device has stated, unless it is this router's.
+    pub device_site: RefCell<Option<Box<str>>>,
     /// The identifier under which compute nodes share capacity among devices.
     pub caller: u64,
     /// The entries in which the peer waits, by [`Waiter::get_key`](super::waiter::Waiter::get_key).
@@ -185,6 +187,7 @@ impl FaceTable {
         };
         Rc::new(Face {
             caller,
+            device_site: RefCell::default(),
             requests: RefCell::default(),
             id,
             peer: peer.clone(),

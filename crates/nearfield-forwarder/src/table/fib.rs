@@ -3,9 +3,13 @@
 use std::rc::Rc;
 
 use hashbrown::{HashMap, HashSet};
-use nearfield_wire::binding::{RouteTable, get_binding, is_within_size_limit, strip_binding};
+use nearfield_wire::binding::{
+    RouteTable, get_binding, get_own_version, get_site, is_within_size_limit,
+};
 use nearfield_wire::limits::{MAX_VERSION_BYTES, SHARD_COUNT};
-use nearfield_wire::link::{Announcement, FunctionRoute, VERSION_TTL, ZoneLoad};
+use nearfield_wire::link::{
+    Announcement, FunctionRoute, RouteKey, VERSION_TTL, VersionScope, ZoneLoad,
+};
 use nearfield_wire::{ErrorCode, Failure, FunctionName, NameError, Shard, Time};
 use smallvec::SmallVec;
 
@@ -16,6 +20,7 @@ use super::forks::{
 use super::next_hop::{HopIndex, Locality, NextHop};
 pub use super::route::Route;
 use super::route::{FULL_SHARE, FunctionEntry, find_cost, find_share};
+use super::sites::{SiteList, SiteRequest};
 use super::target::Target;
 use super::window::Window;
 
@@ -25,10 +30,12 @@ pub struct Fib {
     /// Routes are never removed, because pending entries refer to them by index.
     routes: Vec<Route>,
     functions: Vec<FunctionEntry>,
-    function_indexes: HashMap<FunctionName, usize>,
+    /// Each function's entries, one for each site. This router's site comes first.
+    function_indexes: HashMap<FunctionName, SmallVec<[usize; 2]>>,
+    pub sites: SiteList,
     /// The functions for which this router cannot tell the current routes from a fork's.
     /// They are not listed.
-    disputed_functions: Vec<FunctionName>,
+    disputed_functions: Vec<(String, FunctionName)>,
     /// Whether a compute node's lease has overruled another route.
     has_overruled_routes: bool,
     bound_targets: BoundTargets,
@@ -46,8 +53,9 @@ pub struct Fib {
 }
 
 impl Fib {
-    pub fn new(neighbour_count: usize) -> Self {
+    pub fn new(site: &str, neighbour_count: usize) -> Self {
         Self {
+            sites: SiteList::new(site),
             neighbour_count,
             ..Self::default()
         }
@@ -79,33 +87,62 @@ impl Fib {
             [&self.get_hop(index).announcement, &announcement].map(|listing| {
                 let routes = listing.functions.iter();
                 HashSet::<usize>::from_iter(
-                    routes.filter_map(|route| self.function_indexes.get(&route.function).copied()),
+                    routes.filter_map(|route| self.find_index(route.get_key())),
                 )
             });
         for function_index in previous.symmetric_difference(&current) {
             self.functions[*function_index].is_withdrawn = previous.contains(function_index);
         }
-        self.get_hop_mut(index).announcement = announcement;
+        let is_remote = announcement.sites.site != self.sites.own;
+        let hop = self.get_hop_mut(index);
+        if is_remote && matches!(hop.locality, Locality::Sibling | Locality::OtherZone) {
+            hop.locality = Locality::OtherSite;
+        }
+        (hop.announcement, hop.has_announced) = (announcement, true);
         self.rebuild();
         !previous.is_subset(&current)
     }
 
     pub fn lists_withdrawn_function(&self, hop: &NextHop) -> bool {
-        (hop.announcement.functions.iter()).any(|route| self.is_withdrawn(&route.function))
+        (hop.announcement.functions.iter()).any(|route| self.is_withdrawn(route))
     }
 
-    fn is_withdrawn(&self, function: &FunctionName) -> bool {
-        (self.function_indexes.get(function))
-            .is_some_and(|index| self.functions[*index].is_withdrawn)
+    fn is_withdrawn(&self, route: &FunctionRoute) -> bool {
+        (self.find_index(route.get_key())).is_some_and(|index| self.functions[index].is_withdrawn)
+    }
+
+    fn find_index(&self, (site, function): RouteKey<'_>) -> Option<usize> {
+        let mut indexes = self.function_indexes.get(function)?.iter().copied();
+        indexes.find(|index| self.functions[*index].description.site == site)
+    }
+
+    /// Iterates over the sites in which `function` is or was listed.
+    #[inline]
+    fn iter_entries(&self, function: &[u8]) -> impl Iterator<Item = &FunctionEntry> + Clone {
+        let indexes = self.function_indexes.get(function);
+        (indexes.map_or(&[][..], |indexes| indexes).iter()).map(|index| &self.functions[*index])
     }
 
     /// Ignores the routes to withdrawn functions through the next hops that satisfy `is_expired`, and
     /// returns whether that is a change.
     pub fn set_expired_hops(&mut self, is_expired: impl Fn(&NextHop) -> bool) -> bool {
+        self.set_hop_flags(is_expired, |hop| &mut hop.is_expired)
+    }
+
+    /// Likewise for all routes through the next hops that satisfy `is_unreachable`.
+    pub fn set_unreachable_hops(&mut self, is_unreachable: impl Fn(&NextHop) -> bool) -> bool {
+        self.set_hop_flags(is_unreachable, |hop| &mut hop.is_unreachable)
+    }
+
+    fn set_hop_flags(
+        &mut self,
+        compute_flag: impl Fn(&NextHop) -> bool,
+        get_flag: impl Fn(&mut NextHop) -> &mut bool,
+    ) -> bool {
         let mut has_change = false;
         for (_, hop) in self.iter_hops_mut() {
-            let is_expired = is_expired(hop);
-            has_change |= std::mem::replace(&mut hop.is_expired, is_expired) != is_expired;
+            let flag = compute_flag(hop);
+            has_change |= std::mem::replace(get_flag(hop), flag) != flag;
         }
         if has_change {
             self.rebuild();
@@ -113,17 +150,31 @@ impl Fib {
         has_change
     }
 
-    /// Only a responsive compute node overrules a fork's routes.
+    /// Only a responsive compute node overrules a fork's routes, and only a responsive zone router
+    /// decides a failover.
     pub fn handle_suspicion_change(&mut self) {
-        if self.has_overruled_routes || !self.disputed_functions.is_empty() {
+        if self.has_overruled_routes || !self.disputed_functions.is_empty() || self.has_sites() {
             self.rebuild();
         }
     }
 
-    /// Fails if `function` is disputed.
-    pub fn check_dispute(&self, function: &[u8]) -> Result<(), Failure> {
+    #[inline]
+    pub fn has_sites(&self) -> bool {
+        !self.sites.others.is_empty()
+    }
+
+    /// Lists the sites whose functions this router does not know. With `is_direct_only`, it counts only
+    /// its compute nodes.
+    pub fn list_unknown_sites(&self, is_direct_only: bool) -> Vec<String> {
+        let hops = self.iter_hops().map(|(_, hop)| hop);
+        let hops = hops.filter(|hop| !is_direct_only || hop.locality == Locality::Direct);
+        self.sites.list_unknown_sites(&Vec::from_iter(hops))
+    }
+
+    /// Fails if `function` is disputed in any site.
+    fn check_dispute(&self, function: &[u8]) -> Result<(), Failure> {
         let mut functions = self.disputed_functions.iter();
-        let Some(function) = functions.find(|name| name.as_bytes() == function) else {
+        let Some((_, function)) = functions.find(|(_, name)| name.as_bytes() == function) else {
             return Ok(());
         };
         let message = format!(
@@ -135,13 +186,14 @@ impl Fib {
     /// Lists the conflicting routes of each disputed function, so that receivers detect the dispute too.
     /// With `is_direct_only`, it omits the adopted description, which routers would echo to each other.
     pub fn list_disputed_routes(&self, is_direct_only: bool) -> Vec<FunctionRoute> {
-        let list_routes = |function: &FunctionName| {
+        let list_routes = |(site, function): &(String, FunctionName)| {
+            let key = (&**site, function);
             let announced = (self.iter_hops())
                 .filter(|(_, hop)| !is_direct_only || hop.locality == Locality::Direct)
                 .flat_map(|(_, hop)| &hop.announcement.functions)
-                .filter(|route| route.function == *function);
+                .filter(|route| route.get_key() == key);
             let adopted =
-                (self.find_description(function).filter(|_| !is_direct_only)).map(|description| {
+                (self.find_description(key).filter(|_| !is_direct_only)).map(|description| {
                     FunctionRoute {
                         is_unconfirmed: true,
                         ..description.clone()
@@ -187,15 +239,62 @@ impl Fib {
             .map_or_else(|| text.parse(), |name| Ok(name.clone()))
     }
 
-    /// Finds a function that some next hop lists.
+    /// Finds a function that some next hop lists for `remote_site`, or else for this router's site.
     #[inline]
-    pub fn find_function(&self, function: &[u8]) -> Option<&FunctionEntry> {
-        Some(&self.functions[*self.function_indexes.get(function)?]).filter(|entry| entry.is_listed)
+    pub fn find_function(
+        &self,
+        remote_site: Option<&str>,
+        function: &[u8],
+    ) -> Option<&FunctionEntry> {
+        (self.iter_entries(function))
+            .find(|entry| entry.is_listed && entry.remote_site.as_deref() == remote_site)
+    }
+
+    pub fn is_listed(&self, function: &[u8]) -> bool {
+        self.iter_entries(function).any(|entry| entry.is_listed)
+    }
+
+    /// Returns the target of a device's request, for [`Self::select_target`] to bind. It is `None` if no
+    /// site has the function or the named version.
+    #[inline]
+    pub fn find_device_target(
+        &self,
+        function: &[u8],
+        request: SiteRequest<'_>,
+    ) -> Result<Option<Rc<Target>>, Failure> {
+        let entries = self.iter_entries(function).filter(|entry| entry.is_listed);
+        let Some(entry) = self.sites.select_entry(entries, request)? else {
+            return self.check_absence(function).map(|()| None);
+        };
+        let Some(pattern) = request.pattern else {
+            return Ok(Some(entry.active.clone()));
+        };
+        let version = match get_binding(pattern.as_bytes()) {
+            [] => entry.description.find_deployed_version(pattern),
+            _ => Some(pattern).filter(|pattern| is_within_size_limit(pattern)),
+        };
+        Ok(version.and_then(|version| entry.find_target(&self.routes, version.as_bytes())))
+    }
+
+    /// Fails if `function` may exist although it is not listed.
+    #[cold]
+    fn check_absence(&self, function: &[u8]) -> Result<(), Failure> {
+        self.check_dispute(function)?;
+        let sites = self.list_unknown_sites(false);
+        if sites.is_empty() || !self.has_functions() || self.is_listed(function) {
+            return Ok(());
+        }
+        let message = format!(
+            "no reachable site has {}; these sites are unreachable: {}",
+            nearfield_wire::format_name(function),
+            sites.join(", ")
+        );
+        Err(Failure::new(ErrorCode::Unavailable, message))
     }
 
     /// Returns the latest description of a function that is or was listed.
-    pub fn find_description(&self, function: &FunctionName) -> Option<&FunctionRoute> {
-        Some(&self.functions[*self.function_indexes.get(function)?].description)
+    pub fn find_description(&self, key: RouteKey<'_>) -> Option<&FunctionRoute> {
+        Some(&self.functions[self.find_index(key)?].description)
     }
 
     #[inline]
@@ -212,7 +311,8 @@ impl Fib {
         params: &[u8],
         is_named: bool,
     ) -> Result<Rc<Target>, Failure> {
-        let Some(entry) = self.find_function(target.function.as_bytes()) else {
+        let remote_site = target.remote_site.as_deref();
+        let Some(entry) = self.find_function(remote_site, target.function.as_bytes()) else {
             self.check_dispute(target.function.as_bytes())?;
             return Ok(target.clone());
         };
@@ -222,12 +322,13 @@ impl Fib {
         };
         let version = &*selected.version;
         if !entry.description.calls.contains_key(version)
+            && entry.description.get_scope(version) == VersionScope::Home
             && get_binding(version.as_bytes()).is_empty()
         {
             return Ok(selected);
         }
         let params_sha256 = selected.to_identity(params).compute_params_sha256();
-        let version = self.bind_request(
+        let version = SiteRoutes(self, remote_site).bind_request(
             &selected.function,
             &selected.qualified_version,
             &params_sha256,
@@ -239,7 +340,7 @@ impl Fib {
     }
 
     /// Returns the target that replaces `target` for a device's request from `arrived_at`. There is
-    /// one if the edge router then knew no version, or was out of contact during an activation.
+    /// one if the edge router was out of contact during an activation.
     #[inline]
     pub fn find_successor(
         &mut self,
@@ -247,13 +348,11 @@ impl Fib {
         params: &[u8],
         arrived_at: Time,
     ) -> Option<Rc<Target>> {
-        if target.has_route() && arrived_at <= target.superseded_at.get() {
+        if arrived_at <= target.superseded_at.get() {
             return None;
         }
         let successor = self.select_target(target, params, false).ok()?;
-        (successor.qualified_version != target.qualified_version
-            || successor.has_route() != target.has_route())
-        .then_some(successor)
+        (successor.qualified_version != target.qualified_version).then_some(successor)
     }
 
     /// Whether some version is not reachable through `hop`.
@@ -263,27 +362,26 @@ impl Fib {
             .any(|route| route.get_cost(hop).is_none())
     }
 
-    /// Returns the target for any qualified `version` of a function that is or was listed.
+    /// Returns the target for any qualified `version` of a function that is or was listed. Its site is the one
+    /// that `version` names, or else the version's home.
     #[inline]
     pub fn find_target(&self, function: &[u8], version: &[u8]) -> Option<Rc<Target>> {
-        let entry = &self.functions[*self.function_indexes.get(function)?];
-        let route = entry.find_route(&self.routes, strip_binding(version));
-        let target = route.map_or(&entry.active, |route| &route.target);
-        Some(match target.qualified_version.as_bytes() == version {
-            true => target.clone(),
-            false => target.with_version(str::from_utf8(version).ok()?),
-        })
-    }
-
-    /// Returns the target of a request that names `pattern`. [`Self::select_target`] binds its callees.
-    pub fn find_deployed_target(&self, function: &[u8], pattern: &str) -> Option<Rc<Target>> {
-        let description = &self.find_function(function)?.description;
-        let own_version = description.find_deployed_version(pattern)?;
-        match get_binding(pattern.as_bytes()) {
-            [] => self.find_target(function, own_version.as_bytes()),
-            _ if is_within_size_limit(pattern) => self.find_target(function, pattern.as_bytes()),
-            _ => None,
-        }
+        let mut entries = self.iter_entries(function);
+        let text = str::from_utf8(version).ok()?;
+        let entry = match get_site(text) {
+            Some(site) => entries.find(|entry| entry.description.site == site),
+            None if !self.has_sites() => entries.next(),
+            None => entries.min_by_key(|entry| {
+                let label = get_own_version(text);
+                let is_home = entry.is_listed && entry.description.is_home_of(label);
+                // A retired version keeps its route, and its outcomes.
+                (
+                    !is_home,
+                    entry.find_route(&self.routes, label.as_bytes()).is_none(),
+                )
+            }),
+        };
+        entry?.find_target(&self.routes, version)
     }
 
     #[inline]
@@ -311,6 +409,9 @@ impl Fib {
                 Some(costs.min()?.saturating_add(1))
             };
             let mut description = entry.description.clone();
+            description.is_unserved = !is_direct_only
+                && description.get_scope(&description.version) == VersionScope::Failover
+                && !self.is_served(&entry.active);
             description.is_unconfirmed =
                 !(entry.is_confirmed_directly || entry.is_confirmed && !is_direct_only);
             description.was_confirmed = description.is_unconfirmed && entry.was_confirmed;
@@ -324,6 +425,17 @@ impl Fib {
             .filter(|entry| entry.is_listed_directly || entry.is_listed && !is_direct_only)
             .map(describe_function)
             .collect()
+    }
+
+    /// Whether a responsive next hop can start `target`.
+    fn is_served(&self, target: &Target) -> bool {
+        self.get_route(target).is_some_and(|route| {
+            self.iter_hops().any(|(index, hop)| {
+                route.get_cost(index).is_some()
+                    && route.get_share(index) > 0
+                    && !hop.silence.is_suspected()
+            })
+        })
     }
 
     #[inline]
@@ -382,12 +494,11 @@ impl Fib {
         }
         let hops = std::mem::take(&mut self.hops);
         let fib = &*self;
-        let descriptions = iter_hops(&hops).flat_map(|(index, hop)| {
+        let reachable_hops = iter_hops(&hops).filter(|(_, hop)| !hop.is_unreachable);
+        let descriptions = reachable_hops.flat_map(|(index, hop)| {
             (hop.announcement.functions.iter())
                 .filter(|description| (1..=MAX_VERSION_BYTES).contains(&description.version.len()))
-                .filter(move |description| {
-                    !(hop.is_expired && fib.is_withdrawn(&description.function))
-                })
+                .filter(move |description| !(hop.is_expired && fib.is_withdrawn(description)))
                 .map(move |description| (index, hop, description))
         });
         let mut descriptions = Vec::from_iter(descriptions);
@@ -396,7 +507,7 @@ impl Fib {
         let mut merged = Vec::new();
         for (index, hop, description) in descriptions {
             if !description.is_unconfirmed
-                || self.accepts_unconfirmed_routes(&hops, &description.function)
+                || self.accepts_unconfirmed_routes(&hops, description.get_key())
             {
                 let function_index = self.merge_description(description, hop.locality);
                 merged.push((index, description, function_index));
@@ -407,14 +518,23 @@ impl Fib {
             route.costs.resize(hops.len(), None);
         }
         let mut lacks_deletion = vec![false; hops.len()];
+        let mut unserved_votes = vec![None; self.functions.len()];
         for (hop, description, function_index) in merged {
             let entry = &self.functions[function_index];
-            lacks_deletion[hop.0 as usize] |=
-                description.deletion_number < entry.description.deletion_number;
+            if (hops[hop.0 as usize].as_ref())
+                .is_some_and(|hop| hop.locality == Locality::Parent && !hop.silence.is_suspected())
+            {
+                *unserved_votes[function_index].get_or_insert(true) &= description.is_unserved;
+            }
+            lacks_deletion[hop.0 as usize] |= !entry.is_remote()
+                && description.deletion_number < entry.description.deletion_number;
             for index in &entry.route_indexes {
                 let route = &mut self.routes[*index];
                 route.costs[hop.0 as usize] = find_cost(description, &route.target.version);
             }
+        }
+        for (entry, vote) in self.functions.iter_mut().zip(unserved_votes) {
+            entry.is_unserved = vote == Some(true);
         }
         self.hops = hops;
         for (index, hop) in self.iter_hops_mut() {
@@ -422,24 +542,20 @@ impl Fib {
         }
     }
 
-    /// Returns whether the highest epoch of `function`, here or among `hops`, is safe to use although
+    /// Returns whether the highest epoch of `key`, here or among `hops`, is safe to use although
     /// no route is confirmed. A restart loses the epoch.
     ///
     /// An activation has reached all of a zone's zone routers, or all of its edge routers and one zone
     /// router. So a sibling's epoch misleads no running edge router, and a restarted edge router needs
     /// that of every zone router, none of which may have lost its own.
-    fn accepts_unconfirmed_routes(
-        &self,
-        hops: &[Option<NextHop>],
-        function: &FunctionName,
-    ) -> bool {
-        if self.function_indexes.contains_key(function) {
+    fn accepts_unconfirmed_routes(&self, hops: &[Option<NextHop>], key: RouteKey<'_>) -> bool {
+        if self.find_index(key).is_some() {
             return true;
         }
         let mut parents = HashSet::new();
         for (_, hop) in iter_hops(hops) {
             let mut routes =
-                (hop.announcement.functions.iter()).filter(|route| route.function == *function);
+                (hop.announcement.functions.iter()).filter(|route| route.get_key() == key);
             match hop.locality {
                 Locality::Sibling if routes.next().is_some() => return true,
                 Locality::Parent if routes.any(|route| route.was_confirmed) => {
@@ -460,38 +576,41 @@ impl Fib {
         let mut disputed_functions = list_disputed_functions(routes);
         let mut replaced_functions = Vec::new();
         for (.., route) in routes.iter() {
-            let function = &route.function;
-            let Some(&index) = self.function_indexes.get(function) else {
+            let function = route.get_key();
+            let Some(index) = self.find_index(function) else {
                 continue;
             };
             let adopted = &mut self.functions[index].description;
             if !adopted.conflicts_with(route)
-                || disputed_functions.contains(function)
+                || disputed_functions.contains(&function)
                 || replaced_functions.contains(&function)
             {
                 continue;
             }
             if route.is_unconfirmed {
-                disputed_functions.push(function.clone());
+                disputed_functions.push(function);
             } else {
                 (adopted.epoch, adopted.deletion_number) = (0, 0);
                 replaced_functions.push(function);
             }
         }
-        routes.retain(|(.., route)| !disputed_functions.contains(&route.function));
-        self.disputed_functions = disputed_functions;
+        routes.retain(|(.., route)| !disputed_functions.contains(&route.get_key()));
+        let keys = disputed_functions.into_iter();
+        self.disputed_functions =
+            Vec::from_iter(keys.map(|(site, name)| (site.into(), name.clone())));
     }
 
     /// Adopts `description` unless a later epoch is known. The epoch outlives the function's last
     /// next hop, because the first node to return may have missed an activation.
     fn merge_description(&mut self, description: &FunctionRoute, locality: Locality) -> usize {
-        let function = &description.function;
-        let index =
-            *(self.function_indexes.entry(function.clone())).or_insert(self.functions.len());
+        let index = (self.find_index(description.get_key())).unwrap_or(self.functions.len());
         if index == self.functions.len() {
+            let function = &description.function;
             self.names.insert(function.to_string(), function.clone());
-            self.functions
-                .push(FunctionEntry::new(description, &mut self.routes));
+            let entry = FunctionEntry::new(description, &self.sites.own, &mut self.routes);
+            let indexes = self.function_indexes.entry(function.clone()).or_default();
+            indexes.insert(if entry.is_remote() { indexes.len() } else { 0 }, index);
+            self.functions.push(entry);
         }
         let entry = &mut self.functions[index];
         entry.is_listed = true;
@@ -511,9 +630,17 @@ impl Fib {
     }
 }
 
-impl RouteTable for Fib {
+/// The routes of a remote site, or else of this router's.
+struct SiteRoutes<'a>(&'a Fib, Option<&'a str>);
+
+impl RouteTable for SiteRoutes<'_> {
     fn find_route(&self, function: &FunctionName) -> Option<&FunctionRoute> {
-        Some(&self.find_function(function.as_bytes())?.description)
+        Some(
+            &self
+                .0
+                .find_function(self.1, function.as_bytes())?
+                .description,
+        )
     }
 }
 

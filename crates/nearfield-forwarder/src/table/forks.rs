@@ -7,8 +7,7 @@ use std::cmp::max_by_key;
 use std::collections::BTreeMap;
 
 use hashbrown::HashMap;
-use nearfield_wire::FunctionName;
-use nearfield_wire::link::FunctionRoute;
+use nearfield_wire::link::{FunctionRoute, RouteKey};
 
 use super::next_hop::{HopIndex, Locality, NextHop};
 
@@ -22,33 +21,33 @@ pub fn remove_overruled_routes(routes: &mut Vec<AnnouncedRoute<'_>>) -> bool {
         .filter(|(_, hop, route)| {
             hop.locality == Locality::Direct && !hop.silence.is_suspected() && !route.is_unconfirmed
         })
-        .map(|&(.., route)| (&route.function, route))
+        .map(|&(.., route)| (route.get_key(), route))
         .collect();
     let route_count = routes.len();
     routes.retain(|(.., route)| {
-        let leased_route = leased_routes.get(&route.function);
+        let leased_route = leased_routes.get(&route.get_key());
         !(route.is_unconfirmed && leased_route.is_some_and(|leased| leased.conflicts_with(route)))
     });
     routes.len() < route_count
 }
 
 /// Lists the functions for which two of `routes` conflict.
-pub fn list_disputed_functions(routes: &[AnnouncedRoute<'_>]) -> Vec<FunctionName> {
+pub fn list_disputed_functions<'a>(routes: &[AnnouncedRoute<'a>]) -> Vec<RouteKey<'a>> {
     let mut qualified_versions = HashMap::new();
     let mut latest_routes = HashMap::new();
     let mut functions = Vec::new();
     for &(.., route) in routes {
         // Without a fork, all routes so far are ancestors of the latest one.
-        let latest = latest_routes.entry(&route.function).or_insert(route);
+        let latest = latest_routes.entry(route.get_key()).or_insert(route);
         let mut has_conflict = route.is_forked_from(latest);
         *latest = max_by_key(*latest, route, |route| route.epoch);
         for label in route.list_labels() {
             let version = route.get_qualified_version(label);
-            let first_version = qualified_versions.entry((&route.function, label));
+            let first_version = qualified_versions.entry((route.get_key(), label));
             has_conflict |= *first_version.or_insert(version) != version;
         }
-        if has_conflict && !functions.contains(&route.function) {
-            functions.push(route.function.clone());
+        if has_conflict && !functions.contains(&route.get_key()) {
+            functions.push(route.get_key());
         }
     }
     functions

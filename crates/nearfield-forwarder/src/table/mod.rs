@@ -18,6 +18,7 @@ mod request_counts;
 pub mod route;
 pub mod scheduling;
 pub mod shares;
+pub mod sites;
 mod slots;
 pub mod target;
 mod timer_wheel;

@@ -20,6 +20,8 @@ pub enum Locality {
     Sibling,
     /// A router of another zone.
     OtherZone,
+    /// A zone router whose announcement has named another site.
+    OtherSite,
 }
 
 /// How suitable a next hop is for a new Interest, from best to worst.
@@ -39,10 +41,13 @@ pub struct NextHop {
     /// Depends only on the name, so that every router ranks its next hops alike.
     pub name_hash: u64,
     pub announcement: Announcement,
+    pub has_announced: bool,
     /// It has yet to announce a deletion that another next hop has, so its results may be deleted.
     pub lacks_deletion: bool,
     /// It has been silent for so long that its routes to withdrawn functions are ignored.
     pub(super) is_expired: bool,
+    /// It is in another site, and has been silent for so long that all its routes are ignored.
+    pub is_unreachable: bool,
     pub silence: SilenceDetector,
     /// A compute node's last report.
     pub loads: Vec<NodeLoad>,
@@ -62,8 +67,10 @@ impl NextHop {
             locality,
             name_hash: compute_name_hash(&peer.name),
             announcement: Announcement::default(),
+            has_announced: false,
             lacks_deletion: false,
             is_expired: false,
+            is_unreachable: false,
             silence: SilenceDetector::new(MIN_SILENCE_TIMEOUT),
             loads: Vec::new(),
             zone_load: None,

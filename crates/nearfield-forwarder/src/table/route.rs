@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use nearfield_wire::binding::is_in_share;
+use nearfield_wire::binding::{is_in_share, strip_binding};
 use nearfield_wire::link::{FunctionClass, FunctionRoute, FunctionShares, ZoneLoad};
 use nearfield_wire::{FunctionName, Time};
 
@@ -38,11 +38,14 @@ impl Route {
     }
 }
 
+/// One function in one site.
 #[derive(Debug)]
 pub struct FunctionEntry {
     /// The announced description with the highest epoch, and the highest `deletion_number` of any.
-    /// Its costs, `is_unconfirmed` and `was_confirmed` are unused.
+    /// Its costs, `is_unserved`, `is_unconfirmed` and `was_confirmed` are unused.
     pub description: FunctionRoute,
+    /// The site of `description`, unless it is this router's.
+    pub(super) remote_site: Option<Rc<str>>,
     pub active: Rc<Target>,
     /// The version that gets a share of the requests, and that share in parts per million.
     canary: Option<(Rc<Target>, u32)>,
@@ -58,6 +61,8 @@ pub struct FunctionEntry {
     pub(super) was_confirmed: bool,
     /// Whether a next hop has stopped listing it, and none has started since.
     pub(super) is_withdrawn: bool,
+    /// On an edge router: every responsive zone router that lists it sets [`FunctionRoute::is_unserved`].
+    pub(super) is_unserved: bool,
 }
 
 /// Returns the qualified active version, and the qualified canary with its share.
@@ -81,9 +86,14 @@ pub(super) fn find_cost(description: &FunctionRoute, version: &str) -> Option<u8
 }
 
 impl FunctionEntry {
-    pub(super) fn new(description: &FunctionRoute, routes: &mut Vec<Route>) -> Self {
+    pub(super) fn new(
+        description: &FunctionRoute,
+        own_site: &str,
+        routes: &mut Vec<Route>,
+    ) -> Self {
         let mut entry = Self {
             description: description.clone(),
+            remote_site: (description.site != own_site).then(|| description.site.as_str().into()),
             active: Target::without_route(description.function.clone(), "", None),
             canary: None,
             route_indexes: Vec::new(),
@@ -93,9 +103,15 @@ impl FunctionEntry {
             is_confirmed_directly: false,
             was_confirmed: false,
             is_withdrawn: false,
+            is_unserved: false,
         };
         entry.update_routes(routes);
         entry
+    }
+
+    #[inline]
+    pub fn is_remote(&self) -> bool {
+        self.remote_site.is_some()
     }
 
     /// Adopts `description`. If it divides the requests differently, the targets that have had them
@@ -147,6 +163,17 @@ impl FunctionEntry {
         routes.find(|route| route.target.version.as_bytes() == version)
     }
 
+    /// Returns the target for any qualified `version`.
+    #[inline]
+    pub(super) fn find_target(&self, routes: &[Route], version: &[u8]) -> Option<Rc<Target>> {
+        let route = self.find_route(routes, strip_binding(version));
+        let target = route.map_or(&self.active, |route| &route.target);
+        Some(match target.qualified_version.as_bytes() == version {
+            true => target.clone(),
+            false => target.with_version(str::from_utf8(version).ok()?),
+        })
+    }
+
     fn update_routes(&mut self, routes: &mut Vec<Route>) {
         let FunctionRoute {
             version,
@@ -176,8 +203,8 @@ impl FunctionEntry {
             .and_then(|route| route.target.route_index)
             .unwrap_or(routes.len());
         let qualified_version = self.description.get_qualified_version(version);
-        let create_target =
-            || Target::new(index, &self.description.function, qualified_version, class);
+        let (function, site) = (&self.description.function, &self.remote_site);
+        let create_target = || Target::new(index, function, qualified_version, class, site.clone());
         if index == routes.len() {
             routes.push(Route {
                 retention: None,

@@ -49,7 +49,8 @@ pub fn advance_shares(fib: &mut Fib, elapsed: Duration, node_count: usize) -> (Z
     for (_, hop) in (fib.iter_hops_mut()).filter(|(_, hop)| hop.locality == Locality::Direct) {
         let is_healthy = hop.get_health() == Health::Healthy;
         let routes = &hop.announcement.functions;
-        let mut is_serving = false;
+        // A site may have no function of its own, and only relay requests to their homes.
+        let mut is_serving = hop.has_announced && routes.is_empty();
         for NodeLoad { report, share } in &mut hop.loads {
             let can_serve = is_healthy && report.delay_ms != CANNOT_SERVE;
             is_serving |= can_serve;

@@ -17,6 +17,8 @@ pub struct Target {
     /// The version in identities. It is the device's pattern until the router has bound that.
     pub qualified_version: Box<str>,
     pub class: FunctionClass,
+    /// The site that answers, unless it is this router's.
+    pub remote_site: Option<Rc<str>>,
     /// Once the requests are divided among the versions differently: the time after which that
     /// activation may have been reported as complete.
     pub superseded_at: Cell<Time>,
@@ -32,6 +34,7 @@ impl Target {
         function: &FunctionName,
         qualified_version: &str,
         class: FunctionClass,
+        remote_site: Option<Rc<str>>,
     ) -> Rc<Self> {
         Rc::new(Self {
             function: function.clone(),
@@ -39,6 +42,7 @@ impl Target {
             version: strip_digests(qualified_version).into(),
             qualified_version: qualified_version.into(),
             class,
+            remote_site,
             superseded_at: Cell::new(Time::MAX),
             route_index: Some(route_index),
             last_announced_version: None,
@@ -58,6 +62,7 @@ impl Target {
             version: strip_digests(named_version).into(),
             qualified_version: named_version.into(),
             class: FunctionClass::default(),
+            remote_site: None,
             superseded_at: Cell::new(Time::MAX),
             route_index: None,
             last_announced_version,
@@ -67,7 +72,14 @@ impl Target {
     /// Creates a target with the same route.
     pub(super) fn with_version(&self, qualified_version: &str) -> Rc<Self> {
         let route_index = self.route_index.expect("the target has a route");
-        Self::new(route_index, &self.function, qualified_version, self.class)
+        let site = self.remote_site.clone();
+        Self::new(
+            route_index,
+            &self.function,
+            qualified_version,
+            self.class,
+            site,
+        )
     }
 
     #[inline]

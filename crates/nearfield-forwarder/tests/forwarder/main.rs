@@ -23,6 +23,7 @@ mod random_events;
 mod references;
 mod retention;
 mod retries;
+mod sites;
 mod slow_links;
 mod stock_clients;
 mod versions;

@@ -159,6 +159,8 @@ impl FunctionConfig {
         let mut keys = self.list_result_keys().to_vec();
         keys.retain(|(key, _)| *key != "calls" || !self.calls.is_empty());
         keys.retain(|(key, _)| *key != "secrets" || !self.secrets.is_empty());
+        keys.retain(|(key, _)| *key != "home" || self.home.is_some());
+        keys.retain(|(key, _)| *key != "scope" || !self.scope.is_home());
         let input = json!([keys, files_digest]);
         compute_sha256(input.to_string().as_bytes())
     }
@@ -178,6 +180,7 @@ impl FunctionConfig {
             class: source.class,
             max_runtime: source.max_runtime,
             progress: source.progress,
+            failover: source.failover,
             retention: source.retention,
             error_retention: source.error_retention,
             max_batch_size: source.max_batch_size,
@@ -197,6 +200,8 @@ impl FunctionConfig {
             calls: self.calls.clone(),
             secrets: self.secrets.clone(),
             requirements: self.requirements.clone(),
+            home: self.home.clone(),
+            scope: self.scope,
             nodes: self.nodes.clone(),
             labels: self.labels.clone(),
             gpus: self.gpus,
@@ -227,7 +232,7 @@ impl FunctionConfig {
         }
     }
 
-    fn list_result_keys(&self) -> [(&'static str, Value); 8] {
+    fn list_result_keys(&self) -> [(&'static str, Value); 10] {
         let calls = BTreeSet::from_iter(self.calls.iter().map(ToString::to_string));
         let (kind, command) = self.get_pinned_command();
         [
@@ -239,6 +244,8 @@ impl FunctionConfig {
             ("requirements", json!(self.requirements)),
             ("calls", json!(calls)),
             ("secrets", json!(BTreeSet::from_iter(&self.secrets))),
+            ("home", json!(self.home)),
+            ("scope", json!(self.scope)),
         ]
     }
 }

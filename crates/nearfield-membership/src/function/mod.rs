@@ -2,9 +2,11 @@
 
 mod declaration;
 mod retention;
+mod sites;
 mod validation;
 
 use std::collections::BTreeMap;
+use std::ops::Not;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -12,6 +14,8 @@ use nearfield_wire::FunctionName;
 use nearfield_wire::config::{InvalidKey, NodeConfig, require};
 use nearfield_wire::limits::DEFAULT_DEADLINE;
 use serde::{Deserialize, Serialize};
+
+pub use self::sites::{FunctionScope, list_sites};
 
 pub const OCR_STAND_IN_NAME: &str = "/port/ocr-container-id";
 pub const STACK_PLAN_STAND_IN_NAME: &str = "/port/stack-plan";
@@ -141,6 +145,14 @@ pub struct FunctionConfig {
     pub startup_timeout: Duration,
     #[serde(default)]
     pub progress: ProgressMode,
+    /// The one site that runs the function, or `None` for the first site of the cluster file.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub home: Option<String>,
+    #[serde(default, skip_serializing_if = "FunctionScope::is_home")]
+    pub scope: FunctionScope,
+    /// With [`FunctionScope::Site`], a call may move to another site if its own cannot serve it.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub failover: bool,
     /// The compute nodes that run the function, or `None` for all of them.
     pub nodes: Option<Vec<String>>,
     /// The labels that a node needs to run the function.
@@ -228,6 +240,9 @@ impl FunctionConfig {
             max_runtime: get_default_timeout(),
             startup_timeout: get_default_timeout(),
             progress: ProgressMode::default(),
+            home: None,
+            scope: FunctionScope::default(),
+            failover: false,
             nodes: None,
             labels: Vec::new(),
             gpus: 0,

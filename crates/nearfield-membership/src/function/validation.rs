@@ -33,6 +33,7 @@ impl FunctionConfig {
     const MAX_SECRET_NAME_BYTES: usize = 255;
     const MAX_DURATION: Duration = Duration::from_hours(100 * 366 * 24);
 
+    /// `nodes` are those of every site, in the order of the cluster file.
     pub fn validate(&self, nodes: &[NodeConfig]) -> Result<(), InvalidKey> {
         self.validate_command()?;
         require(
@@ -88,6 +89,7 @@ impl FunctionConfig {
             )?;
         }
         self.validate_placement(nodes)?;
+        self.validate_sites(nodes)?;
         for (index, callee) in self.calls.iter().enumerate() {
             require(
                 !callee.as_bytes().is_empty(),

@@ -189,6 +189,7 @@ impl Simulation {
         let (&host_lock, dead_host_locks) =
             host.host_locks.split_last().expect("the host has booted");
         let config = ComputeConfig {
+            site: nearfield_wire::config::DEFAULT_SITE.into(),
             work_spawner: None,
             descriptor: to_descriptor(&self.peers[id]),
             controllers: self

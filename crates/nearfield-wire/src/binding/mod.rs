@@ -2,9 +2,11 @@
 //!
 //! `3,/port/detect@1,/port/ocr@7` is version 3 of a function that reaches those two through its
 //! `calls`. The callees are in name order, without the function itself. The text is complete, so no
-//! node keeps a table of bindings. Between nodes, each label also has [its digest](qualify_label).
+//! node keeps a table of bindings. Between nodes, each label also has [its digest](qualify_label). A
+//! function with `scope = "site"` is also bound to [a site](get_site).
 
 mod qualification;
+mod site;
 
 use std::collections::BTreeMap;
 
@@ -12,8 +14,10 @@ use self::qualification::{DIGEST_SEPARATOR, get_label, matches_part};
 pub use self::qualification::{
     create_exact_pattern, is_within_size_limit, qualify_label, qualify_version, strip_digests,
 };
+use self::site::SITE_PREFIX;
+pub use self::site::get_site;
 use crate::limits::MAX_BOUND_VERSION_BYTES;
-use crate::link::FunctionRoute;
+use crate::link::{FunctionRoute, VersionScope};
 use crate::{ErrorCode, Failure, FunctionName, Sha256Digest};
 
 /// Neither occurs in a function's name or in a version.
@@ -37,7 +41,7 @@ pub fn strip_callees(version: &[u8]) -> &[u8] {
     &version[..end.unwrap_or(version.len())]
 }
 
-/// Returns what [`strip_callees`] removes, which is empty for a function without callees.
+/// Returns what [`strip_callees`] removes, which is empty for a function without callees or a site.
 #[inline]
 pub fn get_binding(version: &[u8]) -> &[u8] {
     &version[strip_callees(version).len()..]
@@ -65,7 +69,8 @@ pub fn list_callees(version: &str) -> impl Iterator<Item = (&str, &str)> {
 /// Like [`list_callees`], with the digests.
 pub fn list_qualified_callees(version: &str) -> impl Iterator<Item = (&str, &str)> {
     let callees = version.split(char::from(CALLEE_SEPARATOR)).skip(1);
-    callees.filter_map(|callee| callee.split_once(VERSION_SEPARATOR))
+    (callees.filter(|part| part.starts_with('/')))
+        .filter_map(|callee| callee.split_once(VERSION_SEPARATOR))
 }
 
 /// Returns whether `version` has the own version of `pattern`, and each callee that it lists. A
@@ -96,6 +101,17 @@ impl FunctionRoute {
     /// Returns the version that identities have for `label`.
     pub fn get_qualified_version<'a>(&'a self, label: &'a str) -> &'a str {
         (self.qualified_versions.get(label)).map_or(label, |qualified| qualified)
+    }
+
+    /// Returns where the version `label` runs.
+    #[inline]
+    pub fn get_scope(&self, label: &str) -> VersionScope {
+        self.scopes.get(label).copied().unwrap_or_default()
+    }
+
+    /// Returns whether `label` is deployed, and runs only in this route's site.
+    pub fn is_home_of(&self, label: &str) -> bool {
+        self.get_scope(label) == VersionScope::Home && self.list_labels().any(|own| own == label)
     }
 
     /// Lists the label of each deployed version, the active one first.
@@ -184,7 +200,8 @@ fn refuse_unbound(callee: &FunctionName) -> Failure {
 }
 
 /// Follows `calls` from `version` of `root`, and gives each function that it reaches one qualified
-/// version. Of `version` and of each selected one, only the own version counts.
+/// version. Of `version` and of each selected one, only the own version counts. The site is that of
+/// `routes`.
 fn bind_closure<'a>(
     routes: &'a (impl RouteTable + ?Sized),
     root: &FunctionName,
@@ -226,6 +243,9 @@ fn bind_closure<'a>(
     let mut bound = version.to_owned();
     for (name, version) in callees {
         bound += &format_callee(&name, version);
+    }
+    if root_route.get_scope(get_label(version)) != VersionScope::Home {
+        bound.extend([SITE_PREFIX, &root_route.site]);
     }
     if !is_within_size_limit(&bound) {
         let message = format!(

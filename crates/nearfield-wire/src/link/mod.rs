@@ -7,6 +7,7 @@ mod confirmation;
 mod lineage;
 mod load;
 mod routes;
+mod sites;
 mod transfer;
 
 use serde::{Deserialize, Serialize};
@@ -17,9 +18,10 @@ pub use self::load::{
     CANNOT_SERVE, FunctionLoad, FunctionShares, LoadReport, STARTS_ON_DEMAND, ZoneLoad,
 };
 pub use self::routes::{
-    Announcement, CallsByVersion, FunctionClass, FunctionRoute, NodeAddress, VERSION_TTL,
+    Announcement, CallsByVersion, FunctionClass, FunctionRoute, NodeAddress, RouteKey, VERSION_TTL,
     VersionRoute,
 };
+pub use self::sites::{DeviceOrigin, EdgeSite, SiteStatus, VersionScope};
 pub use self::transfer::{CloseReason, RangeRequest, Segment, TransferMessage};
 use crate::packet_error::PacketError;
 use crate::{Channel, FaceId, Frame, InterestFlags, Outbox, Priority};
@@ -75,6 +77,10 @@ pub enum LinkMessage<'a> {
     /// Between a device and its edge router, on a slow link: the sender is still receiving the other's
     /// bytes, so the other's requests may be queued behind them.
     Receiving,
+    /// Precedes an edge router's [`LinkMessage::ProbeReply`] to a device, if the cluster has several sites.
+    EdgeSite(#[serde(borrow)] EdgeSite<'a>),
+    /// From a device to each edge router but its first. It applies to the connection's later Interests.
+    DeviceOrigin(#[serde(borrow)] DeviceOrigin<'a>),
 }
 
 impl<'a> LinkMessage<'a> {
@@ -82,10 +88,15 @@ impl<'a> LinkMessage<'a> {
     pub fn decode(payload: &'a [u8]) -> Result<Self, PacketError> {
         let invalid = |_| PacketError::InvalidMessage;
         let (mut message, trailer) = postcard::take_from_bytes(payload).map_err(invalid)?;
-        if let Self::ConfirmWaiter(token) = message
-            && !trailer.is_empty()
-        {
-            message = Self::ConfirmCall(token, crate::decode_message(trailer)?);
+        match &mut message {
+            _ if trailer.is_empty() => {}
+            Self::ConfirmWaiter(token) => {
+                message = Self::ConfirmCall(*token, crate::decode_message(trailer)?)
+            }
+            Self::Announcement(announcement) => {
+                announcement.sites = crate::decode_message(trailer)?
+            }
+            _ => {}
         }
         Ok(message)
     }
@@ -104,6 +115,11 @@ impl<'a> LinkMessage<'a> {
         if let Self::ConfirmCall(token, call) = self {
             let message = (Self::ConfirmWaiter(*token), call);
             return crate::encode_message(buffer, Channel::Link, &message);
+        }
+        if let Self::Announcement(Announcement { sites, .. }) = self
+            && *sites != SiteStatus::default()
+        {
+            return crate::encode_message(buffer, Channel::Link, &(self, sites));
         }
         let Self::Transfer(TransferMessage::Segment(segment)) = self else {
             return crate::encode_message(buffer, Channel::Link, self);

@@ -6,7 +6,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::lineage::{self, RouteLineage};
+use super::{SiteStatus, VersionScope};
 use crate::FunctionName;
+use crate::config::DEFAULT_SITE;
 
 /// A router trusts the active versions that it knows for this long after a round trip to a next
 /// hop.
@@ -32,6 +34,10 @@ pub struct Announcement {
     pub address: String,
     /// From a zone router to its edge routers: the compute nodes of the zone.
     pub next_hops: Vec<NodeAddress>,
+    /// From a zone router. Devices decode the other fields, so it follows the message, unless it is the
+    /// default.
+    #[serde(skip)]
+    pub sites: SiteStatus,
 }
 
 /// A node that the receiver of an [`Announcement`] may dial.
@@ -48,6 +54,9 @@ pub struct NodeAddress {
 pub struct FunctionRoute {
     /// The function's name, such as `/port/ocr-container-id`.
     pub function: FunctionName,
+    /// The site whose cluster map this route describes. The versions, epochs and deletion numbers of two
+    /// sites are unrelated.
+    pub site: String,
     /// The active version.
     pub version: String,
     /// An epoch of the cluster map in which `version` is active. Routers adopt the version with the
@@ -77,6 +86,10 @@ pub struct FunctionRoute {
     pub was_confirmed: bool,
     /// The [qualified version](crate::binding::qualify_label) of each deployed label that is not bare.
     pub qualified_versions: BTreeMap<String, String>,
+    /// The scope of each deployed label, unless it is [`VersionScope::Home`].
+    pub scopes: BTreeMap<String, VersionScope>,
+    /// From a zone router, if `version` has [`VersionScope::Failover`]: no node of `site` can start it.
+    pub is_unserved: bool,
 }
 
 impl FunctionRoute {
@@ -84,6 +97,7 @@ impl FunctionRoute {
     pub fn new(function: FunctionName, version: impl Into<String>) -> Self {
         Self {
             function,
+            site: DEFAULT_SITE.into(),
             version: version.into(),
             epoch: 1,
             lineage: RouteLineage::default(),
@@ -96,9 +110,18 @@ impl FunctionRoute {
             is_unconfirmed: false,
             was_confirmed: false,
             qualified_versions: BTreeMap::new(),
+            scopes: BTreeMap::new(),
+            is_unserved: false,
         }
     }
+
+    pub fn get_key(&self) -> RouteKey<'_> {
+        (&self.site, &self.function)
+    }
 }
+
+/// The site and the function of a [`FunctionRoute`]. Only routes with one key describe the same thing.
+pub type RouteKey<'a> = (&'a str, &'a FunctionName);
 
 /// The `calls` of each deployed version that has any.
 pub type CallsByVersion = BTreeMap<String, Vec<FunctionName>>;

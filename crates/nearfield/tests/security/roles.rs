@@ -5,7 +5,7 @@ use std::io::Write;
 use anyhow::Result;
 use nearfield_testkit::local::LocalNode;
 use nearfield_testkit::local::harness::wait_until;
-use nearfield_wire::link::{Announcement, FunctionClass, FunctionRoute, LinkMessage};
+use nearfield_wire::link::{Announcement, FunctionRoute, LinkMessage};
 use nearfield_wire::{Channel, Content, Data, FunctionName, IdentityRef, Packet, Role, Signature};
 
 use crate::support::*;
@@ -26,21 +26,7 @@ fn deliver_frames(stream: &mut TlsStream, mut frames: Vec<u8>) -> Result<()> {
 }
 
 fn encode_announcement() -> Result<Vec<u8>> {
-    let route = FunctionRoute {
-        lineage: Default::default(),
-        deletion_number: 0,
-        is_unconfirmed: false,
-        was_confirmed: false,
-        qualified_versions: Default::default(),
-        calls: Default::default(),
-        function: ANNOUNCED_FUNCTION.parse()?,
-        version: "1".into(),
-        epoch: 1,
-        class: FunctionClass::default(),
-        cost: Some(0),
-        retention: None,
-        other_versions: Vec::new(),
-    };
+    let route = FunctionRoute::new(ANNOUNCED_FUNCTION.parse()?, "1");
     let announcement = Announcement {
         functions: vec![route],
         short_slots: 1,

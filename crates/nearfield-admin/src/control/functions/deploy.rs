@@ -83,7 +83,8 @@ impl LocalPackage {
 impl ControllerClient {
     /// Deploys every version in the functions file at `path`, or none of them. Returns a summary.
     pub async fn deploy_functions(&self, path: &Path, activate: bool) -> anyhow::Result<String> {
-        let configs = load_functions_file(&std::path::absolute(path)?, &self.config.nodes)?;
+        let configs =
+            load_functions_file(&std::path::absolute(path)?, self.config.list_file_nodes())?;
         ensure!(
             !configs.is_empty(),
             "{} has no [[function]] table",

@@ -21,6 +21,7 @@ impl FunctionsFile {
             let table = format!("function[{index}]");
             function
                 .validate(nodes)
+                .and_then(|()| function.validate_callee_sites(&self.functions, nodes))
                 .map_err(|error| error.prefix_key(&table))?;
             let FunctionConfig { name, version, .. } = function;
             require(

@@ -12,12 +12,14 @@ use hyper::body::Frame;
 use hyper::header::{self, HeaderName, HeaderValue};
 use nearfield_forwarder::{LocalResult, LocalTrace};
 use nearfield_transport::http::{Response, create_json_response, create_response};
+use nearfield_wire::binding::get_site;
 use nearfield_wire::link::RequestState;
 use nearfield_wire::{ErrorCode, Failure, Stage};
 use serde::Serialize;
 
 use crate::router::downloads::Download;
 
+const SITE_HEADER: &str = "nearfield-site";
 const RESULT_TYPE: &str = "application/octet-stream";
 /// A response above this size can outlast its first write.
 const SOCKET_BUFFER_BYTES: usize = 16 << 10;
@@ -57,7 +59,10 @@ pub(super) fn create_result_response(
             "server-timing",
             &format_server_timing(&result.trace, elapsed),
         ),
-    ] {
+    ]
+    .into_iter()
+    .chain(get_site(&result.version).map(|site| (SITE_HEADER, site)))
+    {
         let value = HeaderValue::from_bytes(value.as_bytes()).map_err(|_| {
             let message = format!("the result's {name} contains a control character");
             Failure::new(ErrorCode::Unavailable, message)
@@ -111,12 +116,16 @@ pub(super) fn create_status_response(
         RequestState::Cancelled => StatusCode::OK,
         RequestState::Queued | RequestState::Running => StatusCode::ACCEPTED,
     };
-    create_json_response(
+    let site = get_site(&version).and_then(|site| HeaderValue::from_str(site).ok());
+    let mut response = create_json_response(
         status,
         &StatusBody {
             state,
             fraction,
             version,
         },
-    )
+    );
+    let header = site.map(|site| (HeaderName::from_static(SITE_HEADER), site));
+    response.headers_mut().extend(header);
+    response
 }
