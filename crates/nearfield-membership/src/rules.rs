@@ -21,6 +21,8 @@ pub enum Rule {
     AskLaterWitnesses,
     /// A holder counts renewals only from its newest witness set.
     IgnoreFormerWitnesses,
+    /// A holder needs more than half of its witnesses.
+    RenewByMajority,
     /// A lease counts from the heartbeat's send time.
     CountFromSendTime,
     /// Controllers and nodes use only a map that descends from the nodes' stored maps.

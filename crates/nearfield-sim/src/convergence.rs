@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nearfield_membership::{NodeState, Operation};
+use nearfield_membership::{Incarnation, NodeState, Operation};
 use nearfield_wire::{Key, Role, Shard};
 
 use crate::host::HostId;
@@ -58,24 +58,23 @@ impl Simulation {
         });
     }
 
-    /// In a cluster so small that nodes witness their own leases, two lost nodes could be renewing
-    /// each other's. Only an operator can declare them dead.
+    /// Lost nodes that are most of their group could be renewing each other's leases. Only an
+    /// operator can declare them dead.
     fn confirm_unprovable_deaths(&mut self) {
         let map = self.consensus.get_map();
+        let is_evicting = |member: &Incarnation| !map.is_live(*member) && !map.is_dead(*member);
         let unprovable = map.iter_records().filter(|record| {
-            !map.is_live(record.incarnation)
-                && record
-                    .witness_sets
-                    .iter()
-                    .any(|set| set.members.contains(&record.incarnation))
+            is_evicting(&record.incarnation)
+                && record.witness_sets.iter().any(|set| {
+                    let members = set.members.iter().copied();
+                    2 * members.filter(is_evicting).count() > set.members.len().max(2)
+                })
         });
         let nodes =
             Vec::from_iter(unprovable.map(|record| map[record.incarnation.node].name.clone()));
-        if nodes.len() >= 2 {
+        for node in nodes {
             self.recorder.coverage.increment("operator", "confirm-dead");
-            for node in nodes {
-                self.submit_operation(Operation::ConfirmDead { node });
-            }
+            self.submit_operation(Operation::ConfirmDead { node });
         }
     }
 

@@ -26,6 +26,7 @@ mod load_counters;
 mod mutation;
 mod network;
 mod network_event;
+mod outages;
 mod outcomes;
 mod overload;
 mod path_cost;

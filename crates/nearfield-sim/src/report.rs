@@ -11,7 +11,7 @@ use crate::coverage::Coverage;
 use crate::mutation::{Mutation, with_removed_rule};
 use crate::scenario::Scenario;
 use crate::simulation::{Simulation, retention};
-use crate::{overload, planned, submissions};
+use crate::{outages, overload, planned, submissions};
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct Report {
@@ -48,6 +48,8 @@ pub enum Suite {
     Retention,
     /// Joins, removals and a rolling restart, which may fail no call and rerun nothing
     Planned,
+    /// Lasting losses of several hosts, after which the rest must keep serving
+    Outages,
     /// More load than the workers can run, checked for goodput and fairness
     Overload,
 }
@@ -82,6 +84,7 @@ pub fn run_mutated_seed(
             ..Scenario::generate_random(&mut rng)
         },
         Suite::Retention => retention::generate_scenario(&mut rng),
+        Suite::Outages => outages::generate_scenario(&mut rng),
         Suite::Overload => overload::generate_scenario(&mut rng),
         Suite::Planned => planned::generate_scenario(&mut rng),
         Suite::Pipelines => Scenario {
@@ -104,6 +107,7 @@ pub fn run_mutated_seed(
         Suite::Jobs => simulation.run_submitted_jobs(),
         Suite::Cancellations => simulation.run_cancellations(),
         Suite::Retention => simulation.run_with_retentions(),
+        Suite::Outages => simulation.run_outage(),
         Suite::Overload => simulation.run_overload(seed),
         Suite::Planned => simulation.run_planned_operations(),
         Suite::Pipelines => simulation.run_scenario(),

@@ -45,6 +45,15 @@ fn no_call_gets_the_previous_version_after_an_activation() {
 }
 
 #[test]
+fn remaining_hosts_keep_serving_through_an_outage() {
+    let coverage = run_seeds(Suite::Outages, 12);
+    assert!(
+        coverage.get_count("outage", "zone and host") > 0,
+        "{coverage}"
+    );
+}
+
+#[test]
 fn no_outcome_expires_early_or_returns() {
     let coverage = run_seeds(Suite::Retention, 100);
     for name in ["result", "error", "not-found", "changed"] {

@@ -56,6 +56,11 @@ impl Agent {
             self.send_to_leader(ControlMessage::Proposals(self.proposals.clone()));
         }
         self.send_rollout_reports();
+        // The witnesses are asked only once a heartbeat has failed to renew the lease.
+        let renewed_at = self.lease.get_expiry().map(|time| time - LEASE_DURATION);
+        if renewed_at.is_some_and(|time| now < time + HEARTBEAT_INTERVAL + RETRY_INTERVAL) {
+            return;
+        }
         for node in get_witnesses(&map, holder)
             .iter()
             .filter_map(|witness| map.get_node(witness.node))
@@ -83,7 +88,7 @@ impl Agent {
         })));
     }
 
-    /// In a cluster of up to three nodes, each node is one of its own witnesses.
+    /// Each node is one of its own witnesses.
     fn send_to_peer(&mut self, now: Time, name: &str, message: ControlMessage) {
         if name == self.config.descriptor.name {
             self.handle_message(now, name, message);

@@ -5,10 +5,10 @@ use std::mem;
 
 use nearfield_wire::Time;
 
-use super::FENCING_DELAY;
+use super::{FENCING_DELAY, get_witness_quorum};
 use crate::rules::Rule;
 use crate::{
-    ClusterMap, Incarnation, IncarnationRecord, LeaseRequest, Liveness, Members, NodeState, QUORUM,
+    ClusterMap, Incarnation, IncarnationRecord, LeaseRequest, Liveness, Members, NodeState,
     WitnessSet,
 };
 
@@ -153,7 +153,7 @@ impl Grantor {
                 .iter()
                 .filter(|witness| !is_refusing(**witness))
                 .count()
-                < QUORUM
+                < get_witness_quorum(set.members.len())
         };
         match &record.witness_sets[..] {
             [_, .., newest] if !Rule::AskAcknowledgedWitnesses.is_enforced() => is_fenced(newest),

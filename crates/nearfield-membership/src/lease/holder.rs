@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use nearfield_wire::Time;
 
-use super::{CLAIM_MARGIN, LEASE_DURATION};
+use super::{CLAIM_MARGIN, LEASE_DURATION, get_witness_quorum};
 use crate::rules::Rule;
-use crate::{Incarnation, LeaseRequest, QUORUM};
+use crate::{Incarnation, LeaseRequest};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Holder {
@@ -47,10 +47,13 @@ impl Holder {
             self.witness_renewals
                 .retain(|witness, _| witnesses.contains(witness));
         }
-        let starts = self.witness_renewals.values();
-        let has_quorum =
-            |start: &&Time| starts.clone().filter(|other| other >= start).count() >= QUORUM;
-        if let Some(&start) = starts.clone().filter(has_quorum).max() {
+        let mut starts = Vec::from_iter(self.witness_renewals.values().copied());
+        starts.sort_unstable();
+        let quorum = match Rule::RenewByMajority.is_enforced() {
+            true => get_witness_quorum(witnesses.len()),
+            false => witnesses.len() / 2,
+        };
+        if let Some(&start) = starts.iter().nth_back(quorum - 1) {
             self.extend_from(start);
         }
     }

@@ -24,6 +24,12 @@ pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// A node makes no new claim with less than this left of its lease.
 const CLAIM_MARGIN: Duration = Duration::from_secs(5);
 
+/// Returns how many of `witness_count` witnesses renew a lease together: a majority, and never only
+/// the holder itself.
+fn get_witness_quorum(witness_count: usize) -> usize {
+    (witness_count / 2 + 1).max(2)
+}
+
 const _: () = assert!(FENCING_DELAY.as_millis() > LEASE_DURATION.as_millis());
 // Several heartbeats may be lost before a node stops claiming.
 const _: () = assert!(

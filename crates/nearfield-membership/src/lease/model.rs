@@ -1,7 +1,8 @@
 //! Model-checks the production [`Holder`], [`Witness`] and [`Grantor`]: the map never declares a
 //! holder dead while its lease is valid, and it can if any one [`Rule`] is removed.
 //!
-//! One holder has the witnesses 1, 2 and 3, and later 2, 3 and 4. Time advances in steps of half
+//! One holder has the witnesses 1, 2 and 3, and later 2, 3 and 4, or else a group of itself and three
+//! or four others. Time advances in steps of half
 //! the fencing delay, so a lease lasts through one step and has run out after two.
 
 use std::hash::{Hash, Hasher};
@@ -82,6 +83,7 @@ enum Action {
     EndConfirmation(usize),
     DeliverRenewal,
     RequestFromWitness(usize),
+    RequestFromItself,
     UpdateWitnessMap(usize),
     ReportRefusal(usize),
     /// Proposes the second witness set, or retires the first once the holder has acknowledged it.
@@ -134,6 +136,16 @@ impl State {
         let sets =
             grantor.compute_witness_sets(map.get_record(HOLDER)?, members, map.get_version() + 1);
         self.commit_edit(|draft| draft.edit_record(HOLDER).unwrap().witness_sets = sets)
+    }
+
+    fn deliver_witness_renewal(
+        &mut self,
+        request: LeaseRequest,
+        witness: Incarnation,
+    ) -> Option<()> {
+        let newest_set = self.holder_map.get_record(HOLDER)?.witness_sets.last()?;
+        (self.holder).handle_witness_renewal(self.now, request, witness, &newest_set.members);
+        Some(())
     }
 
     /// Returns `None` if `action` is not enabled.
@@ -189,14 +201,13 @@ impl State {
                 witness
                     .try_renew(now, HOLDER, witness_map, &own_lease)
                     .then_some(())?;
-                let newest_set = &self
-                    .holder_map
-                    .get_record(HOLDER)?
-                    .witness_sets
-                    .last()?
-                    .members;
-                self.holder
-                    .handle_witness_renewal(now, request, get_witness(index), newest_set);
+                self.deliver_witness_renewal(request, get_witness(index))?;
+            }
+            Action::RequestFromItself => {
+                Witness::default()
+                    .try_renew(now, HOLDER, &self.holder_map, &self.holder)
+                    .then_some(())?;
+                self.deliver_witness_renewal(request, HOLDER)?;
             }
             Action::UpdateWitnessMap(index)
                 if !map.is_live(HOLDER) && self.witnesses[index].1.is_live(HOLDER) =>
@@ -249,6 +260,8 @@ enum Scenario {
     LeaderChange,
     WitnessDeath,
     WitnessChange,
+    /// The holder is one of this many witnesses, which are the first of the four and itself.
+    Group(usize),
     Combined,
 }
 
@@ -282,6 +295,10 @@ impl Scenario {
             actions.extend([UpdateWitnessSets, UpdateHolderMap, RequestFromLeader(0)]);
             actions.extend((0..4).flat_map(list_witness_actions));
         }
+        if let Self::Group(size) = self {
+            actions.extend([RequestFromItself, DeclareFaultyWitnessDead]);
+            actions.extend((0..size - 1).flat_map(list_witness_actions));
+        }
         actions
     }
 }
@@ -299,12 +316,22 @@ impl Model for LeaseModel {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        let witness_count = if self.scenario == Scenario::LeaderChange {
-            0
-        } else {
-            3
-        };
-        let mut state = State::new((0..witness_count).map(get_witness).collect());
+        let mut state = State::new(match self.scenario {
+            Scenario::LeaderChange => Members::new(),
+            Scenario::Group(size) => (0..size).map(get_incarnation).collect(),
+            _ => (0..3).map(get_witness).collect(),
+        });
+        if let Scenario::Group(_) = self.scenario {
+            // The previous leader has renewed both leases.
+            let request = LeaseRequest {
+                holder: HOLDER,
+                sent_at_nanos: START_TIME.as_nanos(),
+            };
+            state.leaders[0].grantor = Grantor::new(START_TIME);
+            for lease in [&mut state.holder, &mut state.faulty_witness_lease] {
+                lease.handle_controller_renewal(START_TIME, request);
+            }
+        }
         if self.scenario == Scenario::WitnessChange {
             // No witness dies in this scenario.
             let request = LeaseRequest {
@@ -380,6 +407,13 @@ fn lease_is_safe_across_a_witness_change() {
 }
 
 #[test]
+fn lease_is_safe_in_a_group_of_even_or_odd_size() {
+    for size in [2, 3, 4, 5] {
+        check_exhaustively(Scenario::Group(size), 3);
+    }
+}
+
+#[test]
 #[ignore = "takes minutes"]
 fn lease_is_safe_over_a_longer_time() {
     for scenario in [
@@ -419,6 +453,7 @@ fn removing_any_rule_breaks_the_lease() {
         (Rule::AskAcknowledgedWitnesses, Scenario::WitnessChange),
         (Rule::AskLaterWitnesses, Scenario::WitnessChange),
         (Rule::IgnoreFormerWitnesses, Scenario::WitnessChange),
+        (Rule::RenewByMajority, Scenario::Group(4)),
     ] {
         let checker = LeaseModel {
             scenario,

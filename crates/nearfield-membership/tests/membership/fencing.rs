@@ -2,6 +2,11 @@ use nearfield_membership::*;
 
 use crate::cluster::*;
 
+fn list_witnesses(cluster: &Cluster, index: usize) -> Vec<usize> {
+    let sets = &cluster.get_map().get_nodes()[index].records[0].witness_sets;
+    Vec::from_iter(sets[0].members.iter().map(|member| member.node.to_index()))
+}
+
 #[test]
 fn a_restart_on_the_same_host_proves_the_predecessor_dead() {
     let mut cluster = Cluster::start(6, 3);
@@ -80,19 +85,55 @@ fn witnesses_keep_leases_through_a_controller_outage_and_any_one_death() {
 }
 
 #[test]
-fn two_deaths_in_a_controller_outage_do_not_cascade() {
+fn two_deaths_in_a_controller_outage_expire_no_other_lease() {
     let mut cluster = Cluster::start(150, 3);
-    let witnesses = cluster.get_map()[NodeId(0)].records[0].witness_sets[0]
-        .members
-        .clone();
+    let witnesses = list_witnesses(&cluster, 0);
     cluster.is_controller_running = false;
-    cluster.stop_hosts(&[witnesses[0].node.to_index(), witnesses[1].node.to_index()]);
+    cluster.stop_hosts(&witnesses[1..3]);
     cluster.run_for(seconds(300));
-    assert!(
-        (145..148).contains(&cluster.count_claiming_hosts()),
-        "{}",
-        cluster.count_claiming_hosts()
-    );
+    assert_eq!(cluster.count_claiming_hosts(), 148);
+}
+
+#[test]
+fn loss_of_a_zone_and_a_node_expires_no_other_lease_and_is_fenced_at_once() {
+    for node_count in [9, 12, 16, 30, 33, 50] {
+        for has_controller in [false, true] {
+            let mut cluster = Cluster::start(node_count, 3);
+            let lost_indexes = Vec::from_iter((0..node_count).step_by(3).chain([1]));
+            cluster.is_controller_running = has_controller;
+            cluster.stop_hosts(&lost_indexes);
+            for elapsed_seconds in 1..=60 {
+                cluster.run_for(seconds(1));
+                let survivor_count = node_count - lost_indexes.len();
+                assert_eq!(cluster.count_claiming_hosts(), survivor_count);
+                if has_controller && elapsed_seconds >= 13 {
+                    assert!(lost_indexes.iter().all(|index| cluster.is_dead(*index)));
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn expiry_stays_within_a_group_that_has_lost_its_majority() {
+    let mut cluster = Cluster::start(60, 3);
+    let group = list_witnesses(&cluster, 0);
+    cluster.is_controller_running = false;
+    cluster.stop_hosts(&group[..=group.len() / 2]);
+    cluster.run_for(seconds(120));
+    assert_eq!(cluster.count_claiming_hosts(), 60 - group.len());
+}
+
+#[test]
+fn either_of_two_equal_zones_is_fenced_by_the_other() {
+    for (node_count, lost_zone) in [(6, 0), (34, 0), (34, 1), (46, 0), (46, 1)] {
+        let mut cluster = Cluster::start(node_count, 2);
+        let zone = (lost_zone..node_count).step_by(2);
+        zone.clone().for_each(|index| cluster.hosts[index].side = 1);
+        cluster.run_until(seconds(13), |cluster| {
+            zone.clone().all(|index| cluster.is_dead(index))
+        });
+    }
 }
 
 #[test]

@@ -18,14 +18,8 @@ fn start_lagging_coordinator(scenario: &mut Scenario) -> usize {
         let nodes = cluster.get_map().get_nodes();
         (lost_nodes.iter()).all(|node| nodes[*node].get_liveness() == Some(Liveness::Evicting))
     });
-    let is_witness = |node: usize| {
-        let records = lost_nodes.map(|node| &cluster.get_map().get_nodes()[node].records[0]);
-        let sets = records.iter().flat_map(|record| &record.witness_sets);
-        sets.flat_map(|set| &set.members)
-            .any(|witness| witness.node.to_index() == node)
-    };
     let coordinator = (0..cluster.nodes.len())
-        .rfind(|node| !cluster.get_replicas(0).contains(node) && !is_witness(*node))
+        .rfind(|node| !cluster.get_replicas(0).contains(node))
         .unwrap();
     cluster.nodes[coordinator].is_isolated = true;
     coordinator

@@ -5,6 +5,7 @@ mod controllers;
 mod lineage;
 mod load;
 mod losses;
+mod outages;
 mod releases;
 mod repairs;
 mod resizing;
