@@ -63,6 +63,12 @@ def test_invalid_vectors_are_refused(driver: Driver) -> None:
         assert driver.run_request("call", FAULT, text) == build_error("invalid-params"), text
 
 
+def test_result_names_the_site_of_a_site_scoped_function(driver: Driver) -> None:
+    reply = driver.run_request("call", "/test/site-fault", build_params())
+    assert (reply.fields[1], reply.fields[4]) == ("1,site@main", "main")
+    assert driver.run_request("call", FAULT, build_params()).fields[4] == "-"
+
+
 def test_concurrent_calls_get_their_own_results(driver: Driver) -> None:
     all_params = [build_params(run_ms=index % 5 * 10) for index in range(16)] * 3
     ids = [driver.start_request("call", FAULT, params) for params in all_params]

@@ -219,6 +219,9 @@ components:
         Nearfield-Function: { schema: { type: string } }
         Nearfield-Version: { schema: { type: string } }
         Nearfield-Params-Sha256: { schema: { $ref: "#/components/schemas/Sha256" } }
+        Nearfield-Site:
+          description: The site that computed the result. Only for a function with `scope = "site"`.
+          schema: { type: string }
         Nearfield-Node:
           description: The compute node that ran the function or read the result
           schema: { type: string }
@@ -284,6 +287,7 @@ components:
         function: { type: string }
         version: { type: string }
         params_sha256: { $ref: "#/components/schemas/Sha256" }
+        site: { type: string }
         text: { type: string }
         base64: { type: string, contentEncoding: base64 }
         reference: { type: string }

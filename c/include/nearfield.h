@@ -149,6 +149,8 @@ typedef struct nearfield_reply {
     const char *source;
     /* The node that ran the function, read the stored result, or had it cached. */
     const char *node;
+    /* The site that computed the result, or NULL unless the function has scope = "site". */
+    const char *site;
     /* All zero unless source is "run" or "merged". */
     nearfield_stage_times stage_times;
     /* The request's omit_content. */

@@ -15,7 +15,8 @@ class Result:
     """A function's output, with the identity that it was computed from.
 
     ``node`` ran the function, read the stored result, or had it cached. If ``source`` is ``run`` or
-    ``merged``, ``stage_times`` has the seconds in upload, queue, claim, run and store.
+    ``merged``, ``stage_times`` has the seconds in upload, queue, claim, run and store. ``site``
+    computed the result if the function has ``scope = "site"``, and is ``None`` otherwise.
     """
 
     content: bytes
@@ -26,6 +27,7 @@ class Result:
     node: str = field(default="", compare=False)
     stage_times: dict[str, float] = field(default_factory=dict, compare=False)
     _parameters_digest: bytes = field(default=b"", repr=False, compare=False)
+    site: str | None = None
 
     @property
     def reference(self) -> Reference:

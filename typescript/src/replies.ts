@@ -28,6 +28,8 @@ export class Result {
   declare readonly source: Source;
   /** The node that ran the function, read the stored result, or had it cached. */
   declare readonly node: string;
+  /** The site that computed the result, if the function has `scope = "site"`. */
+  declare readonly site: string | null;
   /** Empty unless `source` is `run` or `merged`. */
   declare readonly stageTimesMs: Partial<Record<Stage, number>>;
   readonly content: Uint8Array;

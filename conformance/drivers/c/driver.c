@@ -56,7 +56,8 @@ static void print_reply(void *id, nearfield_reply *reply, nearfield_error *error
     } else if (reply->state == NEARFIELD_STATE_FINISHED) {
         printf("result %s", (char *)id);
         print_hex(reply->content, reply->content_size);
-        printf(" %s %s %s\n", reply->version, reply->params_sha256, reply->source);
+        printf(" %s %s %s %s\n", reply->version, reply->params_sha256, reply->source,
+               reply->site ? reply->site : "-");
     } else {
         printf("status %s %s\n", (char *)id, state_names[reply->state]);
     }

@@ -129,7 +129,8 @@ final class Driver {
         encodeHex(result.getContent()),
         result.getVersion(),
         result.getParamsSha256(),
-        formatName(result.getSource())
+        formatName(result.getSource()),
+        result.getSite().orElse("-")
       );
     } else {
       printLine(

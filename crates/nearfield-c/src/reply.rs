@@ -26,6 +26,7 @@ pub struct ReplyFields {
     pub(crate) content_size: usize,
     source: *const c_char,
     node: *const c_char,
+    site: *const c_char,
     stage_times_us: [u32; 5],
     pub(crate) omit_content: bool,
 }
@@ -55,6 +56,7 @@ pub(crate) fn create_reply(
         content_size: 0,
         source: ptr::null(),
         node: ptr::null(),
+        site: ptr::null(),
         stage_times_us: [0; 5],
         omit_content: false,
     };
@@ -63,6 +65,7 @@ pub(crate) fn create_reply(
         fields.content_size = result.content.len();
         fields.source = strings.add_text(result.source.as_str());
         fields.node = strings.add_text(&result.node);
+        fields.site = (result.get_site()).map_or(ptr::null(), |site| strings.add_text(site));
         fields.stage_times_us =
             Stage::ALL.map(|stage| result.stage_times.get_duration(stage).as_micros() as u32);
         fields.omit_content = omit_content;

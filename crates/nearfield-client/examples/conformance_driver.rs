@@ -99,11 +99,12 @@ fn print_status(id: &str, status: RequestStatus) {
         RequestStatus::Running { .. } => println!("status {id} running"),
         RequestStatus::Cancelled => println!("status {id} cancelled"),
         RequestStatus::Finished(result) => println!(
-            "result {id} {:-<1} {} {} {}",
-            hex::encode(result.content),
+            "result {id} {:-<1} {} {} {} {}",
+            hex::encode(&result.content),
             result.version,
             hex::encode(result.params_sha256),
-            result.source.as_str()
+            result.source.as_str(),
+            result.get_site().unwrap_or("-")
         ),
     }
 }

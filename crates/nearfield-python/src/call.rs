@@ -67,6 +67,7 @@ impl Call {
                     .filter(|_| result.source.is_execution()))
                 .map(|stage| (stage.as_str(), result.stage_times.get_duration(stage)))
                 .map(|(name, duration)| (name, duration.as_secs_f64()));
+                let site = result.get_site().map(str::to_owned);
                 let fields = (
                     &result.content[..],
                     result.function.to_string(),
@@ -76,6 +77,7 @@ impl Call {
                     result.node,
                     stage_times.into_py_dict(python)?,
                     &self.parameters_digest[..],
+                    site,
                 );
                 let class = RESULT.import(python, "nearfield._replies", "Result")?;
                 return class.call1(fields).map(Some);

@@ -153,6 +153,7 @@ fn deliver_reply(host: &Host, id: u64, VersionedStatus { status, version }: Vers
                 "paramsSha256": hex::encode(result.params_sha256),
                 "source": result.source.as_str(),
                 "node": result.node,
+                "site": result.get_site(),
                 "stageTimesMs": stage_times,
             })
         }

@@ -37,10 +37,11 @@ async function measureCalls(client, name, byteCount, callCount) {
 
 function describeReply(reply) {
   if (reply instanceof Result) {
-    return ["result", encodeHex(reply.content), reply.version, reply.paramsSha256, reply.source];
+    const { content, version, paramsSha256, source, site } = reply;
+    return ["result", encodeHex(content), version, paramsSha256, source, site];
   }
   if (reply instanceof Reference) {
-    return ["result", encodeHex(new TextEncoder().encode(reply)), reply.version, null, null];
+    return ["result", encodeHex(new TextEncoder().encode(reply)), reply.version, null, null, null];
   }
   return ["status", reply?.state ?? "cancelled"];
 }

@@ -14,6 +14,7 @@ use nearfield_forwarder::{LocalEvent, LocalReply, LocalResult};
 use nearfield_transport::http::{Response, create_response};
 use nearfield_transport::offload_if_large;
 use nearfield_wire::Failure;
+use nearfield_wire::binding::get_site;
 use serde_json::json;
 
 use super::exchange::Exchange;
@@ -86,12 +87,15 @@ fn encode_result(
     download: Download,
     is_text: bool,
 ) -> EventText {
-    let identity = format!(
+    let mut identity = format!(
         "\"function\":{},\"version\":{},\"params_sha256\":\"{}\"",
         json!(function),
         json!(result.version),
         hex::encode(result.params_sha256)
     );
+    if let Some(site) = get_site(&result.version) {
+        identity += &format!(",\"site\":{}", json!(site));
+    }
     if let Some(reference) = &result.reference {
         let (sha256, length) = (reference.to_hex_digest(), reference.content.length);
         let data = format!(

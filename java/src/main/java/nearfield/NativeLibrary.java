@@ -119,6 +119,7 @@ interface NativeLibrary extends Library {
     "contentSize",
     "source",
     "node",
+    "site",
     "stageTimesUs",
     "omitContent",
   })
@@ -134,6 +135,7 @@ interface NativeLibrary extends Library {
     public long contentSize;
     public String source;
     public String node;
+    public String site;
     public int[] stageTimesUs = new int[5];
     public byte omitContent;
 

@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import nearfield.NativeLibrary.ReplyFields;
 
 /**
@@ -45,6 +46,7 @@ public final class Result implements Reply, Input {
   private final String paramsSha256;
   private final Source source;
   private final String node;
+  private final String site;
   private final Map<Stage, Duration> stageTimes = new EnumMap<>(Stage.class);
   private final byte[] nameDigest;
   private final byte omitContent;
@@ -56,6 +58,7 @@ public final class Result implements Reply, Input {
     paramsSha256 = reply.paramsSha256;
     source = Conversions.parseConstant(Source.class, reply.source);
     node = reply.node;
+    site = reply.site;
     nameDigest = reply.nameDigest;
     omitContent = reply.omitContent;
     if (source == Source.RUN || source == Source.MERGED) {
@@ -87,6 +90,11 @@ public final class Result implements Reply, Input {
 
   public String getVersion() {
     return version;
+  }
+
+  /** Returns the site that computed the result, if the function has {@code scope = "site"}. */
+  public Optional<String> getSite() {
+    return Optional.ofNullable(site);
   }
 
   /** Returns the SHA-256 of the canonical parameters, in hex. */
