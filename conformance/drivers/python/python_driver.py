@@ -41,8 +41,8 @@ def send_request(client: nearfield.Client, method: str, command_id: str, fields:
         options["on_progress"] = lambda report: print_line("progress", command_id, report.fraction)
     match getattr(client, method)(function, decode_text(params_hex), **options):
         case nearfield.Result() as result:
-            fields = (result.version, result.params_sha256, result.source, result.site)
-            print_line("result", command_id, result.content.hex(), *fields)
+            details = (result.version, result.params_sha256, result.source, result.site)
+            print_line("result", command_id, result.content.hex(), *details)
         case nearfield.Reference() as reference:
             content = str(reference).encode()
             print_line("result", command_id, content.hex(), reference.version, None, None, None)
