@@ -9,3 +9,4 @@ pub mod credentials;
 pub mod deploy;
 pub mod monitor;
 mod revocations;
+mod sites;

@@ -18,6 +18,7 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::Progress::{Done, Waiting};
+use crate::sites::label_lines;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// Covers a restart of the controllers, their catch-up and an election.
@@ -33,7 +34,7 @@ pub(super) enum Progress<T> {
     Waiting(String),
 }
 
-/// Administers a cluster through its controllers.
+/// Administers one site through its controllers.
 pub struct ControllerClient {
     pub(super) config: ClusterConfig,
     pub(super) admin: AdminClient,
@@ -44,11 +45,22 @@ pub struct ControllerClient {
     last_progress: RefCell<String>,
 }
 
+impl AsRef<ClusterConfig> for ControllerClient {
+    fn as_ref(&self) -> &ClusterConfig {
+        &self.config
+    }
+}
+
 impl ControllerClient {
+    /// Creates the client of the one site that `config` has or is the view of.
     pub fn new(config: ClusterConfig) -> anyhow::Result<Self> {
         ensure!(
+            (config.nodes.iter()).all(|node| node.site == config.get_site()),
+            "the cluster file has several sites, and the command supports one"
+        );
+        ensure!(
             config.list_nodes(Role::Controller).next().is_some(),
-            "the cluster file has no controller"
+            label_lines(&config, "the cluster file has no controller")
         );
         let admin = config.create_admin_client()?.with_timeout(REQUEST_TIMEOUT);
         Ok(Self {
@@ -171,7 +183,7 @@ impl ControllerClient {
                 Waiting(progress)
                     if !progress.is_empty() && *self.last_progress.borrow() != progress =>
                 {
-                    eprintln!("{progress}");
+                    eprintln!("{}", label_lines(&self.config, &progress));
                     self.last_progress.replace(progress);
                 }
                 Waiting(_) => {}

@@ -15,13 +15,14 @@ use std::process::ExitCode;
 use anstream::println;
 use anyhow::Context;
 use nearfield_daemon::config::ClusterArguments;
-use nearfield_membership::RecoveryOptions;
+use nearfield_membership::{OperationError, RecoveryOptions};
 use nearfield_transport::create_runtime;
 
 pub use self::client::ControllerClient;
 use self::functions::FunctionCommand;
 pub use self::functions::{Catalog, PackageDownloader};
 pub use self::restore_log::{DatedDeletion, LogEntry, RestoreLog};
+use crate::sites::{SiteArguments, run_in_sites, visit_sites};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -38,7 +39,7 @@ pub enum Command {
         #[arg(long, requires = "recover")]
         force: bool,
         #[command(flatten)]
-        cluster: ClusterArguments,
+        cluster: SiteArguments,
     },
     /// Drain or remove a compute node, or change the controllers
     #[command(subcommand)]
@@ -65,7 +66,7 @@ pub enum Command {
 #[derive(clap::Subcommand)]
 pub enum NodeCommand {
     /// Make the controllers in the cluster file the voting ones; new ones must be running
-    UpdateControllers(ClusterArguments),
+    UpdateControllers(SiteArguments),
     /// Let a node finish its work, move its shards and exit; it serves again when restarted
     Drain {
         /// Name of the compute node
@@ -109,9 +110,11 @@ impl Command {
                 offline,
                 force,
                 cluster,
-            } => run_without_nodes(&cluster, &offline, async |client| {
+            } => run_with_clients(&cluster, &offline, async |client| {
+                let mut offline_nodes = offline.clone();
+                offline_nodes.retain(|name| !client.config.is_in_other_site(name));
                 let options = RecoveryOptions {
-                    offline_nodes: offline.clone(),
+                    offline_nodes,
                     force,
                 };
                 let map = client.recover_cluster(&options).await?;
@@ -125,7 +128,7 @@ impl Command {
                     map.get_version()
                 ))
             }),
-            Self::Bootstrap { cluster, .. } => run_with_client(&cluster, async |client| {
+            Self::Bootstrap { cluster, .. } => run_with_clients(&cluster, &[], async |client| {
                 let response = client.bootstrap_cluster().await?;
                 let state = if response.is_new {
                     "created"
@@ -135,7 +138,7 @@ impl Command {
                 Ok(format!("cluster {} {state}", response.cluster_id))
             }),
             Self::Node(NodeCommand::UpdateControllers(cluster)) => {
-                run_with_client(&cluster, async |client| {
+                run_with_clients(&cluster, &[], async |client| {
                     Ok(format!(
                         "the controllers are {}",
                         client.update_controllers().await?.join(", ")
@@ -143,7 +146,7 @@ impl Command {
                 })
             }
             Self::Node(NodeCommand::Drain { node, cluster }) => {
-                run_with_client(&cluster, async |client| {
+                run_in_node_site(&cluster, &node, async |client| {
                     Ok(match client.drain_node(&node).await? {
                         0 => format!("{node} is drained"),
                         shard_count => format!(
@@ -153,7 +156,7 @@ impl Command {
                 })
             }
             Self::Node(NodeCommand::ConfirmDead { node, cluster }) => {
-                run_with_client(&cluster, async |client| {
+                run_in_node_site(&cluster, &node, async |client| {
                     let incarnation_count = client.confirm_node_dead(&node).await?;
                     Ok(format!(
                         "declared {incarnation_count} evicting incarnations of {node} dead"
@@ -161,7 +164,7 @@ impl Command {
                 })
             }
             Self::Node(NodeCommand::AcceptDisk { node, cluster }) => {
-                run_with_client(&cluster, async |client| {
+                run_in_node_site(&cluster, &node, async |client| {
                     client.accept_disk(&node).await?;
                     Ok(format!("no shard waits for a previous disk of {node}"))
                 })
@@ -170,7 +173,7 @@ impl Command {
                 node,
                 force,
                 cluster,
-            }) => run_with_client(&cluster, async |client| {
+            }) => run_in_node_site(&cluster, &node, async |client| {
                 Ok(match client.remove_node(&node, force).await? {
                     0 => format!("{node} is removed; its disk is no longer needed"),
                     shard_count => format!(
@@ -189,6 +192,55 @@ impl Command {
             Self::Function(command) => command.run(),
         }
     }
+}
+
+fn create_clients(
+    sites: &SiteArguments,
+    offline_nodes: &[String],
+) -> anyhow::Result<Vec<ControllerClient>> {
+    (sites.load_sites()?.into_iter())
+        .map(|site| Ok(ControllerClient::new(site)?.with_offline_nodes(offline_nodes)))
+        .collect()
+}
+
+/// Runs `command` in each of `sites`, while the machines of `offline_nodes` are off.
+fn run_with_clients(
+    sites: &SiteArguments,
+    offline_nodes: &[String],
+    command: impl AsyncFn(&ControllerClient) -> anyhow::Result<String>,
+) -> anyhow::Result<ExitCode> {
+    let clients = create_clients(sites, offline_nodes)?;
+    create_runtime()?.block_on(run_in_sites(&clients, command))?;
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Runs `command` in the site of the node `name`, and prints the summary that it returns.
+fn run_in_node_site(
+    cluster: &ClusterArguments,
+    name: &str,
+    command: impl AsyncFnOnce(&ControllerClient) -> anyhow::Result<String>,
+) -> anyhow::Result<ExitCode> {
+    let mut sites = cluster.load_config()?.split_sites();
+    if sites.iter().any(|site| site.find_node(name).is_some()) {
+        sites.retain(|site| site.find_node(name).is_some());
+    }
+    let clients = (sites.into_iter().map(ControllerClient::new)).collect::<Result<Vec<_>, _>>()?;
+    let summary = create_runtime()?.block_on(async {
+        if let [client] = &clients[..] {
+            return command(client).await;
+        }
+        // The cluster file no longer lists the node, so only a map can tell its site.
+        let (matches, completeness) = visit_sites(&clients, async |client| {
+            Ok(client.read_map().await?.find_node(name).map(|_| client))
+        })
+        .await;
+        match matches.into_iter().flatten().next() {
+            Some(client) => command(client).await,
+            None => completeness.and(Err(OperationError::UnknownNode(name.into()).into())),
+        }
+    })?;
+    println!("{summary}");
+    Ok(ExitCode::SUCCESS)
 }
 
 /// Runs `command` and prints the summary that it returns.

@@ -6,7 +6,7 @@ use std::path::Path;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use nearfield_wire::Role;
-use nearfield_wire::config::is_valid_label;
+use nearfield_wire::config::{DEFAULT_SITE, is_valid_label};
 
 use crate::deploy::rows::split_rows;
 
@@ -17,11 +17,14 @@ pub(crate) const NODE_ROLES: [Role; 4] = [
     Role::Edge,
 ];
 const MAX_NODES_PER_ROLE: usize = 500;
+/// A node's name includes its site, and has at most 63 characters.
+const MAX_SITE_LENGTH: usize = 40;
 
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Host {
     /// A lowercase DNS name, or an IP address without brackets.
     pub address: String,
+    pub site: String,
     pub zone: String,
     pub node_counts: BTreeMap<Role, usize>,
 }
@@ -54,8 +57,13 @@ fn parse_host(fields: &[&str], earlier_hosts: &[Host]) -> anyhow::Result<Host> {
         );
     };
     let address = parse_address(address)?;
+    let (site, zone) = zone.split_once('/').unwrap_or((DEFAULT_SITE, zone));
     ensure!(
-        earlier_hosts.iter().all(|host| host.address != address),
+        is_valid_label(site) && site.len() <= MAX_SITE_LENGTH,
+        "zone: the site {site:?} must be 1 to {MAX_SITE_LENGTH} ASCII letters, digits and inner hyphens"
+    );
+    ensure!(
+        (earlier_hosts.iter()).all(|host| host.address != address || host.site != site),
         "host: {address} is listed twice; put all its roles on one line"
     );
     ensure!(
@@ -79,6 +87,7 @@ fn parse_host(fields: &[&str], earlier_hosts: &[Host]) -> anyhow::Result<Host> {
     }
     Ok(Host {
         address,
+        site: site.into(),
         zone: zone.into(),
         node_counts,
     })
@@ -125,11 +134,13 @@ mod tests {
         let expected = [
             Host {
                 address: "a.example".into(),
+                site: DEFAULT_SITE.into(),
                 zone: "quay".into(),
                 node_counts: [(Role::Edge, 4), (Role::Controller, 1)].into(),
             },
             Host {
                 address: "fd00::1".into(),
+                site: DEFAULT_SITE.into(),
                 zone: "yard".into(),
                 node_counts: [(Role::Edge, 1), (Role::Compute, 1)].into(),
             },
@@ -150,6 +161,9 @@ mod tests {
             ("", "1: the file lists no host"),
             ("a quay\nb", "2: expected `HOST ZONE"),
             ("a quay\n\na yard", "3: host: a is listed twice"),
+            ("a x/quay\na x/yard", "2: host: a is listed twice"),
+            ("a /quay", "1: zone: the site \"\""),
+            ("a x/y/quay", "1: zone: \"y/quay\""),
             ("a,,edge", "1: zone: \"edge\" is a role"),
             ("a quay_1", "1: zone: \"quay_1\""),
             ("10.0.0.256 quay", "1: host: \"10.0.0.256\""),

@@ -6,18 +6,19 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 
 use anyhow::{bail, ensure};
 use nearfield_wire::Role;
-use nearfield_wire::config::{NodeConfig, split_address};
+use nearfield_wire::config::{DEFAULT_SITE, NodeConfig, split_address};
 
 use crate::deploy::hosts::{Host, NODE_ROLES};
 
 const ZONE_ROUTERS_PER_ZONE: usize = 2;
 const HTTP_PORT_OFFSET: u16 = 2000;
 
-/// Returns the nodes that `hosts` call for. `was_issued` says whether any node ever had a name.
-pub(crate) fn assign_nodes(
+/// Returns the nodes that the `hosts` of one site call for, on ports that no other site uses.
+pub(crate) fn assign_site_nodes(
     mut hosts: Vec<Host>,
     current_nodes: &[NodeConfig],
     dropped_nodes: &[NodeConfig],
+    other_site_nodes: &[NodeConfig],
     was_issued: impl Fn(&str) -> bool,
 ) -> anyhow::Result<Vec<NodeConfig>> {
     let previous_nodes = &add_returning_nodes(&hosts, current_nodes, dropped_nodes);
@@ -70,6 +71,7 @@ pub(crate) fn assign_nodes(
 
     let mut addresses: HashSet<_> = previous_nodes
         .iter()
+        .chain(other_site_nodes)
         .flat_map(|node| [node.ndn_address.clone(), node.http_address.clone()])
         .collect();
     for role in NODE_ROLES {
@@ -82,7 +84,10 @@ pub(crate) fn assign_nodes(
         };
         let used_names: HashSet<_> = named_nodes.iter().map(|node| node.name.clone()).collect();
         let names = (0..)
-            .map(|index| format!("{role}-{index}"))
+            .map(|index| match &*hosts[0].site {
+                DEFAULT_SITE => format!("{role}-{index}"),
+                site => format!("{role}-{site}-{index}"),
+            })
             .filter(|name| !used_names.contains(name) && (is_controller || !was_issued(name)));
         let new_hosts = hosts.iter().flat_map(|host| {
             std::iter::repeat_n(host, host.node_counts.get(&role).copied().unwrap_or(0))
@@ -91,13 +96,10 @@ pub(crate) fn assign_nodes(
             let ndn_port = get_first_ndn_port(role);
             let [ndn_address, http_address] = [ndn_port, ndn_port + HTTP_PORT_OFFSET]
                 .map(|port| allocate_address(&host.address, port, &mut addresses));
-            nodes.push(NodeConfig::new(
-                name,
-                role,
-                host.zone.clone(),
-                ndn_address,
-                http_address,
-            ));
+            nodes.push(NodeConfig {
+                site: host.site.clone(),
+                ..NodeConfig::new(name, role, host.zone.clone(), ndn_address, http_address)
+            });
         }
     }
     ensure!(
@@ -165,7 +167,8 @@ pub(crate) fn record_dropped_hosts(
 }
 
 fn has_host_of(nodes: &[NodeConfig], node: &NodeConfig) -> bool {
-    (nodes.iter()).any(|other| get_host_address(other) == get_host_address(node))
+    (nodes.iter())
+        .any(|other| other.site == node.site && get_host_address(other) == get_host_address(node))
 }
 
 /// Refuses a hosts file that is probably a mistake.
@@ -279,6 +282,7 @@ fn allocate_address(host: &str, first_port: u16, used_addresses: &mut HashSet<St
 mod tests {
     use super::*;
     use crate::deploy::hosts::parse_hosts;
+    use crate::deploy::sites::assign_nodes;
 
     const HOSTS: &str = "a quay\nb quay\nc quay\nd yard\ne yard\nf gate\ng gate\n";
 

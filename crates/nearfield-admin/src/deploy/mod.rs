@@ -8,6 +8,7 @@ mod dropped_nodes;
 mod hosts;
 mod layout;
 mod rows;
+mod sites;
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -30,7 +31,7 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct InitArguments {
-    /// Text or CSV file with one `HOST ZONE [ROLE[*COUNT]]...` per line
+    /// Text or CSV file with one `HOST [SITE/]ZONE [ROLE[*COUNT]]...` per line
     hosts_file: PathBuf,
     /// Output directory. Running again keeps its node names, settings and credentials
     #[arg(long, value_name = "DIR", default_value = "nearfield-cluster")]
@@ -55,7 +56,7 @@ impl Command {
         let (mut cluster_file, previous_nodes) = ClusterFile::open(&output, functions.is_none())?;
         cluster_file.add_edge_names(&edge_names);
         let mut dropped = dropped_nodes::read_dropped_nodes(&output)?;
-        let nodes = layout::assign_nodes(hosts, &previous_nodes, &dropped, |name| {
+        let nodes = sites::assign_nodes(hosts, &previous_nodes, &dropped, |name| {
             bundles::has_certificate(&output, name)
         })?;
         // This precedes the cluster file, and the records of a host that it still has are unused.
@@ -65,7 +66,10 @@ impl Command {
         let config = cluster_file.save(&nodes, functions.as_deref())?;
         bundles::write_bundles(&output, &config)?;
 
-        print_nodes(&config, &previous_nodes);
+        for site in config.split_sites() {
+            print_layout(&site);
+        }
+        print_changes(&config, &previous_nodes);
         for node in config.list_nodes(Role::Compute) {
             if dropped.contains(node) && !previous_nodes.contains(node) {
                 println!(
@@ -86,6 +90,14 @@ impl Command {
                 "Then run once: nearfield bootstrap --config {}",
                 config_path.display()
             );
+        } else {
+            let is_new = |site: &&str| previous_nodes.iter().all(|node| node.site != *site);
+            for site in config.list_sites().into_iter().filter(is_new) {
+                println!(
+                    "Then run once: nearfield bootstrap --config {} --site {site}",
+                    config_path.display()
+                );
+            }
         }
         println!(
             "Keep {directory}/credentials private: it controls the cluster. `nearfield backup` saves it."
@@ -94,7 +106,11 @@ impl Command {
     }
 }
 
-fn print_nodes(config: &ClusterConfig, previous_nodes: &[NodeConfig]) {
+/// Describes the site that `config` is the view of.
+fn print_layout(config: &ClusterConfig) {
+    if config.has_several_sites() {
+        println!("Site {}", config.get_site());
+    }
     for zone in BTreeSet::from_iter(config.nodes.iter().map(|node| &node.zone)) {
         let counts = NODE_ROLES.map(|role| {
             format!(
@@ -110,6 +126,9 @@ fn print_nodes(config: &ClusterConfig, previous_nodes: &[NodeConfig]) {
     if let Some(address) = layout::find_controller_majority_host(&config.nodes) {
         println!("Most controllers run on {address}, so the cluster does not tolerate its loss.");
     }
+}
+
+fn print_changes(config: &ClusterConfig, previous_nodes: &[NodeConfig]) {
     if previous_nodes.is_empty() {
         return;
     }

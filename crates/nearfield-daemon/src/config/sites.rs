@@ -6,6 +6,12 @@ use nearfield_wire::config::NodeConfig;
 
 use crate::config::ClusterConfig;
 
+impl AsRef<Self> for ClusterConfig {
+    fn as_ref(&self) -> &Self {
+        self
+    }
+}
+
 impl ClusterConfig {
     /// Returns every site of the file, also in a view, in the order of their first nodes.
     pub fn list_sites(&self) -> Vec<&str> {
@@ -20,6 +26,27 @@ impl ClusterConfig {
     /// Returns the view that has only the nodes and functions of `site`.
     pub fn select_site(&self, site: &str) -> Self {
         self.create_view(site, |node| node.site == site)
+    }
+
+    /// Returns the view of each site.
+    pub fn split_sites(&self) -> Vec<Self> {
+        let sites = self.list_sites().into_iter();
+        sites.map(|site| self.select_site(site)).collect()
+    }
+
+    /// Returns the site of a view from [`select_site`](Self::select_site).
+    pub fn get_site(&self) -> &str {
+        &self.nodes[0].site
+    }
+
+    pub fn has_several_sites(&self) -> bool {
+        self.list_sites().len() > 1
+    }
+
+    /// Returns whether the file has the node `name`, and this view does not.
+    pub fn is_in_other_site(&self, name: &str) -> bool {
+        self.find_node(name).is_none()
+            && self.list_file_nodes().iter().any(|node| node.name == name)
     }
 
     /// Returns the view of the node `name`: its site, and for a zone router all zone routers.

@@ -17,6 +17,7 @@ pub struct Inventory {
 pub struct LocalNode {
     pub name: String,
     pub role: Role,
+    pub site: String,
     pub zone: String,
     /// The leader of the process group that holds the node, or that held it last.
     pub pid: u32,

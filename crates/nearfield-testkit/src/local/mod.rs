@@ -45,7 +45,7 @@ pub enum Command {
     /// Add a node to a running local cluster, and print its name once it is ready
     AddNode {
         role: AddedRole,
-        /// Zone of the node [default: the zone with the fewest nodes of that role]
+        /// Zone of the node, as SITE/ZONE among several sites [default: the zone with the fewest nodes of that role]
         #[arg(long)]
         zone: Option<String>,
         #[command(flatten)]

@@ -1,10 +1,10 @@
 //! The node processes that `up` owns, and the operations on them.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use nearfield_daemon::config::ClusterConfig;
 use nearfield_wire::Role;
 use nearfield_wire::config::NodeConfig;
@@ -148,23 +148,27 @@ impl RunningCluster {
             AddedRole::Edge => Role::Edge,
         };
         let zones = topology::list_zones(&self.config);
-        let count_nodes = |zone: &&str| {
+        let count_nodes = |zone: &(&str, &str)| {
             self.config
                 .list_nodes(role)
-                .filter(|node| node.zone == *zone)
+                .filter(|node| (&*node.site, &*node.zone) == *zone)
                 .count()
         };
-        let zone = zone
-            .as_deref()
-            .or(zones.iter().copied().min_by_key(count_nodes))
-            .unwrap_or_default();
-        ensure!(
-            zones.contains(zone),
-            "the cluster has no zone {zone:?}; its zones are {zones:?}"
-        );
+        let format_zone = |&(site, name): &(&str, &str)| match self.config.has_several_sites() {
+            true => format!("{site}/{name}"),
+            false => name.into(),
+        };
+        let zone = (zones.iter().copied())
+            .filter(|other| zone.as_ref().is_none_or(|zone| *zone == format_zone(other)))
+            .min_by_key(count_nodes)
+            .with_context(|| {
+                let names = BTreeSet::from_iter(zones.iter().map(format_zone));
+                let zone = zone.unwrap_or_default();
+                format!("the cluster has no zone {zone:?}; its zones are {names:?}")
+            })?;
 
         let mut config = topology::read_unresolved_config(&self.data_directory)?;
-        let name = topology::append_node(&mut config, role, zone.into(), &mut self.ports)?;
+        let name = topology::append_node(&mut config, role, zone, &mut self.ports)?;
         self.config = topology::save_config(&self.data_directory, &config)?;
         self.start_node(&name)?;
         Ok(name)
@@ -200,6 +204,7 @@ impl RunningCluster {
         Some(LocalNode {
             name: node.name.clone(),
             role: node.role,
+            site: node.site.clone(),
             zone: node.zone.clone(),
             pid: process.pid.as_raw_pid().unsigned_abs(),
             running: process.is_running,

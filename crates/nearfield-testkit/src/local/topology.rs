@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use clap::builder::RangedU64ValueParser;
 use nearfield_daemon::config::ClusterConfig;
 use nearfield_wire::Role;
-use nearfield_wire::config::{CLUSTER_FILE_NAME, NodeConfig, split_address};
+use nearfield_wire::config::{CLUSTER_FILE_NAME, DEFAULT_SITE, NodeConfig, split_address};
 use tempfile::NamedTempFile;
 
 use crate::local::LocalArguments;
@@ -37,6 +37,9 @@ fn parse_count(minimum: u64, maximum: u64) -> RangedU64ValueParser<usize> {
 pub struct UpArguments {
     #[command(flatten)]
     pub(crate) cluster: LocalArguments,
+    /// Number of sites, named site-0, site-1 and so on; the other numbers are per site [default: 1]
+    #[arg(long, value_name = "N", value_parser = parse_count(1, 20))]
+    sites: Option<usize>,
     /// Number of zones [default: 3]
     #[arg(long, value_name = "N", value_parser = parse_count(1, 100))]
     zones: Option<usize>,
@@ -105,7 +108,7 @@ impl UpArguments {
             stand_ins: Some(Default::default()),
             ..Default::default()
         };
-        for (role, node_count) in [
+        let node_counts = [
             (Role::Edge, self.edge_routers.unwrap_or(zone_count)),
             (
                 Role::ZoneRouter,
@@ -116,10 +119,17 @@ impl UpArguments {
                 self.compute_nodes.unwrap_or(DEFAULT_COMPUTE_NODE_COUNT),
             ),
             (Role::Controller, CONTROLLER_COUNT),
-        ] {
-            for index in 0..node_count {
-                let zone = format!("zone-{}", index * zone_count / node_count);
-                append_node(&mut config, role, zone, ports)?;
+        ];
+        let sites = match self.sites {
+            None | Some(1) => vec![DEFAULT_SITE.into()],
+            Some(count) => Vec::from_iter((0..count).map(|index| format!("site-{index}"))),
+        };
+        for site in &sites {
+            for (role, node_count) in node_counts {
+                for index in 0..node_count {
+                    let zone = format!("zone-{}", index * zone_count / node_count);
+                    append_node(&mut config, role, (site, &zone), ports)?;
+                }
             }
         }
         Ok(config)
@@ -134,9 +144,12 @@ impl UpArguments {
                 .all(|node| node.ndn_address.starts_with("127.")),
             "{directory}/{CLUSTER_FILE_NAME} describes a cluster on other machines; use another --data-dir"
         );
+        let sites = config.split_sites();
+        let config = &sites[0];
         let count_nodes = |role| config.list_nodes(role).count();
         let zone_count = list_zones(config).len();
         for (option, requested, existing) in [
+            ("--sites", self.sites, sites.len()),
             ("--zones", self.zones, zone_count),
             ("--edge-routers", self.edge_routers, count_nodes(Role::Edge)),
             (
@@ -160,10 +173,11 @@ impl UpArguments {
     }
 }
 
-pub fn list_zones(config: &ClusterConfig) -> BTreeSet<&str> {
+/// Returns the site and the name of each zone.
+pub fn list_zones(config: &ClusterConfig) -> BTreeSet<(&str, &str)> {
     config
         .list_nodes(Role::ZoneRouter)
-        .map(|node| node.zone.as_str())
+        .map(|node| (&*node.site, &*node.zone))
         .collect()
 }
 
@@ -171,7 +185,7 @@ pub fn list_zones(config: &ClusterConfig) -> BTreeSet<&str> {
 pub fn append_node(
     config: &mut ClusterConfig,
     role: Role,
-    zone: String,
+    (site, zone): (&str, &str),
     ports: &mut PortAllocator,
 ) -> Result<String> {
     let name = (config.list_nodes(role).count()..)
@@ -180,11 +194,12 @@ pub fn append_node(
         .expect("the range is unbounded");
     let source_ip = Ipv4Addr::from_bits(FIRST_SOURCE_IP.to_bits() + config.nodes.len() as u32);
     config.nodes.push(NodeConfig {
+        site: site.into(),
         source_ip: Some(source_ip.into()),
         ..NodeConfig::new(
             name.clone(),
             role,
-            zone,
+            zone.into(),
             ports.allocate_address()?,
             ports.allocate_address()?,
         )

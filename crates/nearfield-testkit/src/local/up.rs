@@ -3,16 +3,18 @@
 use std::fs::{File, Permissions, TryLockError};
 use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::try_join_all;
 use nearfield_admin::control::ControllerClient;
 use nearfield_daemon::config::ClusterConfig;
 use nearfield_daemon::process::raise_file_limit;
 use nearfield_transport::create_runtime;
 use nearfield_wire::Role;
+use nearfield_wire::config::DEFAULT_SITE;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::signal::unix::{SignalKind, signal};
@@ -110,8 +112,27 @@ async fn supervise_cluster(
 
 /// Returns the cluster's state, for the summary.
 async fn complete_startup(config: &ClusterConfig, data_directory: &Path) -> Result<&'static str> {
+    let sites = config.split_sites();
+    let starts = sites.iter().map(|site| start_site(site, data_directory));
+    let clients = try_join_all(starts).await?;
+    if clients.iter().any(Option::is_none) {
+        return Ok("running without some shards");
+    }
+    // Edge routers come last, since their routes depend on all other nodes.
+    wait_for_nodes(config, config.list_nodes(Role::Edge)).await?;
+    for client in clients.iter().flatten() {
+        client.wait_for_routes(READY_TIMEOUT).await?;
+    }
+    Ok("ready")
+}
+
+/// Returns the client of the site that `config` is the view of, unless its shards need an operator.
+async fn start_site(
+    config: &ClusterConfig,
+    data_directory: &Path,
+) -> Result<Option<ControllerClient>> {
     // A second bootstrap would create a new cluster ID if every controller had lost its disk.
-    let marker_path = data_directory.join("bootstrapped");
+    let marker_path = get_site_path(config, data_directory, "bootstrapped");
     let client = ControllerClient::new(config.clone())?;
     if !marker_path.exists() {
         client.bootstrap_cluster().await?;
@@ -125,12 +146,21 @@ async fn complete_startup(config: &ClusterConfig, data_directory: &Path) -> Resu
         }
     };
     tokio::select! {
-        outcome = wait_until_serving(config, &client, data_directory) => outcome.map(|()| "ready"),
+        outcome = wait_until_serving(config, &client, data_directory) => outcome?,
         waits = wait_for_replaced_disks(&client) => {
             waits.into_iter().for_each(print_warning);
-            Ok("running without some shards")
+            return Ok(None);
         }
-        outcome = recover_map => outcome,
+        () = recover_map => {}
+    }
+    Ok(Some(client))
+}
+
+/// Returns the path of the file `name` that belongs to the site of `config`.
+fn get_site_path(config: &ClusterConfig, data_directory: &Path, name: &str) -> PathBuf {
+    match config.get_site() {
+        DEFAULT_SITE => data_directory.join(name),
+        site => data_directory.join(format!("{site}-{name}")),
     }
 }
 
@@ -153,15 +183,14 @@ async fn wait_until_serving(
     client: &ControllerClient,
     data_directory: &Path,
 ) -> Result<()> {
-    let record_path = data_directory.join("declared-versions-v1.json");
+    let record_path = get_site_path(config, data_directory, "declared-versions-v1.json");
     (client
         .apply_functions_file(&record_path, READY_TIMEOUT)
         .await?)
         .into_iter()
         .for_each(print_warning);
-    // Edge routers come last, since their routes depend on all other nodes.
-    wait_for_nodes(config, config.nodes.iter().rev()).await?;
-    client.wait_for_routes(READY_TIMEOUT).await
+    let nodes = config.nodes.iter().rev();
+    wait_for_nodes(config, nodes.filter(|node| node.role != Role::Edge)).await
 }
 
 async fn serve_request(cluster: &mut RunningCluster, mut stream: UnixStream) -> Result<()> {
@@ -204,6 +233,9 @@ fn print_summary(cluster: &RunningCluster, state: &str, elapsed: Duration) -> st
         count_nodes(Role::Compute),
         count_nodes(Role::Controller),
     )?;
+    if config.has_several_sites() {
+        writeln!(output, "  sites        {}", config.list_sites().join(", "))?;
+    }
     if let Some(controller) = config.list_nodes(Role::Controller).next() {
         writeln!(
             output,
