@@ -2,17 +2,21 @@
 
 use std::time::Duration;
 
-use anstream::{eprintln, println};
+use anstream::eprintln;
 use anyhow::{Context, ensure};
 use futures_util::future::join_all;
 use nearfield_daemon::config::ClusterConfig;
 use nearfield_daemon::process::raise_file_limit;
 use nearfield_transport::http::REVOCATIONS_PATH;
-use nearfield_transport::security::{CredentialsDirectory, RevokedNodes};
+use nearfield_transport::security::{
+    CredentialsDirectory, RevokedNodes, merge_recorded_revocations,
+};
 use nearfield_transport::{AdminError, create_runtime};
 use nearfield_wire::Role;
+use nearfield_wire::config::NodeConfig;
 
 use crate::control::{LogEntry, RestoreLog};
+use crate::sites::run_in_sites;
 
 const REVOCATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// At up to 350 bytes each, they stay below a node's limit of 16 MiB for a request body.
@@ -27,7 +31,7 @@ pub fn publish_revocations(config: &ClusterConfig, revocations: &[String]) -> an
     log_result.context("the revocation is in force, but not logged; repeat the command")
 }
 
-/// Succeeds only if every running node has saved `revocations`, and no majority of the controllers
+/// Succeeds only if every running node has saved `revocations`, and no majority of a site's controllers
 /// lacks them. A stopped node, and each of `offline_nodes`, gets them before it admits a caller.
 pub async fn send_revocations(
     config: &ClusterConfig,
@@ -61,10 +65,27 @@ pub async fn send_revocations(
         .filter(|(_, outcome)| outcome.as_ref().is_err_and(AdminError::is_stopped))
         .map(async |(node, outcome)| *outcome = send_to_node(node).await);
     join_all(retries).await;
-    let errors: Vec<_> = outcomes
-        .iter()
-        .filter_map(|outcome| outcome.as_ref().err())
-        .collect();
+    // The retries follow the first requests to all sites, since zone routers synchronize across sites.
+    let outcomes = Vec::from_iter(nodes.into_iter().zip(outcomes));
+    let mut sites = config.split_sites();
+    sites.retain(|site| config.nodes.iter().any(|node| node.site == site.get_site()));
+    run_in_sites(&sites, async |site| {
+        check_confirmations(site, &outcomes, &skipped_nodes, revocations.len())
+    })
+    .await
+}
+
+/// Returns a summary if the nodes of `config`, which is a site's view, cannot lose the revocations.
+fn check_confirmations(
+    config: &ClusterConfig,
+    outcomes: &[(&NodeConfig, Result<(), AdminError>)],
+    skipped_nodes: &[&NodeConfig],
+    revocation_count: usize,
+) -> anyhow::Result<String> {
+    let site = config.get_site();
+    let outcomes = Vec::from_iter(outcomes.iter().filter(|(node, _)| node.site == site));
+    let errors =
+        Vec::from_iter((outcomes.iter()).filter_map(|(_, outcome)| outcome.as_ref().err()));
     errors.iter().for_each(|error| eprintln!("{error}"));
     let confirmed_count = outcomes.len() - errors.len();
     ensure!(confirmed_count > 0, "no node confirmed the revocation");
@@ -73,11 +94,11 @@ pub async fn send_revocations(
         unconfirmed_count == 0,
         "{unconfirmed_count} node(s) may be running without the revocation; {confirmed_count} saved it and relay it when the others reconnect"
     );
-    let stopped_nodes = (nodes.iter().zip(&outcomes))
-        .filter_map(|(node, outcome)| outcome.is_err().then_some(node));
+    let stopped_nodes =
+        (outcomes.iter()).filter_map(|(node, outcome)| outcome.is_err().then_some(node));
     let stopped_controllers = Vec::from_iter(
-        (stopped_nodes.chain(&skipped_nodes))
-            .filter(|node| node.role == Role::Controller)
+        (stopped_nodes.chain(skipped_nodes))
+            .filter(|node| node.role == Role::Controller && node.site == site)
             .map(|node| node.name.as_str()),
     );
     ensure!(
@@ -86,13 +107,25 @@ pub async fn send_revocations(
          repeat the command when they run",
         stopped_controllers.join(", ")
     );
-    println!(
-        "{confirmed_count} of {} nodes saved {} revocation(s)",
+    Ok(format!(
+        "{confirmed_count} of {} nodes saved {revocation_count} revocation(s){}",
         outcomes.len(),
-        revocations.len()
-    );
-    if !errors.is_empty() {
-        println!("The others receive them from a neighbour when they reconnect.");
+        match errors.is_empty() {
+            true => "",
+            false => "\nThe others receive them from a neighbour when they reconnect.",
+        }
+    ))
+}
+
+/// Sends the revocations that the credentials directory has recorded, if it has any.
+pub async fn send_recorded_revocations(config: &ClusterConfig) -> anyhow::Result<()> {
+    let Some(path) = &config.credentials else {
+        return Ok(());
+    };
+    let revocations = merge_recorded_revocations(&CredentialsDirectory::new(path), [])?;
+    let signed = Vec::from_iter(revocations.list_signed().map(String::from));
+    if !signed.is_empty() {
+        send_revocations(config, &signed, &[]).await?;
     }
     Ok(())
 }

@@ -6,11 +6,11 @@ import { findInterval } from "./edges.js";
 import { formatDuration, formatNumber, formatTime } from "./format.js";
 import { formatVersion, renderSlowRequests, renderVersions } from "./functions.js";
 import { renderNodes } from "./nodes.js";
-import { computeSourceRates, renderHealth, renderTiles, setHealth } from "./summary.js";
+import { fetchOverview, renderSites } from "./sites.js";
+import { computeSourceRates, describeHealth, renderTiles, setHealth } from "./summary.js";
 import { renderExecutions, renderFailures, renderSources } from "./tables.js";
 
 const POLL_INTERVAL_MS = 2000;
-const REQUEST_TIMEOUT_MS = 10_000;
 
 /** @type {import("./chart.js").Sample[]} */
 let samples = [];
@@ -85,18 +85,20 @@ function renderPage() {
 async function refreshPage() {
   const main = getElement("overview");
   try {
-    const response = await fetch(`${location.origin}/v1/overview`, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+    const response = await fetchOverview(new URLSearchParams(location.search).get("site"));
     if (response.status === 401 || response.status === 403) {
       main.classList.add("stale");
       return setHealth("error", `Access denied: ${(await response.json()).error.message}. Reload to log in again.`);
     }
+    if (response.status === 404) return setHealth("error", (await response.json()).error.message);
     if (!response.ok) throw new Error(`HTTP status ${response.status}`);
     /** @type {Overview} */
     const next = await response.json();
     main.hidden = false;
     main.classList.remove("stale");
     recordOverview(next);
-    renderHealth(next);
+    setHealth(...describeHealth(next));
+    renderSites(next);
     renderPage();
   } catch (error) {
     main.classList.add("stale");

@@ -16,8 +16,11 @@ export function setHealth(severity, text) {
   if (health.textContent !== text) health.textContent = text;
 }
 
-/** @param {Overview} overview */
-export function renderHealth({ nodes, outages, failing_versions, under_replicated_shards }) {
+/**
+ * @param {Overview} overview
+ * @returns {["good" | "warning" | "error", string]}
+ */
+export function describeHealth({ nodes, outages, failing_versions, under_replicated_shards }) {
   const readyCount = nodes.filter((node) => node.state === "ready").length;
   const memberCount = nodes.filter((node) => node.state !== "removed").length;
   const allOutages = [...outages, ...failing_versions];
@@ -26,8 +29,8 @@ export function renderHealth({ nodes, outages, failing_versions, under_replicate
     readyCount < memberCount && `${readyCount} of ${memberCount} nodes ready`,
     under_replicated_shards && `${formatNumber(under_replicated_shards)} shards under-replicated`,
   ].filter(Boolean);
-  if (problems.length === 0) setHealth("good", `All ${memberCount} nodes ready`);
-  else setHealth(allOutages.length ? "error" : "warning", problems.join(" · "));
+  if (problems.length === 0) return ["good", `All ${memberCount} nodes ready`];
+  return [allOutages.length ? "error" : "warning", problems.join(" · ")];
 }
 
 /**

@@ -108,6 +108,8 @@ interface SlowRequest {
 }
 
 interface Overview {
+  site: string;
+  sites: string[];
   unix_ms: number;
   nodes: NodeSummary[];
   repairs: Repair[];

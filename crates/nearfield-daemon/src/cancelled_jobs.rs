@@ -34,8 +34,9 @@ const MAX_CONCURRENT_REQUESTS: usize = 16;
 pub struct CancelledJobs(pub(crate) Vec<CancellationRecord>);
 
 impl CancelledJobs {
+    /// Returns the file of the site that `config` is the view of.
     pub fn get_path(config: &ClusterConfig) -> PathBuf {
-        config.get_restore_directory().join(FILE_NAME)
+        (config.get_restore_directory()).join(config.qualify_file_name(FILE_NAME))
     }
 
     pub fn count_jobs(&self) -> usize {

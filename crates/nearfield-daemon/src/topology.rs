@@ -42,9 +42,10 @@ pub(crate) fn connect_upstreams(
 
 /// Names a node whose own cluster file lacks a zone router that it should dial.
 pub fn find_unused_zone_router(
+    config: &ClusterConfig,
     responses: &[(&NodeConfig, Result<NodeStatus, AdminError>)],
 ) -> Option<String> {
-    let nodes = responses.iter().map(|(node, _)| *node);
+    let nodes = config.list_file_nodes().iter();
     let zone_routers = Vec::from_iter(nodes.filter(|node| node.role == Role::ZoneRouter));
     responses.iter().find_map(|(node, response)| {
         let names = match &response.as_ref().ok()?.detail {

@@ -85,6 +85,9 @@ pub struct QueryArguments {
     traceparent: Option<Traceparent>,
     #[command(flatten)]
     cluster: ClusterArguments,
+    /// Call as a device of this site [default: the first]
+    #[arg(long, value_name = "SITE", conflicts_with = "edge")]
+    site: Option<String>,
     /// NDN address of an edge router, instead of a cluster file (repeatable, in order of preference)
     #[arg(long, value_name = "HOST:PORT", conflicts_with_all = ["data_dir", "config"])]
     edge: Vec<String>,
@@ -221,7 +224,10 @@ impl QueryArguments {
 
     fn build_client_config(&self) -> Result<ClientConfig> {
         let (config, directory) = if self.edge.is_empty() {
-            let cluster = self.cluster.load_config()?;
+            let mut cluster = self.cluster.load_config()?;
+            if let Some(site) = &self.site {
+                cluster = cluster.require_site(site)?;
+            }
             (
                 ClientConfig::from_cluster(&cluster, 0),
                 cluster.credentials.map(CredentialsDirectory::new),

@@ -12,8 +12,9 @@ use nearfield_daemon::checksummed_line::{decode_checksummed_line, encode_checksu
 use nearfield_membership::Function;
 use nearfield_membership::migration::{migrate_json, released};
 use nearfield_package::{ChunkLocation, Manifest};
+use nearfield_wire::config::DEFAULT_SITE;
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
+use serde_json::{Map, Value, json};
 use tempfile::NamedTempFile;
 
 use crate::control::{Catalog, LogEntry};
@@ -35,10 +36,16 @@ pub struct Index {
     /// Empty for a cluster without credentials.
     pub credentials: Files,
     pub log_entries: Vec<LogEntry>,
+    pub sites: BTreeMap<String, SiteBackup>,
+    /// The packages of all sites.
+    pub manifests: Vec<Manifest>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct SiteBackup {
     #[serde(default)]
     pub cancelled_jobs: CancelledJobs,
     pub catalog: Catalog,
-    pub manifests: Vec<Manifest>,
 }
 
 impl Index {
@@ -139,13 +146,17 @@ pub fn read_archive(path: &Path) -> anyhow::Result<(Index, Vec<ChunkLocation>)> 
     Ok((index, chunks))
 }
 
-/// Releases up to 0.6.0 wrote format `version` 1.
+/// Releases up to 0.6.0 wrote format `version` 1, which has one site.
 fn decode_index(version: &str, line: &str) -> anyhow::Result<Index> {
     let mut index: Value = decode_checksummed_line(line)?;
-    if version == "1"
-        && let Some(Value::Object(functions)) = index.pointer_mut("/catalog/functions")
-    {
-        (functions.values_mut()).try_for_each(migrate_json::<released::Function, Function>)?;
+    if version == "1" {
+        if let Some(Value::Object(functions)) = index.pointer_mut("/catalog/functions") {
+            (functions.values_mut()).try_for_each(migrate_json::<released::Function, Function>)?;
+        }
+        let members = index.as_object_mut().context("it is not a JSON object")?;
+        let site = ["cancelled_jobs", "catalog"].map(|key| members.remove_entry(key));
+        let site = Map::from_iter(site.into_iter().flatten());
+        members.insert("sites".into(), json!({DEFAULT_SITE: site}));
     }
     Ok(serde_json::from_value(index)?)
 }

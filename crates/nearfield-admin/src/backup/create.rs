@@ -1,6 +1,6 @@
 //! `nearfield backup`.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::path::Path;
 use std::time::UNIX_EPOCH;
 
@@ -8,49 +8,74 @@ use anstream::{eprintln, println};
 use anyhow::Context;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use nearfield_daemon::cancelled_jobs::CancelledJobs;
-use nearfield_daemon::config::{ClusterArguments, ClusterConfig};
+use nearfield_daemon::config::ClusterConfig;
 use nearfield_membership::migration::TimeMark;
 use nearfield_membership::{ClusterMap, Deletion};
 use nearfield_transport::security::{CredentialsDirectory, merge_recorded_revocations};
 
-use super::archive::{ArchiveWriter, Files, Index, is_inside_directory};
+use super::archive::{ArchiveWriter, Files, Index, SiteBackup, is_inside_directory};
 use crate::control::{
     Catalog, ControllerClient, DatedDeletion, LogEntry, PackageDownloader, RestoreLog,
+    create_clients,
 };
 use crate::revocations::fetch_revocations;
+use crate::sites::{SiteArguments, label_error, visit_sites};
 
 const CONCURRENT_DOWNLOADS: usize = 8;
 
-pub async fn create_backup(path: &Path, cluster: &ClusterArguments) -> anyhow::Result<()> {
-    let config = cluster.load_config()?;
+/// Writes nothing unless every selected site answers, since the file replaces a complete backup.
+pub async fn create_backup(path: &Path, selection: &SiteArguments) -> anyhow::Result<()> {
+    let config = selection.cluster.load_config()?;
     let mut writer = ArchiveWriter::create(path)?;
-    let client = ControllerClient::new(config.clone())?;
-    let map = client.read_map().await?;
+    let clients = create_clients(selection.load_sites()?, &[])?;
+    let (maps, outcome) = visit_sites(&clients, ControllerClient::read_map).await;
+    outcome?;
     let unix_seconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
     let mut log_entries = RestoreLog::read_entries(&config)?;
-    log_entries.extend(list_unlogged_deletions(&map, &log_entries, unix_seconds));
+    for map in &maps {
+        log_entries.extend(list_unlogged_deletions(map, &log_entries, unix_seconds));
+    }
     let mut credentials = Files::new();
     if let Some(directory) = config.credentials.as_ref().map(CredentialsDirectory::new) {
         credentials = directory.read_files()?;
         log_entries.extend(list_unlogged_revocations(&config, &directory, &log_entries).await?);
     }
-    let mut cancelled_jobs = CancelledJobs::fetch_from_nodes(&config, &map).await?;
-    // `restore` writes the file too.
-    if let Err(error) = cancelled_jobs.merge_with_file(&config) {
-        eprintln!("{error:#}");
+    let (mut sites, mut downloaders, mut manifests) = (BTreeMap::new(), Vec::new(), Vec::new());
+    for (client, map) in clients.iter().zip(&maps) {
+        let site = client.as_ref();
+        let mut cancelled_jobs = CancelledJobs::fetch_from_nodes(site, map).await?;
+        // `restore` writes the file too.
+        if let Err(error) = cancelled_jobs.merge_with_file(site) {
+            eprintln!("{error:#}");
+        }
+        let catalog = Catalog::from_map(map);
+        let (downloader, site_manifests) =
+            (PackageDownloader::fetch_manifests(client, map, &catalog).await)
+                .map_err(|error| label_error(site, error))?;
+        downloaders.push(downloader);
+        manifests.extend(site_manifests);
+        sites.insert(
+            site.get_site().to_owned(),
+            SiteBackup {
+                cancelled_jobs,
+                catalog,
+            },
+        );
     }
-    let catalog = Catalog::from_map(&map);
-    let (downloader, manifests) =
-        PackageDownloader::fetch_manifests(&client, &map, &catalog).await?;
-    let config_path = std::path::absolute(cluster.get_config_path())?;
+    let downloader = (downloaders
+        .into_iter()
+        .reduce(PackageDownloader::merge_sources))
+    .expect("a cluster file has a site");
+    let mut digests = HashSet::new();
+    manifests.retain(|manifest| digests.insert(manifest.compute_digest()));
+    let config_path = std::path::absolute(selection.cluster.get_config_path())?;
     let index = Index {
         unix_seconds,
         cluster_file: read_text(&config_path)?,
         functions_files: read_functions_file(&config, &config_path)?,
         credentials,
         log_entries,
-        cancelled_jobs,
-        catalog,
+        sites,
         manifests,
     };
     writer.write_index(&index)?;
@@ -67,9 +92,13 @@ pub async fn create_backup(path: &Path, cluster: &ClusterArguments) -> anyhow::R
         "{} ({:.1} MB) holds {} function(s), {} package(s), {} cancelled job(s), {} revocation(s) and {deletion_count} deletion(s)",
         path.display(),
         length as f64 / 1e6,
-        map.get_functions().len(),
+        HashSet::<_>::from_iter(maps.iter().flat_map(|map| map.get_functions().keys())).len(),
         index.manifests.len(),
-        index.cancelled_jobs.count_jobs(),
+        (index
+            .sites
+            .values()
+            .map(|site| site.cancelled_jobs.count_jobs()))
+        .sum::<usize>(),
         index.log_entries.len() - deletion_count,
     );
     if !index.credentials.is_empty() {

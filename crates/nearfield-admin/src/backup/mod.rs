@@ -8,8 +8,9 @@ mod restore;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use nearfield_daemon::config::ClusterArguments;
 use nearfield_transport::create_runtime;
+
+use crate::sites::SiteArguments;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -18,7 +19,7 @@ pub enum Command {
         /// The file to write; an earlier backup there is replaced
         file: PathBuf,
         #[command(flatten)]
-        cluster: ClusterArguments,
+        cluster: SiteArguments,
     },
     /// Apply a backup, and the log of later revocations and deletions, to a new or restored cluster
     Restore {
@@ -28,7 +29,7 @@ pub enum Command {
         #[arg(long, value_name = "NODE")]
         offline: Vec<String>,
         #[command(flatten)]
-        cluster: ClusterArguments,
+        cluster: SiteArguments,
     },
 }
 

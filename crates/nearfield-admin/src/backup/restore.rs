@@ -4,22 +4,23 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anstream::{eprintln, println};
-use anyhow::Context;
+use anyhow::{Context, bail};
 use futures_util::future::join_all;
 use nearfield_daemon::cancelled_jobs::CancelledJobs;
-use nearfield_daemon::config::{ClusterArguments, ClusterConfig};
+use nearfield_daemon::config::ClusterConfig;
 use nearfield_package::ChunkLocation;
 use nearfield_transport::security::{Access, CredentialsDirectory, RevocationList, Rights};
 use nearfield_transport::{AdminClient, AdminError};
 use nearfield_wire::Role;
 
-use super::archive::{Files, Index, read_archive};
+use super::archive::{Files, Index, SiteBackup, read_archive};
 use super::local_files::{
     check_replaceable, complete_log, copy_restore_history, rename_credentials,
     restore_cluster_file, restore_revocation_files, write_missing_files,
 };
-use crate::control::{ControllerClient, LogEntry, RestoreLog};
+use crate::control::{ControllerClient, LogEntry, RestoreLog, create_clients};
 use crate::revocations::{fetch_revocations, send_revocations};
+use crate::sites::{SiteArguments, visit_sites};
 
 const START_INSTRUCTION: &str = "The cluster is not running, so its functions and deletions are not restored yet.\n\
     Start it with these files (`nearfield init` and `bootstrap`, or `nearfield up`), and repeat this command.";
@@ -32,6 +33,8 @@ struct Restoration<'a> {
     index: Index,
     chunks: Vec<ChunkLocation>,
     config: ClusterConfig,
+    /// The views of the sites to restore.
+    sites: Vec<ClusterConfig>,
     /// The entries of the backup and of the log.
     log_entries: Vec<LogEntry>,
     offline_nodes: &'a [String],
@@ -39,13 +42,23 @@ struct Restoration<'a> {
 
 pub async fn restore_backup(
     path: &Path,
-    cluster: &ClusterArguments,
+    selection: &SiteArguments,
     offline_nodes: &[String],
 ) -> anyhow::Result<()> {
+    let cluster = &selection.cluster;
     let (mut index, chunks) =
         read_archive(path).with_context(|| format!("cannot restore {}", path.display()))?;
     let has_new_cluster_file = restore_cluster_file(&index, &cluster.get_config_path())?;
     let config = cluster.load_config()?;
+    let sites = selection.load_sites()?;
+    if selection.site.is_none()
+        && let Some(site) =
+            (index.sites.keys()).find(|site| !config.list_sites().contains(&&***site))
+    {
+        bail!(
+            "the backup has the site {site:?}, and the cluster file does not; add it, or restore each other site with --site"
+        );
+    }
     let mut log_entries = std::mem::take(&mut index.log_entries);
     log_entries.extend(RestoreLog::read_entries(&config)?);
     println!("The backup is from {}.", format_time(index.unix_seconds));
@@ -71,6 +84,7 @@ pub async fn restore_backup(
         index,
         chunks,
         config,
+        sites,
         log_entries,
         offline_nodes,
     };
@@ -78,8 +92,8 @@ pub async fn restore_backup(
 }
 
 impl Restoration<'_> {
-    fn create_client(&self) -> anyhow::Result<ControllerClient> {
-        Ok(ControllerClient::new(self.config.clone())?.with_offline_nodes(self.offline_nodes))
+    fn create_clients(&self) -> anyhow::Result<Vec<ControllerClient>> {
+        create_clients(self.sites.clone(), self.offline_nodes)
     }
 
     async fn restore_cluster(mut self, mut has_new_files: bool) -> anyhow::Result<()> {
@@ -114,34 +128,47 @@ impl Restoration<'_> {
             }
         }
         complete_log(&self.config, &self.log_entries)?;
-        has_new_files |= self.index.cancelled_jobs.merge_with_file(&self.config)?;
-        let client = self.create_client()?;
-        if has_new_files && !client.has_listening_controller().await {
+        for site in &self.sites {
+            if let Some(backup) = self.index.sites.get_mut(site.get_site()) {
+                has_new_files |= backup.cancelled_jobs.merge_with_file(site)?;
+            }
+        }
+        let clients = self.create_clients()?;
+        if has_new_files && !is_any_site_running(&clients).await {
             println!("{START_INSTRUCTION}");
             return Ok(());
         }
         let signed = revocations.iter().flat_map(RevocationList::list_signed);
         let signed = Vec::from_iter(signed.map(String::from));
-        if !signed.is_empty() {
-            send_revocations(&self.config, &signed, self.offline_nodes).await?;
-        }
-        self.restore_cancellations(&client).await?;
-        self.restore_map(&client).await
+        self.print_last_deletion();
+        let restore_site = async |client: &ControllerClient| {
+            if !signed.is_empty() {
+                send_revocations(client.as_ref(), &signed, self.offline_nodes).await?;
+            }
+            self.restore_cancellations(client).await?;
+            self.restore_map(client).await
+        };
+        visit_sites(&clients, restore_site).await.1
     }
 
     /// Precedes the map, since a cancelled job may start at any time, and keeps its version from retiring.
     async fn restore_cancellations(&self, client: &ControllerClient) -> anyhow::Result<()> {
-        let jobs = &self.index.cancelled_jobs;
-        if jobs.count_jobs() > 0 {
+        let site = client.as_ref();
+        if let Some(SiteBackup {
+            cancelled_jobs: jobs,
+            ..
+        }) = self.index.sites.get(site.get_site())
+            && jobs.count_jobs() > 0
+        {
             let map = client.read_map().await?;
-            for error in (jobs.send_to_nodes(&self.config, &map, self.offline_nodes)).await? {
+            for error in (jobs.send_to_nodes(site, &map, self.offline_nodes)).await? {
                 eprintln!("A node has not confirmed the cancelled jobs: {error}");
             }
-            println!(
+            client.print_line(format_args!(
                 "Sent {} cancelled job(s), which {} lists too. A job that has started continues.",
                 jobs.count_jobs(),
-                CancelledJobs::get_path(&self.config).display()
-            );
+                CancelledJobs::get_path(site).display()
+            ));
         }
         Ok(())
     }
@@ -194,10 +221,11 @@ impl Restoration<'_> {
 
     /// Restores a new cluster that has created its own keys. Its nodes trust those until they restart.
     async fn replace_credentials(&self, path: &Path) -> anyhow::Result<()> {
-        let client = self.create_client()?;
-        let is_running = client.has_listening_controller().await;
+        let clients = self.create_clients()?;
+        let is_running = is_any_site_running(&clients).await;
         if is_running {
-            self.restore_map(&client).await?;
+            self.print_last_deletion();
+            (visit_sites(&clients, async |client| self.restore_map(client).await).await).1?;
         }
         let renamed_path = self.swap_credentials(path)?;
         complete_log(&self.config, &self.log_entries)?;
@@ -231,11 +259,9 @@ impl Restoration<'_> {
         Ok(revocations)
     }
 
-    /// Deletions come first, so that no restored version serves a deleted result.
-    async fn restore_map(&self, client: &ControllerClient) -> anyhow::Result<()> {
-        client.clear_router_caches().await?;
-        let deletions = Vec::from_iter(self.log_entries.iter().filter_map(LogEntry::as_deletion));
-        match deletions.iter().max_by_key(|dated| dated.unix_seconds) {
+    fn print_last_deletion(&self) {
+        let deletions = self.log_entries.iter().filter_map(LogEntry::as_deletion);
+        match deletions.max_by_key(|dated| dated.unix_seconds) {
             None => println!("No deletion is known."),
             Some(last) => println!(
                 "The last known deletion, in {}, is from {}{}.",
@@ -248,16 +274,36 @@ impl Restoration<'_> {
                 format_time(last.unix_seconds)
             ),
         }
+    }
+
+    /// Deletions come first, so that no restored version serves a deleted result. Each names its map,
+    /// so a site ignores those of the others.
+    async fn restore_map(&self, client: &ControllerClient) -> anyhow::Result<()> {
+        client.clear_router_caches().await?;
+        let deletions = Vec::from_iter(self.log_entries.iter().filter_map(LogEntry::as_deletion));
         let restored_count = (client.restore_deletions(deletions)).await?;
-        println!("Restored {restored_count} deletion(s) that the cluster lacked.");
+        client.print_line(format_args!(
+            "Restored {restored_count} deletion(s) that the cluster lacked."
+        ));
         let Index {
-            catalog,
+            sites,
             unix_seconds,
             manifests,
             ..
         } = &self.index;
+        let Some(SiteBackup { catalog, .. }) = sites.get(client.as_ref().get_site()) else {
+            client.print_line("The backup lacks this site, so deploy its functions again.");
+            return Ok(());
+        };
         (client.restore_catalog(catalog, *unix_seconds, manifests, &self.chunks)).await
     }
+}
+
+async fn is_any_site_running(clients: &[ControllerClient]) -> bool {
+    let checks = clients
+        .iter()
+        .map(ControllerClient::has_listening_controller);
+    join_all(checks).await.contains(&true)
 }
 
 fn format_time(unix_seconds: u64) -> impl std::fmt::Display {

@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
-use anstream::eprintln;
+use anstream::{eprintln, println};
 use anyhow::{bail, ensure};
 use futures_util::future::select_ok;
 use nearfield_daemon::config::ClusterConfig;
@@ -56,7 +56,7 @@ impl ControllerClient {
     pub fn new(config: ClusterConfig) -> anyhow::Result<Self> {
         ensure!(
             (config.nodes.iter()).all(|node| node.site == config.get_site()),
-            "the cluster file has several sites, and the command supports one"
+            "a client needs the view of one site"
         );
         ensure!(
             config.list_nodes(Role::Controller).next().is_some(),
@@ -70,6 +70,11 @@ impl ControllerClient {
             leader_index: Cell::new(0),
             last_progress: RefCell::default(),
         })
+    }
+
+    /// Prints `line`, with this site's name if there are several.
+    pub fn print_line(&self, line: impl std::fmt::Display) {
+        println!("{}", label_lines(&self.config, line));
     }
 
     /// Exempts `offline_nodes`, whose machines are off, from confirming changes.

@@ -4,8 +4,9 @@ use std::io::{self, ErrorKind};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anstream::{eprint, eprintln};
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use futures_util::future::join_all;
+use nearfield_daemon::config::ClusterConfig;
 use nearfield_daemon::monitor::search::{
     MAP_VERSION_PATH, SearchKind, TargetArguments, search_node,
 };
@@ -20,6 +21,7 @@ use super::client::Progress::{Done, Waiting};
 use super::functions::bindings::CallGraph;
 use super::pending_deletion::PendingDeletion;
 use super::{ControllerClient, DatedDeletion, LogEntry, RestoreLog};
+use crate::sites::{AbsentError, run_in_sites, visit_sites};
 
 const CLEAR_CACHE_PATH: &str = "/v1/admin/clear-cache";
 /// With `--yes` nobody reads the count first, so a large store is counted for this long only.
@@ -56,9 +58,72 @@ struct Counts {
     is_partial: bool,
 }
 
+/// What the command would delete in one site.
+struct SiteDeletion<'a> {
+    client: &'a ControllerClient,
+    selector: Selector,
+    summary: String,
+}
+
+impl AsRef<ClusterConfig> for SiteDeletion<'_> {
+    fn as_ref(&self) -> &ClusterConfig {
+        &self.client.config
+    }
+}
+
 impl Arguments {
-    pub(super) async fn run(self, client: &ControllerClient) -> anyhow::Result<String> {
-        let (_, mut selector) = self.target.parse_target(self.function_version)?;
+    /// Asks once, and then deletes in the sites that have answered.
+    pub(super) async fn run(self, clients: &[ControllerClient]) -> anyhow::Result<()> {
+        let (_, selector) = self.target.parse_target(self.function_version.clone())?;
+        let (deletions, count_outcome) = visit_sites(clients, async |client| {
+            self.prepare_deletion(client, selector.clone()).await
+        })
+        .await;
+        if deletions.is_empty() {
+            return count_outcome;
+        }
+        if !self.yes {
+            let summaries = deletions.iter().map(|deletion| match deletion.as_ref() {
+                site if site.has_several_sites() => {
+                    format!("{} in site {}", deletion.summary, site.get_site())
+                }
+                _ => deletion.summary.clone(),
+            });
+            eprint!(
+                "Delete {}? [y/N] ",
+                Vec::from_iter(summaries).join(", and ")
+            );
+            let mut answer = String::new();
+            io::stdin().read_line(&mut answer)?;
+            ensure!(
+                matches!(answer.trim(), "y" | "Y" | "yes"),
+                "nothing was deleted; answer y, or pass --yes"
+            );
+        }
+        let outcome = run_in_sites(&deletions, async |deletion| {
+            let SiteDeletion {
+                client,
+                selector,
+                summary,
+            } = deletion;
+            let callers = CallGraph::new(&client.read_map().await?).describe_callers(selector);
+            client.delete_outcomes(selector).await?;
+            if client.config.has_several_sites() {
+                client.invalidate_pending_replies(selector).await?;
+            }
+            Ok(format!("deleted {summary}{callers}"))
+        });
+        match (count_outcome, outcome.await) {
+            (Err(first), Err(second)) => bail!("{first:#}\n{second:#}"),
+            (first, second) => first.and(second),
+        }
+    }
+
+    async fn prepare_deletion<'a>(
+        &self,
+        client: &'a ControllerClient,
+        mut selector: Selector,
+    ) -> anyhow::Result<SiteDeletion<'a>> {
         let map = client.read_map().await?;
         // Dates are whole seconds, so only an age of zero includes the current one.
         if let Some(age) = self.older_than.filter(|age| !age.is_zero()) {
@@ -91,18 +156,11 @@ impl Arguments {
             counts.dated + counts.undated,
             selector.function
         );
-        if !self.yes {
-            eprint!("Delete {summary}? [y/N] ");
-            let mut answer = String::new();
-            io::stdin().read_line(&mut answer)?;
-            ensure!(
-                matches!(answer.trim(), "y" | "Y" | "yes"),
-                "nothing was deleted; answer y, or pass --yes"
-            );
-        }
-        let callers = CallGraph::new(&client.read_map().await?).describe_callers(&selector);
-        client.delete_outcomes(&selector).await?;
-        Ok(format!("deleted {summary}{callers}"))
+        Ok(SiteDeletion {
+            client,
+            selector,
+            summary,
+        })
     }
 }
 
@@ -245,7 +303,8 @@ impl ControllerClient {
     }
 
     /// Ends the merging into the routers' pending entries of `function`, and unless `keeps_results`
-    /// clears their caches. Returns the running routers that have not confirmed.
+    /// clears their caches. Returns the running routers that have not confirmed. Other sites' routers
+    /// have such entries too, but cache no result of this site.
     ///
     /// Zone routers are asked twice. One that has been cleared can still merge a request into an
     /// older entry of one that has not, and then cache the deleted result. After the first round
@@ -253,8 +312,13 @@ impl ControllerClient {
     pub(super) async fn clear_routers(&self, function: &str, keeps_results: bool) -> Vec<String> {
         let mut names = Vec::new();
         let body = serde_json::json!({"function": function, "keeps_results": keeps_results});
+        let nodes = match keeps_results {
+            true => self.config.list_file_nodes(),
+            false => &self.config.nodes,
+        };
         for role in [Role::ZoneRouter, Role::ZoneRouter, Role::Edge] {
-            let checks = self.config.list_nodes(role).map(async |node| {
+            let routers = nodes.iter().filter(|node| node.role == role);
+            let checks = routers.map(async |node| {
                 // An unsynchronized router has had no link to a serving node, so its cache is empty.
                 let has_confirmed = (self.admin.post_json(node, CLEAR_CACHE_PATH, &body).await)
                     .unwrap_or_else(|error| error.is_unsynchronized());
@@ -305,12 +369,16 @@ pub(super) fn check_selector_names(map: &ClusterMap, selector: &Selector) -> any
     let name = selector.function.to_string();
     ensure!(
         map.get_functions().contains_key(&name),
-        "the cluster has no function {name}; see `nearfield function list`"
+        AbsentError::create(format!(
+            "the cluster has no function {name}; see `nearfield function list`"
+        ))
     );
     if let Some(version) = selector.version.as_deref().map(get_own_version) {
         ensure!(
             map.find_version(&name, version).is_some(),
-            "{name} has no version {version:?}; see `nearfield function list`"
+            AbsentError::create(format!(
+                "{name} has no version {version:?}; see `nearfield function list`"
+            ))
         );
     }
     Ok(())

@@ -14,7 +14,7 @@ use std::process::ExitCode;
 
 use anstream::println;
 use anyhow::Context;
-use nearfield_daemon::config::ClusterArguments;
+use nearfield_daemon::config::{ClusterArguments, ClusterConfig};
 use nearfield_membership::{OperationError, RecoveryOptions};
 use nearfield_transport::create_runtime;
 
@@ -22,6 +22,7 @@ pub use self::client::ControllerClient;
 use self::functions::FunctionCommand;
 pub use self::functions::{Catalog, PackageDownloader};
 pub use self::restore_log::{DatedDeletion, LogEntry, RestoreLog};
+use crate::revocations::send_recorded_revocations;
 use crate::sites::{SiteArguments, run_in_sites, visit_sites};
 
 #[derive(clap::Subcommand)]
@@ -52,14 +53,14 @@ pub enum Command {
         #[command(flatten)]
         arguments: delete::Arguments,
         #[command(flatten)]
-        cluster: ClusterArguments,
+        cluster: SiteArguments,
     },
     /// Clear saved errors and exhausted attempts, so that their requests may run again
     Reset {
         #[command(flatten)]
         arguments: reset::Arguments,
         #[command(flatten)]
-        cluster: ClusterArguments,
+        cluster: SiteArguments,
     },
 }
 
@@ -130,6 +131,10 @@ impl Command {
             }),
             Self::Bootstrap { cluster, .. } => run_with_clients(&cluster, &[], async |client| {
                 let response = client.bootstrap_cluster().await?;
+                // A new site has not heard of the others' revocations unless it has a link to them.
+                if client.config.has_several_sites() {
+                    send_recorded_revocations(&client.config).await?;
+                }
                 let state = if response.is_new {
                     "created"
                 } else {
@@ -182,23 +187,23 @@ impl Command {
                 })
             }),
             Self::Reset { arguments, cluster } => {
-                run_with_client(&cluster, async |client| arguments.run(client).await)
+                let clients = create_clients(cluster.load_sites()?, &[])?;
+                run_to_exit_code(arguments.run(&clients))
             }
             Self::Delete { arguments, cluster } => {
-                run_without_nodes(&cluster, &arguments.offline.clone(), async |client| {
-                    arguments.run(client).await
-                })
+                let clients = create_clients(cluster.load_sites()?, &arguments.offline)?;
+                run_to_exit_code(arguments.run(&clients))
             }
             Self::Function(command) => command.run(),
         }
     }
 }
 
-fn create_clients(
-    sites: &SiteArguments,
+pub(crate) fn create_clients(
+    sites: Vec<ClusterConfig>,
     offline_nodes: &[String],
 ) -> anyhow::Result<Vec<ControllerClient>> {
-    (sites.load_sites()?.into_iter())
+    (sites.into_iter())
         .map(|site| Ok(ControllerClient::new(site)?.with_offline_nodes(offline_nodes)))
         .collect()
 }
@@ -209,8 +214,12 @@ fn run_with_clients(
     offline_nodes: &[String],
     command: impl AsyncFn(&ControllerClient) -> anyhow::Result<String>,
 ) -> anyhow::Result<ExitCode> {
-    let clients = create_clients(sites, offline_nodes)?;
-    create_runtime()?.block_on(run_in_sites(&clients, command))?;
+    let clients = create_clients(sites.load_sites()?, offline_nodes)?;
+    run_to_exit_code(run_in_sites(&clients, command))
+}
+
+fn run_to_exit_code(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<ExitCode> {
+    create_runtime()?.block_on(command)?;
     Ok(ExitCode::SUCCESS)
 }
 
@@ -224,7 +233,7 @@ fn run_in_node_site(
     if sites.iter().any(|site| site.find_node(name).is_some()) {
         sites.retain(|site| site.find_node(name).is_some());
     }
-    let clients = (sites.into_iter().map(ControllerClient::new)).collect::<Result<Vec<_>, _>>()?;
+    let clients = create_clients(sites, &[])?;
     let summary = create_runtime()?.block_on(async {
         if let [client] = &clients[..] {
             return command(client).await;
@@ -240,24 +249,5 @@ fn run_in_node_site(
         }
     })?;
     println!("{summary}");
-    Ok(ExitCode::SUCCESS)
-}
-
-/// Runs `command` and prints the summary that it returns.
-fn run_with_client(
-    cluster: &ClusterArguments,
-    command: impl AsyncFnOnce(&ControllerClient) -> anyhow::Result<String>,
-) -> anyhow::Result<ExitCode> {
-    run_without_nodes(cluster, &[], command)
-}
-
-/// Like [`run_with_client`], while the machines of `offline_nodes` are off.
-fn run_without_nodes(
-    cluster: &ClusterArguments,
-    offline_nodes: &[String],
-    command: impl AsyncFnOnce(&ControllerClient) -> anyhow::Result<String>,
-) -> anyhow::Result<ExitCode> {
-    let client = ControllerClient::new(cluster.load_config()?)?.with_offline_nodes(offline_nodes);
-    println!("{}", create_runtime()?.block_on(command(&client))?);
     Ok(ExitCode::SUCCESS)
 }

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use jiff::Timestamp;
@@ -18,6 +18,7 @@ use super::client::Progress::{Done, Waiting};
 use super::delete::{check_selector_names, is_removed};
 use super::functions::pending_jobs::check_job_holders;
 use crate::monitor::parse_time;
+use crate::sites::{AbsentError, run_in_sites};
 
 const RESET_CONCURRENCY: usize = 32;
 
@@ -54,11 +55,23 @@ async fn convert_to_age(client: &ControllerClient, text: &str) -> anyhow::Result
 }
 
 impl Arguments {
-    pub(super) async fn run(self, client: &ControllerClient) -> anyhow::Result<String> {
-        let (request, selector) = self.target.parse_target(self.function_version)?;
+    pub(super) async fn run(self, clients: &[ControllerClient]) -> anyhow::Result<()> {
+        let (request, selector) = self.target.parse_target(self.function_version.clone())?;
+        run_in_sites(clients, async |client| {
+            self.reset_site(client, request.as_ref(), &selector).await
+        })
+        .await
+    }
+
+    async fn reset_site(
+        &self,
+        client: &ControllerClient,
+        request: Option<&nearfield_client::Request>,
+        selector: &Selector,
+    ) -> anyhow::Result<String> {
         // A reset needs no controller, so the names stay unchecked without one.
         let check_names = async || match client.read_map().await {
-            Ok(map) => check_selector_names(&map, &selector),
+            Ok(map) => check_selector_names(&map, selector),
             Err(_) => Ok(()),
         };
         let Some(request) = request else {
@@ -75,19 +88,19 @@ impl Arguments {
             if count == 0 {
                 check_names().await?;
             }
-            client.invalidate_pending_replies(&selector).await?;
+            client.invalidate_pending_replies(selector).await?;
             return Ok(format!(
                 "cleared {count} {}",
                 if count == 1 { "request" } else { "requests" }
             ));
         };
         let was_cleared = client
-            .reset_request(&request, selector.version.clone())
+            .reset_request(request, selector.version.clone())
             .await?;
         if !was_cleared {
             check_names().await?;
         }
-        client.invalidate_pending_replies(&selector).await?;
+        client.invalidate_pending_replies(selector).await?;
         Ok(if was_cleared {
             "cleared; the next request runs the function"
         } else {
@@ -100,7 +113,10 @@ impl Arguments {
 impl ControllerClient {
     /// Keeps later calls from merging into an entry whose reply is a cleared failure in transit. The
     /// entries of a router that is cut off end within [`PROGRESS_TIMEOUT`].
-    async fn invalidate_pending_replies(&self, selector: &Selector) -> anyhow::Result<()> {
+    pub(super) async fn invalidate_pending_replies(
+        &self,
+        selector: &Selector,
+    ) -> anyhow::Result<()> {
         let function = selector.function.to_string();
         self.wait_until(async |elapsed| {
             let is_done = self.clear_routers(&function, true).await.is_empty()
@@ -123,7 +139,10 @@ impl ControllerClient {
     ) -> anyhow::Result<bool> {
         self.reset_identity(&InspectRequest::new(request, version), None)
             .await?
-            .or_else(|failure| bail!(failure.message))
+            .map_err(|failure| match failure.code {
+                ErrorCode::UnknownFunction => AbsentError::create(failure.message),
+                _ => anyhow!(failure.message),
+            })
     }
 
     /// Clears the failures that `selector` selects, and returns how many there were. If any may

@@ -26,6 +26,14 @@ pub(crate) fn has_certificate(output_directory: &Path, name: &str) -> bool {
         .all(|file| directory.join(file).exists())
 }
 
+/// Returns the cluster file, with its functions, that the previous run wrote for the hosts.
+pub(crate) fn load_bundled_config(output_directory: &Path) -> Option<ClusterConfig> {
+    let bundles = std::fs::read_dir(output_directory.join("hosts")).ok()?;
+    (bundles.flatten()).find_map(|bundle| {
+        ClusterConfig::load(&bundle.path().join("etc").join(CLUSTER_FILE_NAME)).ok()
+    })
+}
+
 pub(crate) fn write_bundles(output_directory: &Path, config: &ClusterConfig) -> anyhow::Result<()> {
     let directory = std::path::absolute(output_directory)?;
     let https = &config.router.https;
@@ -101,7 +109,10 @@ fn remove_bundles(hosts_directory: &Path) -> std::io::Result<()> {
 
 fn format_targets(config: &ClusterConfig) -> String {
     let targets = config.nodes.iter().map(|node| {
-        let labels = json!({"instance": node.name, "role": node.role, "zone": node.zone});
+        let mut labels = json!({"instance": node.name, "role": node.role, "zone": node.zone});
+        if config.has_several_sites() {
+            labels["site"] = json!(node.site);
+        }
         json!({"targets": [node.http_address], "labels": labels})
     });
     format!("{:#}\n", serde_json::Value::from_iter(targets))

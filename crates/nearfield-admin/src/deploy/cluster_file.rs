@@ -9,7 +9,8 @@ use nearfield_transport::security::write_private_file;
 use nearfield_wire::config::{CLUSTER_FILE_NAME, InvalidKey, NodeConfig, require};
 use toml_edit::{Array, DocumentMut, Table};
 
-use crate::deploy::bundles::CREDENTIALS_DIRECTORY;
+use crate::deploy::bundles::{CREDENTIALS_DIRECTORY, load_bundled_config};
+use crate::deploy::sites::check_homes;
 
 const FUNCTIONS_FILE_NAME: &str = "functions.toml";
 
@@ -102,8 +103,9 @@ impl ClusterFile {
             toml_edit::value(&*std::path::absolute(functions_file)?.to_string_lossy());
         let file = tempfile::NamedTempFile::new()?;
         std::fs::write(&file, document.to_string())?;
-        ClusterConfig::load(file.path())?;
-        Ok(())
+        let config = ClusterConfig::load(file.path())?;
+        load_bundled_config(&self.path.with_file_name(""))
+            .map_or(Ok(()), |previous| check_homes(&previous, &config))
     }
 
     fn replace_nodes(&mut self, nodes: &[NodeConfig]) -> anyhow::Result<()> {

@@ -1,6 +1,10 @@
 //! Lays out each site as a cluster of its own, on hosts that sites may share.
 
+use std::collections::BTreeMap;
+
 use anyhow::{bail, ensure};
+use nearfield_daemon::config::ClusterConfig;
+use nearfield_membership::function::FunctionScope;
 use nearfield_wire::config::NodeConfig;
 
 use crate::deploy::hosts::Host;
@@ -49,6 +53,30 @@ pub(crate) fn assign_nodes(
         }
     }
     Ok(nodes)
+}
+
+/// Fails if an installed function of `previous` has another home in `config`.
+pub(crate) fn check_homes(previous: &ClusterConfig, config: &ClusterConfig) -> anyhow::Result<()> {
+    let list_homes = |config: &ClusterConfig| {
+        let default_home = config.list_sites()[0];
+        let functions =
+            (config.functions.iter()).filter(|other| other.scope == FunctionScope::Home);
+        BTreeMap::from_iter(functions.map(|function| {
+            let home = function.home.as_deref().unwrap_or(default_home);
+            (function.name.to_string(), home.to_owned())
+        }))
+    };
+    let homes = list_homes(config);
+    for (name, previous_home) in list_homes(previous) {
+        ensure!(
+            homes.get(&name).is_none_or(|home| *home == previous_home)
+                || !config.list_sites().contains(&&*previous_home),
+            "the home of {name} is site {previous_home}, and its saved results cannot move. Keep \
+             `home = {previous_home:?}`, or give them up: remove the function, run `init`, retire it with --force, and \
+             then add a new version"
+        );
+    }
+    Ok(())
 }
 
 #[cfg(test)]

@@ -10,10 +10,11 @@ use nearfield_daemon::monitor::inspection::{
 };
 use nearfield_daemon::monitor::search::{SearchKind, TargetArguments, search_node};
 use nearfield_transport::{AdminClient, AdminError};
-use nearfield_wire::{Role, Selector};
+use nearfield_wire::{ErrorCode, Role, Selector};
 use serde::Serialize;
 
 use super::{CommonArguments, format_table};
+use crate::sites::{AbsentError, print_reports};
 
 /// The number of compute nodes asked at once for an identity's replicas.
 const LOCATE_CONCURRENCY: usize = 64;
@@ -53,17 +54,31 @@ struct Replica {
     record: ReplicaRecord,
 }
 
-pub(super) async fn create_report(arguments: Arguments) -> anyhow::Result<String> {
-    let (config, client) = arguments.common.load_cluster()?;
+pub(super) async fn print_report(arguments: Arguments) -> anyhow::Result<()> {
+    let (sites, client) = arguments.common.load_sites()?;
     let (identity, selector) = arguments.target.parse_target(arguments.function_version)?;
-    let mut request = match identity {
-        Some(identity) => InspectRequest::new(&identity, selector.version.clone()),
-        None => find_identity(&config, &client, &selector).await?,
-    };
-    let location = locate_identity(&config, &client, &request).await?;
+    print_reports(&sites, arguments.common.json, async |site| {
+        let request = match &identity {
+            Some(identity) => InspectRequest::new(identity, selector.version.clone()),
+            None => find_identity(site, &client, &selector).await?,
+        };
+        let report = create_report(site, &client, request, &selector).await?;
+        arguments.common.format_report(&report, format_identity)
+    })
+    .await
+}
+
+/// Reads the replicas of `request` in the site that `config` is the view of.
+async fn create_report(
+    config: &ClusterConfig,
+    client: &AdminClient,
+    mut request: InspectRequest,
+    selector: &Selector,
+) -> anyhow::Result<Report> {
+    let location = locate_identity(config, client, &request).await?;
     request.version = Some(location.version.clone());
     let replicas = join_all(location.replicas.into_iter().map(async |node| {
-        let record = read_replica(&config, &client, &node, &request).await;
+        let record = read_replica(config, client, &node, &request).await;
         Replica {
             node,
             error: record.as_ref().err().map(ToString::to_string),
@@ -76,7 +91,7 @@ pub(super) async fn create_report(arguments: Arguments) -> anyhow::Result<String
     let live_grants = records()
         .flat_map(|record| &record.grants)
         .filter(|grant| grant.holder_is_alive);
-    let report = Report {
+    Ok(Report {
         function: request.function,
         version: location.version,
         params_sha256: selector.params_sha256.map(hex::encode).unwrap_or_default(),
@@ -85,8 +100,7 @@ pub(super) async fn create_report(arguments: Arguments) -> anyhow::Result<String
         attempts: records().map(|record| record.attempts).max().unwrap_or(0),
         outcome: find_repeated(records().filter_map(|record| record.outcome.as_ref())).cloned(),
         replicas,
-    };
-    arguments.common.format_report(&report, format_identity)
+    })
 }
 
 /// Searches the indexed failures and then all outcomes for the parameters that have a digest.
@@ -120,11 +134,14 @@ async fn find_identity(
             }
         }
     }
-    bail!(
-        "no node has an outcome of {} with that digest; a request that is running needs --params{}",
-        selector.function,
-        last_error.map_or(String::new(), |error| format!(" ({error})"))
-    )
+    let message = format!(
+        "no node has an outcome of {} with that digest; a request that is running needs --params",
+        selector.function
+    );
+    match last_error {
+        Some(error) => bail!("{message} ({error})"),
+        None => Err(AbsentError::create(message)),
+    }
 }
 
 /// Returns the first answer of any compute node, since each of them has the cluster map.
@@ -146,7 +163,13 @@ async fn locate_identity(
     let error = errors
         .into_iter()
         .min_by_key(|error| matches!(error, AdminError::Unreachable { .. }));
-    Err(error.context("the cluster has no compute node")?.into())
+    let error = error.context("the cluster has no compute node")?;
+    match &error {
+        AdminError::Refused { failure, .. } if failure.code == ErrorCode::UnknownFunction => {
+            Err(AbsentError::create(error.to_string()))
+        }
+        _ => Err(error.into()),
+    }
 }
 
 async fn read_replica(

@@ -4,7 +4,7 @@ mod inspect;
 mod requests;
 mod status;
 
-use std::io::{self, Write};
+use std::io::Write;
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -13,8 +13,10 @@ use serde::Serialize;
 use tabwriter::TabWriter;
 
 pub(crate) use self::requests::parse_time;
-use nearfield_daemon::config::{ClusterArguments, ClusterConfig};
+use nearfield_daemon::config::ClusterConfig;
 use nearfield_daemon::monitor::requests::{FAILURES_PATH, REQUESTS_PATH};
+
+use crate::sites::{SiteArguments, write_output};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -30,29 +32,26 @@ pub enum Command {
 
 impl Command {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        let output = create_runtime()?.block_on(async {
+        create_runtime()?.block_on(async {
             match self {
-                Self::Status(arguments) => status::create_report(arguments).await,
+                Self::Status(arguments) => status::print_report(arguments).await,
                 Self::Requests(arguments) => {
-                    requests::create_report(arguments, REQUESTS_PATH).await
+                    write_output(&requests::create_report(arguments, REQUESTS_PATH).await?)
                 }
                 Self::Failures(arguments) => {
-                    requests::create_report(arguments, FAILURES_PATH).await
+                    write_output(&requests::create_report(arguments, FAILURES_PATH).await?)
                 }
-                Self::Inspect(arguments) => inspect::create_report(arguments).await,
+                Self::Inspect(arguments) => inspect::print_report(arguments).await,
             }
         })?;
-        match io::stdout().write_all(output.as_bytes()) {
-            Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
-            _ => Ok(ExitCode::SUCCESS),
-        }
+        Ok(ExitCode::SUCCESS)
     }
 }
 
 #[derive(clap::Args)]
 struct CommonArguments {
     #[command(flatten)]
-    cluster: ClusterArguments,
+    sites: SiteArguments,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -62,10 +61,10 @@ struct CommonArguments {
 }
 
 impl CommonArguments {
-    fn load_cluster(&self) -> anyhow::Result<(ClusterConfig, AdminClient)> {
-        let config = self.cluster.load_config()?;
-        let client = config.create_admin_client()?.with_timeout(self.timeout);
-        Ok((config, client))
+    fn load_sites(&self) -> anyhow::Result<(Vec<ClusterConfig>, AdminClient)> {
+        let sites = self.sites.load_sites()?;
+        let client = sites[0].create_admin_client()?.with_timeout(self.timeout);
+        Ok((sites, client))
     }
 
     fn format_report<T: Serialize + ?Sized>(

@@ -92,11 +92,10 @@ pub(super) async fn create_report(arguments: Arguments, endpoint: &str) -> anyho
         limit: Some(arguments.limit),
     };
     let path = format!("{endpoint}?{}", serde_urlencoded::to_string(&query)?);
-    let (config, client) = arguments.common.load_cluster()?;
+    let (sites, client) = arguments.common.load_sites()?;
+    let edges = sites.iter().flat_map(|site| site.list_nodes(Role::Edge));
     let (mut records, mut has_response) = (Vec::new(), false);
-    for (_, response) in
-        poll_nodes::<Vec<RequestRecord>>(&client, config.list_nodes(Role::Edge), &path).await
-    {
+    for (_, response) in poll_nodes::<Vec<RequestRecord>>(&client, edges, &path).await {
         has_response |= response.is_ok();
         match response {
             Ok(edge_records) => records.extend(edge_records),

@@ -5,13 +5,16 @@ use std::time::{Duration, Instant};
 
 use anyhow::bail;
 use bytesize::ByteSize;
+use nearfield_daemon::config::ClusterConfig;
 use nearfield_daemon::monitor::overview::{NodeState, NodeSummary, Overview, Repair, Totals};
 use nearfield_daemon::monitor::poll_nodes;
 use nearfield_daemon::monitor::status::STATUS_PATH;
 use nearfield_daemon::monitor::versions::VersionSummary;
 use nearfield_daemon::topology::find_unused_zone_router;
+use nearfield_transport::AdminClient;
 
 use super::{CommonArguments, format_table};
+use crate::sites::print_reports;
 
 /// A larger cluster is summarized by zone and role.
 const MAX_LISTED_NODES: usize = 40;
@@ -35,20 +38,34 @@ pub struct Arguments {
     common: CommonArguments,
 }
 
-pub(super) async fn create_report(arguments: Arguments) -> anyhow::Result<String> {
-    let Arguments {
+pub(super) async fn print_report(arguments: Arguments) -> anyhow::Result<()> {
+    let (sites, client) = arguments.common.load_sites()?;
+    print_reports(&sites, arguments.common.json, async |site| {
+        create_report(&arguments, site, &client).await
+    })
+    .await
+}
+
+/// Describes the site that `config` is the view of.
+async fn create_report(
+    arguments: &Arguments,
+    config: &ClusterConfig,
+    client: &AdminClient,
+) -> anyhow::Result<String> {
+    let &Arguments {
         all,
         wait,
         await_repairs,
-        common,
+        ref common,
     } = arguments;
-    let (config, client) = common.load_cluster()?;
     let (mut start, mut notice_time) = (Instant::now(), Instant::now() + NOTICE_INTERVAL);
     let mut copied_bytes = BTreeMap::new();
     let (responses, overview) = loop {
-        let responses = poll_nodes(&client, &config.nodes, STATUS_PATH).await;
+        let responses = poll_nodes(client, &config.nodes, STATUS_PATH).await;
         let mut overview = Overview::new(&responses);
-        overview.outages.extend(find_unused_zone_router(&responses));
+        overview
+            .outages
+            .extend(find_unused_zone_router(config, &responses));
         for repair in overview.repairs.iter().filter(|_| await_repairs) {
             let byte_count = repair.progress.copied_bytes;
             if copied_bytes.insert(repair.node.clone(), byte_count) != Some(byte_count) {
@@ -71,7 +88,7 @@ pub(super) async fn create_report(arguments: Arguments) -> anyhow::Result<String
     {
         bail!(
             "no node in {} reported its status: {error}",
-            common.cluster.get_config_path().display()
+            common.sites.cluster.get_config_path().display()
         );
     }
     if let Some(wait) = wait.filter(|_| !is_healthy(&overview)) {

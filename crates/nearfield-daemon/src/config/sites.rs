@@ -2,7 +2,7 @@
 
 use nearfield_membership::function::list_sites;
 use nearfield_wire::Role;
-use nearfield_wire::config::NodeConfig;
+use nearfield_wire::config::{DEFAULT_SITE, NodeConfig};
 
 use crate::config::ClusterConfig;
 
@@ -28,6 +28,17 @@ impl ClusterConfig {
         self.create_view(site, |node| node.site == site)
     }
 
+    /// Like [`select_site`](Self::select_site), for a name that a user has typed.
+    pub fn require_site(&self, site: &str) -> anyhow::Result<Self> {
+        let sites = self.list_sites();
+        anyhow::ensure!(
+            sites.contains(&site),
+            "the cluster file has no site {site:?}; its sites are {}",
+            sites.join(", ")
+        );
+        Ok(self.select_site(site))
+    }
+
     /// Returns the view of each site.
     pub fn split_sites(&self) -> Vec<Self> {
         let sites = self.list_sites().into_iter();
@@ -47,6 +58,14 @@ impl ClusterConfig {
     pub fn is_in_other_site(&self, name: &str) -> bool {
         self.find_node(name).is_none()
             && self.list_file_nodes().iter().any(|node| node.name == name)
+    }
+
+    /// Returns the name of this site's file `name`, in a directory that sites share.
+    pub fn qualify_file_name(&self, name: &str) -> String {
+        match self.get_site() {
+            DEFAULT_SITE => name.into(),
+            site => format!("{site}-{name}"),
+        }
     }
 
     /// Returns the view of the node `name`: its site, and for a zone router all zone routers.

@@ -1,5 +1,6 @@
 //! Serves the dashboard's files and its data. Nodes are polled only on a browser's request.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
@@ -10,7 +11,6 @@ use hyper::header::{self, HeaderValue};
 use hyper::{Method, StatusCode};
 use nearfield_transport::http::{Request, Response, create_failure_response, create_response};
 use nearfield_transport::{AdminClient, create_runtime};
-use nearfield_wire::config::NodeConfig;
 use nearfield_wire::{ErrorCode, Failure};
 use serde::Serialize;
 use tokio::sync::Mutex;
@@ -35,8 +35,8 @@ const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; img-src data:; frame-
 
 #[derive(Default)]
 pub struct Dashboard {
-    /// Locked during a poll, so that concurrent viewers wait for it.
-    last_poll: Arc<Mutex<Option<ClusterPoll>>>,
+    /// By site. Each is locked during a poll, so that concurrent viewers wait for it.
+    last_polls: RefCell<BTreeMap<String, Arc<Mutex<Option<ClusterPoll>>>>>,
 }
 
 struct ClusterPoll {
@@ -52,7 +52,9 @@ struct ClusterPoll {
 }
 
 #[derive(Serialize)]
-struct OverviewBody {
+struct OverviewBody<'a> {
+    site: &'a str,
+    sites: Vec<&'a str>,
     #[serde(flatten)]
     overview: Overview,
     interval: Option<Interval>,
@@ -61,7 +63,7 @@ struct OverviewBody {
 }
 
 impl Dashboard {
-    /// Answers `/`, `/dashboard/*` and `/v1/overview`. Returns `None` for other requests.
+    /// Answers `/`, `/dashboard/*` and `/v1/overview[?site=SITE]`. Returns `None` for other requests.
     pub async fn handle_request(
         &self,
         request: &Request,
@@ -70,9 +72,17 @@ impl Dashboard {
         if request.method() != Method::GET {
             return None;
         }
+        // A site's name has no character that needs escaping.
+        let mut parameters = request.uri().query().unwrap_or_default().split('&');
+        let site = (parameters.find_map(|parameter| parameter.strip_prefix("site=")))
+            .unwrap_or(&context.node.site);
         let mut response = match request.uri().path() {
-            OVERVIEW_PATH => match self.get_overview(context).await {
-                Ok(json) => create_response(StatusCode::OK, "application/json", json),
+            OVERVIEW_PATH => match self.get_overview(context, site).await {
+                Ok(Some(json)) => create_response(StatusCode::OK, "application/json", json),
+                Ok(None) => create_failure_response(&Failure::new(
+                    ErrorCode::NotFound,
+                    format!("the cluster file has no site {site:?}"),
+                )),
                 Err(error) => create_failure_response(&Failure::new(
                     ErrorCode::Unavailable,
                     format!("cannot poll the nodes: {error}"),
@@ -93,34 +103,43 @@ impl Dashboard {
         Some(response)
     }
 
-    async fn get_overview(&self, context: &NodeContext) -> io::Result<Bytes> {
-        let mut last_poll = self.last_poll.clone().lock_owned().await;
+    /// Returns `None` if the cluster file has no such `site`.
+    async fn get_overview(&self, context: &NodeContext, site: &str) -> io::Result<Option<Bytes>> {
+        let last_poll = (self.last_polls.borrow_mut().entry(site.into()).or_default()).clone();
+        let mut last_poll = last_poll.lock_owned().await;
         if let Some(poll) = &*last_poll
             && poll.end_time.elapsed() < CACHE_LIFETIME
         {
-            return Ok(poll.json.clone());
+            return Ok(Some(poll.json.clone()));
         }
         let client = AdminClient::for_node(&context.local).with_timeout(NODE_TIMEOUT);
-        let (config_path, initial_nodes) =
-            (context.config_path.clone(), context.config.nodes.clone());
-        let site = context.node.site.clone();
+        let (config_path, initial_config) = (context.config_path.clone(), context.config.clone());
+        let name = site.to_owned();
         // Polling hundreds of nodes takes too much CPU time for the thread that renews leases.
         let task = tokio::task::spawn_blocking(move || {
-            // Nodes join without a restart of the controllers.
-            let nodes = ClusterConfig::load(&config_path)
-                .map_or(initial_nodes, |config| config.select_site(&site).nodes);
-            let poll = create_runtime()?.block_on(poll_cluster(&client, &nodes, last_poll.take()));
-            Ok(last_poll.insert(poll).json.clone())
+            // Nodes and sites join without a restart of the controllers.
+            let view =
+                (ClusterConfig::load(&config_path).unwrap_or(initial_config)).select_site(&name);
+            if view.nodes.is_empty() {
+                return io::Result::Ok(None);
+            }
+            let poll = create_runtime()?.block_on(poll_site(&client, &view, last_poll.take()));
+            Ok(Some(last_poll.insert(poll).json.clone()))
         });
-        task.await?
+        let json = task.await??;
+        if json.is_none() {
+            self.last_polls.borrow_mut().remove(site);
+        }
+        Ok(json)
     }
 }
 
-async fn poll_cluster(
+async fn poll_site(
     client: &AdminClient,
-    nodes: &[NodeConfig],
+    view: &ClusterConfig,
     mut previous: Option<ClusterPoll>,
 ) -> ClusterPoll {
+    let nodes = &view.nodes;
     let refresh_saved_results = async {
         match previous.as_ref().map(|poll| &poll.saved_results) {
             Some(cached @ (time, _)) if time.elapsed() < RESULT_SAMPLE_LIFETIME => cached.clone(),
@@ -152,6 +171,8 @@ async fn poll_cluster(
         history.add_interval(duration, std::mem::take(&mut interval.traffic));
     }
     let body = OverviewBody {
+        site: view.get_site(),
+        sites: view.list_sites(),
         overview,
         interval,
         recent_traffic: history.summarize_versions(),
@@ -208,6 +229,7 @@ fn find_asset(path: &str) -> Option<(&'static str, &'static str)> {
         "/dashboard/functions.js" => include_str!("../../dashboard/functions.js"),
         "/dashboard/main.js" => include_str!("../../dashboard/main.js"),
         "/dashboard/nodes.js" => include_str!("../../dashboard/nodes.js"),
+        "/dashboard/sites.js" => include_str!("../../dashboard/sites.js"),
         "/dashboard/summary.js" => include_str!("../../dashboard/summary.js"),
         "/dashboard/tables.js" => include_str!("../../dashboard/tables.js"),
         _ => return None,

@@ -96,12 +96,11 @@ pub struct TargetArguments {
 impl TargetArguments {
     /// Returns the request that `--params` names, if it is given, and the outcomes to select.
     pub fn parse_target(
-        self,
+        &self,
         version: Option<String>,
     ) -> anyhow::Result<(Option<nearfield_client::Request>, Selector)> {
         let name = self.name.to_string();
-        let request = self
-            .params
+        let request = (self.params.clone())
             .map(|params| RequestArguments { name, params }.to_request())
             .transpose()?;
         let selector = Selector {
@@ -113,7 +112,7 @@ impl TargetArguments {
             shard: request
                 .as_ref()
                 .map(|request| get_shard(&request.with_wire_params(compute_parameters_digest))),
-            ..Selector::new(self.name)
+            ..Selector::new(self.name.clone())
         };
         Ok((request, selector))
     }

@@ -3,7 +3,7 @@
 use std::fs::{File, Permissions, TryLockError};
 use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::pin::pin;
 use std::time::{Duration, Instant};
 
@@ -14,7 +14,6 @@ use nearfield_daemon::config::ClusterConfig;
 use nearfield_daemon::process::raise_file_limit;
 use nearfield_transport::create_runtime;
 use nearfield_wire::Role;
-use nearfield_wire::config::DEFAULT_SITE;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::signal::unix::{SignalKind, signal};
@@ -132,7 +131,7 @@ async fn start_site(
     data_directory: &Path,
 ) -> Result<Option<ControllerClient>> {
     // A second bootstrap would create a new cluster ID if every controller had lost its disk.
-    let marker_path = get_site_path(config, data_directory, "bootstrapped");
+    let marker_path = data_directory.join(config.qualify_file_name("bootstrapped"));
     let client = ControllerClient::new(config.clone())?;
     if !marker_path.exists() {
         client.bootstrap_cluster().await?;
@@ -156,14 +155,6 @@ async fn start_site(
     Ok(Some(client))
 }
 
-/// Returns the path of the file `name` that belongs to the site of `config`.
-fn get_site_path(config: &ClusterConfig, data_directory: &Path, name: &str) -> PathBuf {
-    match config.get_site() {
-        DEFAULT_SITE => data_directory.join(name),
-        site => data_directory.join(format!("{site}-{name}")),
-    }
-}
-
 /// Returns the shards' waits once a settled map needs a replaced disk, which takes an operator.
 async fn wait_for_replaced_disks(client: &ControllerClient) -> Vec<String> {
     let mut previous_version = None;
@@ -183,7 +174,7 @@ async fn wait_until_serving(
     client: &ControllerClient,
     data_directory: &Path,
 ) -> Result<()> {
-    let record_path = get_site_path(config, data_directory, "declared-versions-v1.json");
+    let record_path = data_directory.join(config.qualify_file_name("declared-versions-v1.json"));
     (client
         .apply_functions_file(&record_path, READY_TIMEOUT)
         .await?)

@@ -8,5 +8,6 @@ mod saved_results;
 mod scaling;
 mod secrets;
 mod settings;
+mod sites;
 mod standby;
 mod support;

@@ -1,4 +1,5 @@
 mod host_changes;
+mod sites;
 
 use std::fs;
 use std::os::unix::process::CommandExt;

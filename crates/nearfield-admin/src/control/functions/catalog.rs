@@ -3,7 +3,6 @@
 use std::cell::Cell;
 use std::collections::BTreeMap;
 
-use anstream::println;
 use anyhow::{Context, ensure};
 use futures_util::future::join_all;
 use nearfield_membership::{
@@ -116,10 +115,10 @@ impl ControllerClient {
         });
         combine_errors(join_all(restorations).await)
             .context("these versions are not restored; correct the cause and repeat the command")?;
-        println!(
+        self.print_line(format_args!(
             "The cluster has the backup's {} function(s).",
             catalog.functions.len()
-        );
+        ));
         Ok(())
     }
 }
@@ -238,9 +237,9 @@ impl FunctionRestoration<'_> {
                         true => "is left as it is",
                         false => "keeps the longer of each retention",
                     };
-                    println!(
+                    self.client.print_line(format_args!(
                         "{description} {outcome}, because the backup's shorter retention would delete outcomes; to apply that, deploy it again"
-                    );
+                    ));
                 }
                 target
             }
@@ -274,7 +273,8 @@ impl FunctionRestoration<'_> {
             let change = FunctionChange::replace_version(previous, target);
             self.client.change_function(self.name, change).await?;
         }
-        println!("{description} is restored");
+        self.client
+            .print_line(format_args!("{description} is restored"));
         Ok(())
     }
 
@@ -296,10 +296,10 @@ impl FunctionRestoration<'_> {
         let lengthened = outdated.with_longer_retentions(saved);
         let change = FunctionChange::replace_version(current, &lengthened);
         self.client.change_function(self.name, change).await?;
-        println!(
+        self.client.print_line(format_args!(
             "{} has the backup's longer retention",
             describe_version(self.name, saved)
-        );
+        ));
         Ok(Some(lengthened))
     }
 
@@ -330,7 +330,7 @@ impl FunctionRestoration<'_> {
                 let is_function_removed = self.saved_active_version.is_none();
                 (client.retire_function(name, version, is_function_removed, true)).await?;
                 *traffic = Traffic::from_map(&client.read_map().await?, self.name);
-                println!("{description} is retired");
+                client.print_line(format_args!("{description} is retired"));
             }
             return Ok(());
         }
@@ -348,9 +348,9 @@ impl FunctionRestoration<'_> {
                 .context("cannot deactivate it")?;
             *traffic = Traffic::from_map(&map, self.name);
             client.wait_for_propagation(&[self.name]).await?;
-            println!(
+            client.print_line(format_args!(
                 "{description} is no longer active, because the backup has removed the function"
-            );
+            ));
             return Ok(());
         }
         let get_share = |function: &Function, active_version| match active_version == Some(version)
@@ -371,15 +371,15 @@ impl FunctionRestoration<'_> {
             ..Activation::new(self.name, version, share_ppm)
         });
         match result.await.map(|committed| *traffic = committed) {
-            Ok(()) if share_ppm == FULL_SHARE_PPM => println!("{description} is active"),
-            Ok(()) => println!(
+            Ok(()) if share_ppm == FULL_SHARE_PPM => client.print_line(format_args!("{description} is active")),
+            Ok(()) => client.print_line(format_args!(
                 "{description} gets {} of the requests",
                 format_share(share_ppm)
-            ),
-            Err(error) if !saved.is_package() => println!(
+            )),
+            Err(error) if !saved.is_package() => client.print_line(format_args!(
                 "{description} is an installed function, whose code a backup lacks; install and activate it ({})",
                 error.to_string().lines().last().unwrap_or_default()
-            ),
+            )),
             Err(error) => return Err(error),
         }
         Ok(())

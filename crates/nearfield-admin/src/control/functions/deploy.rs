@@ -1,12 +1,10 @@
 //! `function deploy`: uploads the packages, commits a rollout, and waits until the nodes follow it.
 
 use std::collections::BTreeSet;
-use std::path::Path;
 use std::time::Duration;
 
 use anstream::eprintln;
 use anyhow::{Context, ensure};
-use nearfield_daemon::config::load_functions_file;
 use nearfield_daemon::monitor::functions::{FunctionsStatus, VersionPhase};
 use nearfield_membership::function::FunctionConfig;
 use nearfield_membership::{
@@ -24,14 +22,14 @@ use crate::control::client::Progress::{Done, Waiting};
 const SWITCH_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A deployment, with the files on this machine.
-struct LocalPackage {
+pub(super) struct LocalPackage {
     deployment: Deployment,
     manifest: Manifest,
     chunks: Vec<ChunkLocation>,
 }
 
 impl LocalPackage {
-    fn scan(
+    pub fn scan(
         config: FunctionConfig,
         scanner: &FileScanner,
         map: &ClusterMap,
@@ -81,39 +79,28 @@ impl LocalPackage {
 }
 
 impl ControllerClient {
-    /// Deploys every version in the functions file at `path`, or none of them. Returns a summary.
-    pub async fn deploy_functions(&self, path: &Path, activate: bool) -> anyhow::Result<String> {
-        let configs =
-            load_functions_file(&std::path::absolute(path)?, self.config.list_file_nodes())?;
-        ensure!(
-            !configs.is_empty(),
-            "{} has no [[function]] table",
-            path.display()
-        );
-        let names = BTreeSet::from_iter(configs.iter().map(|config| config.name.to_string()));
-        ensure!(
-            !activate || names.len() == configs.len(),
-            "--activate needs a file with one version of each function"
-        );
-        let map = self.read_map().await?;
-        let scanner = FileScanner::new(self.config.credentials.as_deref())
-            .with_secrets_directory(self.config.compute.secrets_directory.clone());
-        let packages = (configs.into_iter())
-            .map(|config| LocalPackage::scan(config, &scanner, &map))
-            .collect::<anyhow::Result<Vec<_>>>()?;
+    /// Deploys all `packages`, which were scanned against `map`, or none of them. Returns a summary.
+    pub(super) async fn deploy_packages(
+        &self,
+        map: &ClusterMap,
+        packages: &[&LocalPackage],
+        activate: bool,
+    ) -> anyhow::Result<String> {
+        let names = (packages.iter()).map(|package| package.deployment.function.clone());
+        let names = BTreeSet::from_iter(names);
         let mut plan = RolloutPlan::default();
         let mut new_names = BTreeSet::new();
-        for package in &packages {
+        for package in packages {
             let (name, target) = (&package.deployment.function, &package.deployment.target);
             let is_first = map.find_active_version(name).is_none() && new_names.insert(name);
             if activate || is_first && package.is_installed() {
                 plan.activations.push(Activation {
-                    expected_traffic: (!activate).then(|| Traffic::from_map(&map, name)),
+                    expected_traffic: (!activate).then(|| Traffic::from_map(map, name)),
                     ..Activation::new(name, &target.version, FULL_SHARE_PPM)
                 });
             }
             if !package.is_installed() {
-                (self.upload_package(&map, &package.manifest, &package.chunks)).await?;
+                (self.upload_package(map, &package.manifest, &package.chunks)).await?;
                 plan.deployments.push(package.deployment.clone());
             }
         }

@@ -124,6 +124,11 @@ impl ControllerClient {
                             "version {} of {name} is not retired, and its jobs wait for a start with its previous files: {error:#}",
                             old.version
                         ));
+                } else if declared.is_empty() && self.config.has_several_sites() {
+                    notes.push(format!(
+                        "{name} no longer runs in site {}, whose saved results no other site serves",
+                        self.config.get_site()
+                    ));
                 }
             }
         }

@@ -26,6 +26,14 @@ pub struct PackageDownloader<'a> {
 }
 
 impl<'a> PackageDownloader<'a> {
+    /// Also reads from the nodes that `other` knows.
+    pub fn merge_sources(mut self, other: Self) -> Self {
+        for (digest, nodes) in other.sources {
+            self.sources.entry(digest).or_default().extend(nodes);
+        }
+        self
+    }
+
     /// Returns the manifests of the packages in `catalog`, and a downloader of their chunks.
     pub async fn fetch_manifests(
         client: &'a ControllerClient,

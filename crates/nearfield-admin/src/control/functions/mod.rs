@@ -12,13 +12,14 @@ mod restore_history;
 mod retire;
 mod rollout;
 mod scanning;
+mod sites;
 mod upload;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::slice;
 
 use anyhow::anyhow;
-use nearfield_daemon::config::ClusterArguments;
 use nearfield_daemon::monitor::functions::{FUNCTIONS_PATH, FunctionsStatus};
 use nearfield_daemon::monitor::poll_nodes;
 use nearfield_membership::{Activation, ClusterMap, FULL_SHARE_PPM, FunctionChange, Operation};
@@ -27,7 +28,9 @@ use nearfield_wire::{FunctionName, Role};
 
 pub use self::catalog::Catalog;
 pub use self::download::PackageDownloader;
-use super::{ControllerClient, run_with_client, run_without_nodes};
+use self::sites::{activate_in_sites, deploy_in_sites, find_home};
+use super::{ControllerClient, create_clients, run_to_exit_code};
+use crate::sites::{SiteArguments, print_reports, run_in_sites};
 
 #[derive(clap::Subcommand)]
 pub enum FunctionCommand {
@@ -50,7 +53,7 @@ pub enum FunctionCommand {
         #[arg(long)]
         json: bool,
         #[command(flatten)]
-        cluster: ClusterArguments,
+        sites: SiteArguments,
     },
     /// Switch to a deployed version, and return once no edge router serves another
     Activate {
@@ -89,7 +92,7 @@ pub struct ChangeArguments {
     #[arg(long, value_name = "NODE")]
     offline: Vec<String>,
     #[command(flatten)]
-    cluster: ClusterArguments,
+    sites: SiteArguments,
 }
 
 /// Returns parts per million. A bare number is refused, since 0.5 could mean either 50% or 0.5%.
@@ -116,12 +119,22 @@ impl FunctionCommand {
             Self::Deploy {
                 file,
                 activate,
-                cluster,
-            } => run_without_nodes(&cluster.cluster, &cluster.offline, async |client| {
-                client.deploy_functions(&file, activate).await
-            }),
-            Self::List { json, cluster } => {
-                run_with_client(&cluster, async |client| client.list_functions(json).await)
+                cluster: ChangeArguments { offline, sites },
+            } => {
+                // Even with --site, the other sites' maps say where each function's home is.
+                let clients = create_clients(sites.load_sites()?[0].split_sites(), &offline)?;
+                run_to_exit_code(deploy_in_sites(
+                    &clients,
+                    sites.site.as_deref(),
+                    &file,
+                    activate,
+                ))
+            }
+            Self::List { json, sites } => {
+                let clients = create_clients(sites.load_sites()?, &[])?;
+                run_to_exit_code(print_reports(&clients, json, async |client| {
+                    Ok(client.list_functions(json).await? + "\n")
+                }))
             }
             Self::Activate {
                 name,
@@ -129,33 +142,35 @@ impl FunctionCommand {
                 share,
                 force,
                 cluster,
-            } => run_without_nodes(&cluster.cluster, &cluster.offline, async |client| {
-                let activation = Activation::new(&name.to_string(), &version, share);
-                (client.activate_version(Activation {
+            } => {
+                let activation = Activation {
                     force,
-                    ..activation
-                }))
-                .await?;
-                Ok(match share {
-                    FULL_SHARE_PPM => format!("version {version} of {name} is active"),
-                    _ => format!(
-                        "version {version} of {name} gets {} of the requests",
-                        format_share(share)
-                    ),
-                })
-            }),
+                    ..Activation::new(&name.to_string(), &version, share)
+                };
+                run_to_exit_code(activate_in_sites(&cluster.create_clients()?, &activation))
+            }
             Self::Retire {
                 name,
                 version,
                 force,
                 cluster,
-            } => run_without_nodes(&cluster.cluster, &cluster.offline, async |client| {
-                client
-                    .retire_function(&name, &version, force, !force)
-                    .await?;
-                Ok(format!("version {version} of {name} is retired"))
+            } => run_to_exit_code(async {
+                let clients = cluster.create_clients()?;
+                let home = find_home(&clients, &name.to_string(), &version).await;
+                let clients = home.map_or(&clients[..], |(client, _)| slice::from_ref(client));
+                run_in_sites(clients, async |client| {
+                    (client.retire_function(&name, &version, force, !force)).await?;
+                    Ok(format!("version {version} of {name} is retired"))
+                })
+                .await
             }),
         }
+    }
+}
+
+impl ChangeArguments {
+    fn create_clients(&self) -> anyhow::Result<Vec<ControllerClient>> {
+        create_clients(self.sites.load_sites()?, &self.offline)
     }
 }
 

@@ -1,6 +1,6 @@
 //! `function retire`.
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use nearfield_membership::{
     Activation, ClusterMap, FunctionChange, Precondition, Traffic, VersionState,
 };
@@ -8,6 +8,7 @@ use nearfield_wire::FunctionName;
 
 use super::ControllerClient;
 use crate::control::client::Progress::{Done, Waiting};
+use crate::sites::AbsentError;
 
 impl ControllerClient {
     /// Retires `version` of `name`, and waits until its workers have stopped. With `force` it may be
@@ -23,7 +24,7 @@ impl ControllerClient {
         let map = self.read_map().await?;
         let pinned = (map.get_functions().get(&function))
             .and_then(|function| function.find_version(version))
-            .with_context(|| format!("{name} has no version {version:?}"))?;
+            .ok_or_else(|| AbsentError::create(format!("{name} has no version {version:?}")))?;
         // Without `force`, the controllers refuse to retire the active version.
         let checks_jobs = keeps_jobs
             && pinned.state == VersionState::Published

@@ -1,0 +1,386 @@
+//! The operator's commands in a cluster of two sites. Edge router `i` is in site `i`.
+
+use anyhow::{Result, ensure};
+use nearfield_testkit::local::FaultAction;
+use nearfield_testkit::local::harness::{LocalCluster, send_get, wait_for_value, wait_until};
+use serde_json::Value;
+
+use crate::support::{FUNCTION, Project, TIMEOUT, WORKER_KEYS, assert_fails_with};
+
+const PARAMS: &str = r#"{"n": 1}"#;
+const SITE_SCOPE: &str = "scope = 'site'";
+
+/// Answers with the first line of `model.txt`, the node's name and a number that no other run has.
+const WORKER_SCRIPT: &str = r#"
+    echo '{"type":"ready","protocol":1}' >&0
+    while read -r request; do
+        id=$((id + 1))
+        case $request in *fail*)
+            printf '{"type":"error","id":%d,"message":"failed"}\n' $id >&0
+            continue
+        esac
+        answer="$(cat model.txt) $NEARFIELD_NODE $(date +%s%N)"
+        printf '{"type":"result","id":%d,"length":%d}\n%s' $id ${#answer} "$answer" >&0
+    done
+"#;
+
+const TOPOLOGY: [&str; 4] = [
+    "--sites=2",
+    "--zones=1",
+    "--zone-routers=1",
+    "--compute-nodes=3",
+];
+
+fn start_sites(arguments: &[&str]) -> Result<LocalCluster> {
+    LocalCluster::start(
+        env!("CARGO_BIN_EXE_nearfield"),
+        &[&TOPOLOGY, arguments].concat(),
+    )
+}
+
+/// Deploys `version` with `keys`. Its results start with the version.
+fn deploy_version(
+    cluster: &LocalCluster,
+    version: &str,
+    keys: &str,
+    options: &[&str],
+) -> Result<String> {
+    let project = Project::new(&format!("version = '{version}'\n{WORKER_KEYS}{keys}\n"))?;
+    project.write_file("worker.sh", WORKER_SCRIPT)?;
+    project.write_file("model.txt", version)?;
+    let path = project.get_path("functions.toml");
+    cluster.run_command(&[&["function", "deploy", &*path.to_string_lossy()], options].concat())
+}
+
+/// Returns the result that each site's devices get.
+fn call_in_sites(cluster: &LocalCluster) -> Result<[String; 2]> {
+    let call = |edge| {
+        wait_for_value("a call succeeds", TIMEOUT, || {
+            let reply = cluster.call(edge, FUNCTION, PARAMS)?;
+            ensure!(reply.status == 200, "{}", reply.get_text());
+            Ok(Some(reply.get_text()))
+        })
+    };
+    Ok([call("edge-0")?, call("edge-1")?])
+}
+
+/// Returns the version that each site's devices get, and the site that has computed it.
+fn describe_results(cluster: &LocalCluster) -> Result<String> {
+    let mut descriptions = Vec::new();
+    for result in call_in_sites(cluster)? {
+        let words = Vec::from_iter(result.split(' '));
+        descriptions.push(format!(
+            "{} in {}",
+            words[0],
+            cluster.get_node(words[1])?.site
+        ));
+    }
+    Ok(descriptions.join(", "))
+}
+
+fn apply_to_site(cluster: &LocalCluster, action: FaultAction, site: &str) -> Result<()> {
+    for node in cluster.load_config()?.select_site(site).nodes {
+        cluster.apply_fault(action, &node.name)?;
+    }
+    if action == FaultAction::Restart {
+        wait_until("the site is ready", TIMEOUT, || {
+            (cluster.run_command(&["status", "--site", site, "--wait=30s"])).map(|_| true)
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_site_scoped_function_is_deployed_activated_and_retired_in_every_site() -> Result<()> {
+    let cluster = start_sites(&[])?;
+    let output = deploy_version(&cluster, "1", SITE_SCOPE, &[])?;
+    assert!(
+        output.contains(&format!("site site-1: version 1 of {FUNCTION} is active")),
+        "{output}"
+    );
+    assert_eq!(describe_results(&cluster)?, "1 in site-0, 1 in site-1");
+
+    deploy_version(&cluster, "2", SITE_SCOPE, &[])?;
+    cluster.run_command(&["function", "activate", FUNCTION, "2", "--site=site-1"])?;
+    assert_eq!(describe_results(&cluster)?, "1 in site-0, 2 in site-1");
+    cluster.run_command(&["function", "activate", FUNCTION, "2"])?;
+    assert_eq!(describe_results(&cluster)?, "2 in site-0, 2 in site-1");
+
+    cluster.run_command(&["function", "retire", FUNCTION, "1"])?;
+    let list: Value = serde_json::from_str(&cluster.run_command(&["function", "list", "--json"])?)?;
+    for site in ["site-0", "site-1"] {
+        let rows = list["sites"][site].as_array().unwrap().iter();
+        let states = rows
+            .filter(|row| row["function"] == FUNCTION)
+            .map(|row| &row["state"]);
+        assert_eq!(Vec::from_iter(states), ["retired", "active"]);
+    }
+    assert_fails_with(
+        cluster.run_command(&["function", "retire", FUNCTION, "3"]),
+        "has no version",
+    );
+    assert_fails_with(
+        cluster.run_command(&["status", "--site=east"]),
+        "its sites are site-0, site-1",
+    );
+    Ok(())
+}
+
+#[test]
+fn a_command_names_the_site_that_it_missed_and_its_repetition_completes_it() -> Result<()> {
+    let cluster = start_sites(&[])?;
+    deploy_version(&cluster, "1", SITE_SCOPE, &[])?;
+    let before = call_in_sites(&cluster)?;
+    apply_to_site(&cluster, FaultAction::Kill, "site-0")?;
+
+    let backup_path = cluster.get_directory().join("backup");
+    let delete = ["delete", FUNCTION, "--function-version=1", "--yes"];
+    let commands: [&(dyn Fn() -> Result<String> + Sync); 4] = [
+        &|| deploy_version(&cluster, "2", SITE_SCOPE, &["--activate"]),
+        &|| cluster.run_command(&delete),
+        &|| cluster.run_command(&["status"]),
+        &|| cluster.run_command(&["backup", &backup_path.to_string_lossy()]),
+    ];
+    std::thread::scope(|scope| {
+        for thread in commands.map(|command| scope.spawn(command)) {
+            assert_fails_with(thread.join().unwrap(), "missed these sites: site-0;");
+        }
+    });
+    assert!(!backup_path.exists());
+    assert!(
+        cluster
+            .call("edge-1", FUNCTION, PARAMS)?
+            .get_text()
+            .starts_with("2 ")
+    );
+
+    apply_to_site(&cluster, FaultAction::Restart, "site-0")?;
+    assert_eq!(call_in_sites(&cluster)?[0], before[0]);
+    for command in commands {
+        command()?;
+    }
+    assert_eq!(describe_results(&cluster)?, "2 in site-0, 2 in site-1");
+    cluster.run_command(&["function", "activate", FUNCTION, "1"])?;
+    let after = call_in_sites(&cluster)?;
+    assert!(
+        after
+            .iter()
+            .all(|result| result.starts_with("1 ") && !before.contains(result))
+    );
+    Ok(())
+}
+
+#[test]
+fn inspect_delete_and_reset_find_the_sites_of_a_function() -> Result<()> {
+    let cluster = start_sites(&[])?;
+    for (version, keys, sites) in [
+        ("1", "home = 'site-1'", &["site-1"][..]),
+        ("2", SITE_SCOPE, &["site-0", "site-1"]),
+    ] {
+        deploy_version(&cluster, version, keys, &["--activate"])?;
+        let before = call_in_sites(&cluster)?;
+        let output = cluster.run_command(&["inspect", FUNCTION, "--params", PARAMS, "--json"])?;
+        let report: Value = serde_json::from_str(&output)?;
+        let reports = report["sites"].as_object().unwrap();
+        assert_eq!(Vec::from_iter(reports.keys()), sites);
+        assert!(
+            reports
+                .values()
+                .all(|report| report["outcome"]["kind"] == "result"),
+            "{output}"
+        );
+
+        let output = cluster.run_command(&["delete", FUNCTION, "--params", PARAMS, "--yes"])?;
+        assert_eq!(output.lines().count(), sites.len(), "{output}");
+        assert!(
+            call_in_sites(&cluster)?
+                .iter()
+                .all(|result| !before.contains(result))
+        );
+
+        for selection in ["--all", r#"--params={"fail": 1}"#] {
+            for edge in ["edge-0", "edge-1"] {
+                let reply = cluster.call(edge, FUNCTION, r#"{"fail": 1}"#)?;
+                assert_eq!(reply.get_error_code().as_deref(), Some("function-error"));
+            }
+            let output = cluster.run_command(&["reset", FUNCTION, selection])?;
+            let is_cleared =
+                |line: &str| line.ends_with("cleared 1 request") || line.contains("cleared;");
+            assert_eq!(
+                output.lines().filter(|line| is_cleared(line)).count(),
+                sites.len(),
+                "{output}"
+            );
+        }
+    }
+    for command in [&["delete", "--yes"][..], &["reset"], &["inspect"]] {
+        let arguments = [command, &["/test/absent", "--params", PARAMS]].concat();
+        assert_fails_with(cluster.run_command(&arguments), "no function");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_function_leaves_its_home_only_by_explicit_commands() -> Result<()> {
+    let cluster = start_sites(&[])?;
+    deploy_version(&cluster, "1", "", &[])?;
+    let before = call_in_sites(&cluster)?;
+    assert_eq!(before[0], before[1]);
+    for (version, keys, expected) in [
+        ("2", "home = 'site-1'", "its saved results cannot move"),
+        ("1", SITE_SCOPE, "give it a new `version`"),
+        ("2", SITE_SCOPE, "pass --activate"),
+    ] {
+        assert_fails_with(deploy_version(&cluster, version, keys, &[]), expected);
+        assert_eq!(call_in_sites(&cluster)?, before);
+    }
+
+    deploy_version(&cluster, "2", SITE_SCOPE, &["--activate"])?;
+    assert_eq!(describe_results(&cluster)?, "2 in site-0, 2 in site-1");
+    let rollback = ["function", "activate", FUNCTION, "1"];
+    assert_fails_with(cluster.run_command(&rollback), "2 --force --site site-1");
+    cluster.run_command(&[
+        "function",
+        "retire",
+        FUNCTION,
+        "2",
+        "--force",
+        "--site=site-1",
+    ])?;
+    cluster.run_command(&rollback)?;
+    assert_eq!(call_in_sites(&cluster)?, before);
+
+    for version in ["2", "1"] {
+        cluster.run_command(&["function", "retire", FUNCTION, version, "--force"])?;
+    }
+    assert_fails_with(
+        deploy_version(&cluster, "1", "home = 'site-1'", &[]),
+        "give it a new `version`",
+    );
+    deploy_version(&cluster, "3", "home = 'site-1'", &[])?;
+    assert_eq!(describe_results(&cluster)?, "3 in site-1, 3 in site-1");
+    Ok(())
+}
+
+#[test]
+fn a_home_site_changes_its_functions_alone_but_takes_no_new_one() -> Result<()> {
+    let cluster = start_sites(&[])?;
+    deploy_version(&cluster, "1", "home = 'site-1'", &[])?;
+    let caller = Project::new("")?;
+    let deploy_caller = |keys: &str| {
+        let table =
+            format!("[[function]]\nname = '/test/caller'\ncalls = ['{FUNCTION}']\n{WORKER_KEYS}");
+        caller.write_file("functions.toml", table + keys)?;
+        caller.deploy(&cluster)
+    };
+    assert_fails_with(deploy_caller(""), "does not run in its site site-0");
+
+    apply_to_site(&cluster, FaultAction::Kill, "site-0")?;
+    assert_fails_with(
+        deploy_caller("home = 'site-1'"),
+        "site site-0 may be the home of /test/caller",
+    );
+    deploy_version(&cluster, "2", "home = 'site-1'", &[])?;
+    cluster.run_command(&["function", "activate", FUNCTION, "2"])?;
+    cluster.run_command(&["function", "retire", FUNCTION, "1"])?;
+    assert!(
+        cluster
+            .call("edge-1", FUNCTION, PARAMS)?
+            .get_text()
+            .starts_with("2 ")
+    );
+    Ok(())
+}
+
+#[test]
+fn a_backup_restores_the_functions_and_deletions_of_every_site() -> Result<()> {
+    let mut cluster = start_sites(&[])?;
+    deploy_version(&cluster, "1", SITE_SCOPE, &[])?;
+    let deleted = call_in_sites(&cluster)?;
+    let directory = tempfile::tempdir()?;
+    cluster.copy_disks_to(&directory.path().join("disks"))?;
+    deploy_version(&cluster, "2", SITE_SCOPE, &[])?;
+    cluster.run_command(&["function", "activate", FUNCTION, "2", "--site=site-1"])?;
+    let path = directory
+        .path()
+        .join("backup")
+        .to_string_lossy()
+        .into_owned();
+    cluster.run_command(&["backup", &path])?;
+    cluster.run_command(&["delete", FUNCTION, "--function-version=1", "--yes"])?;
+
+    cluster.roll_back_disks(&directory.path().join("disks"))?;
+    assert_eq!(call_in_sites(&cluster)?, deleted);
+    cluster.run_command(&["restore", &path])?;
+    assert_eq!(describe_results(&cluster)?, "1 in site-0, 2 in site-1");
+    cluster.run_command(&["function", "activate", FUNCTION, "1"])?;
+    assert!(
+        call_in_sites(&cluster)?
+            .iter()
+            .all(|result| !deleted.contains(result))
+    );
+
+    cluster.stop()?;
+    let new_cluster = cluster.start_beside(&TOPOLOGY)?;
+    new_cluster.run_command(&["restore", &path])?;
+    assert_eq!(describe_results(&new_cluster)?, "1 in site-0, 2 in site-1");
+    Ok(())
+}
+
+#[test]
+fn a_revocation_reaches_the_site_that_the_command_missed() -> Result<()> {
+    let cluster = start_sites(&["--secure"])?;
+    deploy_version(&cluster, "1", SITE_SCOPE, &[])?;
+    let issued = cluster.run_command(&["credentials", "issue", "--prefix=/test", "crane"])?;
+    let token_path = cluster.get_directory().join("crane.token");
+    std::fs::write(&token_path, issued.split_once(',').unwrap().1)?;
+    let token_option = format!("--token-file={}", token_path.display());
+    let call = || {
+        cluster.run_command(&[
+            "call",
+            FUNCTION,
+            "--params",
+            PARAMS,
+            "--site=site-1",
+            &token_option,
+        ])
+    };
+    call()?;
+
+    apply_to_site(&cluster, FaultAction::Kill, "site-1")?;
+    let revoke = ["credentials", "revoke", "crane"];
+    assert_fails_with(cluster.run_command(&revoke), "missed these sites: site-1;");
+    apply_to_site(&cluster, FaultAction::Restart, "site-1")?;
+    apply_to_site(&cluster, FaultAction::Kill, "site-0")?;
+    assert_fails_with(call(), "revoked");
+
+    apply_to_site(&cluster, FaultAction::Restart, "site-0")?;
+    assert!(
+        cluster
+            .run_command(&revoke)?
+            .contains("site site-1: 8 of 8 nodes saved")
+    );
+    Ok(())
+}
+
+#[test]
+fn node_commands_and_the_dashboard_reach_the_second_site() -> Result<()> {
+    let cluster = start_sites(&[])?;
+    let output = cluster.run_command(&["add-node", "compute", "--zone=site-1/zone-0"])?;
+    assert_eq!(cluster.get_node(output.trim())?.site, "site-1");
+    cluster.run_command(&["node", "remove", "compute-3"])?;
+    assert_fails_with(
+        cluster.run_command(&["node", "drain", "compute-9"]),
+        "compute-9",
+    );
+
+    let address = cluster.get_node("controller-0")?.http_address;
+    for (query, site, node_count) in [("", "site-0", 8), ("?site=site-1", "site-1", 9)] {
+        let overview = send_get(&address, &format!("/v1/overview{query}"))?.into_result()?;
+        assert_eq!(overview["site"], site);
+        assert_eq!(overview["sites"], serde_json::json!(["site-0", "site-1"]));
+        assert_eq!(overview["nodes"].as_array().unwrap().len(), node_count);
+    }
+    assert_eq!(send_get(&address, "/v1/overview?site=east")?.status, 404);
+    Ok(())
+}
