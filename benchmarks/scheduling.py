@@ -193,6 +193,25 @@ def measure_batching(arguments: argparse.Namespace) -> Iterator[Figures]:
                     unbatched_rate = float(str(figures["results_per_s"]))
 
 
+def measure_multiplexing(arguments: argparse.Namespace) -> Iterator[Figures]:
+    """One worker waits 200 ms for each of up to 1,000 requests. Then one request crashes it."""
+    functions = declare_function("/work", "wait", max_requests_in_flight=1000, nodes=["compute-0"])
+    with serve_functions(arguments.binary, functions, "--compute-nodes", "3") as edges:
+        for rate in [2500, 4000, 7500]:
+            (replies,) = run_flows(edges, Flow("/work", 200, 2000, rate=rate, duration_s=8))
+            yield {"rate": rate} | measure_throughput(replies, 3, 8, 1000)
+        replies, crash_replies = run_flows(
+            edges,
+            Flow("/work", 200, 30_000, rate=2000, duration_s=10),
+            Flow("/work", -1, 30_000, burst_count=1, delay_s=3),
+        )
+        yield summarize_replies(replies) | {
+            "crashing_request": crash_replies[0].code,
+            "later_than_1_s": sum(reply.latency > 1 for reply in replies),
+            "max_ms": round(1000 * max(reply.latency for reply in replies)),
+        }
+
+
 SCENARIOS: dict[str, Callable[[argparse.Namespace], Iterator[Figures]]] = {
     "overload": measure_overload,
     "utilization": measure_utilization,
@@ -204,6 +223,7 @@ SCENARIOS: dict[str, Callable[[argparse.Namespace], Iterator[Figures]]] = {
     "abandonment": measure_abandonment,
     "nesting": measure_nesting,
     "batching": measure_batching,
+    "multiplexing": measure_multiplexing,
 }
 
 

@@ -1,5 +1,6 @@
 """The functions that the scheduling scenarios call. The first argument selects one."""
 
+import asyncio
 import http.client
 import importlib
 import json
@@ -16,6 +17,16 @@ def sleep(request: worker.Request) -> dict[str, float]:
     """Sleeps for `sleep_ms`, and reports how long the worker was in use."""
     start = time.monotonic()
     time.sleep(request.params["sleep_ms"] / 1000)
+    return {"id": request.params["id"], "work_s": time.monotonic() - start}
+
+
+@worker.function
+async def wait(request: worker.Request) -> dict[str, float]:
+    """Like `sleep`, beside other requests. It crashes its worker if `sleep_ms` is negative."""
+    start = time.monotonic()
+    if request.params["sleep_ms"] < 0:
+        os._exit(1)
+    await asyncio.sleep(request.params["sleep_ms"] / 1000)
     return {"id": request.params["id"], "work_s": time.monotonic() - start}
 
 
@@ -65,6 +76,8 @@ if __name__ == "__main__":
     match sys.argv[1]:
         case "sleep":
             sleep.serve()
+        case "wait":
+            wait.serve()
         case "model":
             model = b"w" * (int(os.environ["MODEL_MIB"]) << 20)
             time.sleep(float(os.environ["LOAD_SECONDS"]))

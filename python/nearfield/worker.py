@@ -37,14 +37,19 @@ import time
 import traceback
 import weakref
 from collections import Counter, OrderedDict, deque
-from collections.abc import Callable, Iterable, Iterator, Mapping
-from contextlib import contextmanager
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping
+from contextlib import contextmanager, suppress
+from contextvars import ContextVar
 from dataclasses import dataclass, field
 from decimal import Decimal
 from functools import cache, partial
 from itertools import islice
 from pickle import PickleBuffer
-from typing import Any, Generic, TypeVar
+from typing import TYPE_CHECKING, Any, Generic, TypeVar, cast
+
+# Functions import it when they need it, since it adds to the startup and memory of every worker.
+if TYPE_CHECKING:
+    import asyncio
 
 __all__ = ["BatchFunction", "Function", "Request", "TransientError", "batch_function", "function"]
 
@@ -55,6 +60,17 @@ _READ_BUFFER_BYTES = 128 << 10
 # The largest block that adjusts glibc's thresholds, with a margin.
 _MALLOC_THRESHOLD_BYTES = 31 << 20
 _STEP_REPORT_INTERVAL = 0.1
+_LOOP_CHECK_INTERVAL = 0.1
+# A request's timeout is not saved if the event loop was blocked for this share of its duration.
+_MAX_BLOCKED_SHARE = 0.25
+# Audit events that start something which the cancellation of a task does not end.
+_SPAWN_EVENTS = {
+    "_thread.start_joinable_thread",
+    "_thread.start_new_thread",
+    "os.fork",
+    "os.posix_spawn",
+    "subprocess.Popen",
+}
 # A longer request line is decoded with progress reports.
 _MAX_SHORT_LINE_LENGTH = 64 << 10
 _FRACTIONS_PER_REPORT = 10_000
@@ -154,16 +170,27 @@ class Function(Generic[_Result]):
 
     def __init__(self, handler: Callable[[Request], _Result]) -> None:
         self.__doc__ = handler.__doc__
-        self.__wrapped__ = _refuse_coroutine(handler)
+        self.__wrapped__ = handler
 
     def __call__(self, request: Request) -> _Result:
         return self.__wrapped__(request)
 
     def serve(self) -> None:
-        """Answers requests, one at a time, until the compute node closes the connection."""
-        connection = _Connection(_take_socket(), accepts_batches=False)
+        """Answers requests until the compute node closes the connection."""
+        if _is_async(self.__wrapped__):
+            import asyncio
+
+            return asyncio.run(self.serve_async())
+        connection = _Connection(_take_socket(), ["pipeline"])
         while batch := connection.receive_batch():
             _run_alone(connection, self.__wrapped__, batch[0])
+
+    async def serve_async(self) -> None:
+        """Like `serve` for an ``async def`` handler, in a loop that has opened its connections."""
+        if not _is_async(self.__wrapped__):
+            raise TypeError("serve_async needs an `async def` handler; call serve instead")
+        handler = cast("Callable[[Request], Awaitable[object]]", self.__wrapped__)
+        await _AsyncServer(_Connection(_take_socket(), ["multiplex"]), handler).serve()
 
 
 class BatchFunction(Generic[_Result]):
@@ -171,7 +198,9 @@ class BatchFunction(Generic[_Result]):
 
     def __init__(self, handler: Callable[[list[Request]], Iterable[_Result]]) -> None:
         self.__doc__ = handler.__doc__
-        self.__wrapped__ = _refuse_coroutine(handler)
+        if _is_async(handler) or inspect.isasyncgenfunction(handler):
+            raise TypeError("a batch handler must not be `async def`; use worker.function")
+        self.__wrapped__ = handler
 
     def __call__(self, requests: list[Request]) -> list[_Result]:
         results = list(_check_iterable(self.__wrapped__(list(requests))))
@@ -180,7 +209,7 @@ class BatchFunction(Generic[_Result]):
 
     def serve(self) -> None:
         """Answers batches, one at a time, until the compute node closes the connection."""
-        connection = _Connection(_take_socket(), accepts_batches=True)
+        connection = _Connection(_take_socket(), ["pipeline", "batch"])
         while batch := connection.receive_batch():
             _run_batch(connection, self.__wrapped__, batch)
 
@@ -192,6 +221,8 @@ def function(handler: Callable[[Request], _Result]) -> Function[_Result]:
     ``json.dumps`` accepts, with ``Decimal`` and NumPy values. An exception becomes the request's
     saved ``function-error``, unless it or one of its causes is a `TransientError`, a connection
     error, a timeout or a retryable ``CallError``.
+
+    An ``async def`` handler runs up to ``max_requests_in_flight`` requests at once, each as a task.
     """
     return Function(handler)
 
@@ -206,10 +237,8 @@ def batch_function(handler: Callable[[list[Request]], Iterable[_Result]]) -> Bat
     return BatchFunction(handler)
 
 
-def _refuse_coroutine(handler: _Result) -> _Result:
-    if inspect.iscoroutinefunction(handler):
-        raise TypeError("the handler must not be `async def`; call asyncio.run in a plain function")
-    return handler
+def _is_async(handler: Callable[..., object]) -> bool:
+    return any(map(inspect.iscoroutinefunction, (handler, type(handler).__call__)))
 
 
 def _check_iterable(results: Iterable[_Result]) -> Iterable[_Result]:
@@ -793,7 +822,7 @@ class _SendLock:
 class _Connection:
     """The worker's side of the protocol."""
 
-    def __init__(self, node_socket: socket.socket, accepts_batches: bool) -> None:
+    def __init__(self, node_socket: socket.socket, capabilities: list[str]) -> None:
         self._socket = _replace_socket(node_socket) if _IS_ON_NODE else node_socket
         # A library may have called socket.setdefaulttimeout, and an idle worker waits indefinitely.
         self._socket.settimeout(None)
@@ -817,9 +846,7 @@ class _Connection:
         if reconfigure := getattr(sys.stdout, "reconfigure", None):
             reconfigure(line_buffering=True)
         sys.stdout.flush()
-        ready = {"type": "ready", "protocol": _PROTOCOL_VERSION, "pipeline": True}
-        if accepts_batches:
-            ready["batch"] = True
+        ready = {"type": "ready", "protocol": _PROTOCOL_VERSION} | dict.fromkeys(capabilities, True)
         # The arena's address space would count towards a limit.
         if resource.getrlimit(resource.RLIMIT_AS)[0] == resource.RLIM_INFINITY:
             ready["shared_memory"] = True
@@ -844,11 +871,62 @@ class _Connection:
             batch.append(_RequestMessage(header["id"], text, blobs, params, traceparent))
         # The node reads no report until it has written the whole batch.
         for message in batch:
-            self._messages[message.request_id] = message
-            if message.unused_params is None:
-                message.unused_params = self._decode_params(message)
+            self._add_message(message)
         self._next_step_report_time = time.monotonic() + _STEP_REPORT_INTERVAL
         return batch
+
+    def _add_message(self, message: _RequestMessage) -> None:
+        self._messages[message.request_id] = message
+        if message.unused_params is None:
+            message.unused_params = self._decode_params(message)
+
+    async def receive_messages(
+        self, on_request: Callable[[_RequestMessage], None], on_cancel: Callable[[int], None]
+    ) -> None:
+        """Returns at end of file. The socket stays blocking, since any thread may write to it."""
+        import asyncio
+
+        loop, stream = asyncio.get_running_loop(), asyncio.StreamReader(limit=sys.maxsize)
+        loop.add_reader(self._socket, self._feed_stream, stream)
+        try:
+            while True:
+                # The newline that carries an arena is no message.
+                if (text := (await stream.readuntil()).decode()) == "\n":
+                    continue
+                header = _decode_header(text)
+                if header.get("type") == "cancel":
+                    on_cancel(header["id"])
+                    continue
+                blobs: dict[str, bytes] | _SharedBlobs
+                if (headers := header["blobs"]) and "offset" in headers[0]:
+                    blobs = self._shared_memory.open_blobs(header["id"], headers)
+                else:
+                    blobs = {
+                        blob["sha256"]: await stream.readexactly(blob["length"]) for blob in headers
+                    }
+                params, traceparent = header.get("params"), header.get("traceparent")
+                message = _RequestMessage(header["id"], text, blobs, params, traceparent)
+                self._add_message(message)
+                on_request(message)
+                del header, params, blobs, message
+        except (asyncio.IncompleteReadError, ConnectionError):
+            return
+        finally:
+            loop.remove_reader(self._socket)
+
+    def _feed_stream(self, stream: asyncio.StreamReader) -> None:
+        try:
+            content, descriptors, _, _ = socket.recv_fds(self._socket, _READ_BUFFER_BYTES, 1)
+            # The node sends an arena only while no request is in flight.
+            for descriptor in descriptors:
+                self._shared_memory.map_arena(descriptor)
+                os.close(descriptor)
+        except OSError as error:
+            return stream.set_exception(error)
+        if content:
+            stream.feed_data(content)
+        else:
+            stream.feed_eof()
 
     def _wait_for_request(self) -> None:
         """Maps each arena that the node sends meanwhile."""
@@ -951,6 +1029,166 @@ class _Connection:
                 message = {"type": "progress", "id": request_id, "fraction": fraction}
                 message["heartbeat_ms"] = round(request.heartbeat_timeout * 1000)
                 self._socket.sendall(_encode_line(message))
+
+
+class _Execution:
+    """One request of an ``async def`` handler, and the work that it has started."""
+
+    __slots__ = (
+        "blocked_time",
+        "futures",
+        "has_untracked_work",
+        "is_stopping",
+        "start_time",
+        "task",
+    )
+    task: asyncio.Task[None]
+
+    def __init__(self, blocked_time: float) -> None:
+        self.start_time = time.monotonic()
+        # The event loop's total at the start.
+        self.blocked_time = blocked_time
+        # Its unfinished tasks, and its calls in executors.
+        self.futures: set[asyncio.Future[Any]] = set()
+        # It has started a thread, a process or a call whose end this module cannot observe.
+        self.has_untracked_work = False
+        self.is_stopping = False
+
+
+_current_execution: ContextVar[_Execution | None] = ContextVar("execution", default=None)
+
+
+def _track_future(future: asyncio.Future[_Result]) -> asyncio.Future[_Result]:
+    if execution := _current_execution.get():
+        execution.futures.add(future)
+        future.add_done_callback(execution.futures.discard)
+    return future
+
+
+def _track_spawn(event: str, _arguments: object) -> None:
+    if event in _SPAWN_EVENTS and (execution := _current_execution.get()):
+        execution.has_untracked_work = True
+
+
+def _track_abandoned_call(future: asyncio.Future[Any]) -> None:
+    """An executor's call continues after the cancellation of its future."""
+    if future.cancelled() and (execution := _current_execution.get()):
+        execution.has_untracked_work = True
+
+
+def _track_started_work(loop: asyncio.AbstractEventLoop) -> None:
+    """Records each task, executor call, thread and process in the execution that starts it."""
+    import asyncio
+
+    task_factory, run_in_executor = loop.get_task_factory(), loop.run_in_executor
+
+    def create_task(loop: asyncio.AbstractEventLoop, coroutine: Any, **options: Any) -> Any:
+        if task_factory is None:
+            return _track_future(asyncio.Task(coroutine, loop=loop, **options))
+        return _track_future(task_factory(loop, coroutine, **options))
+
+    def run_tracked_call(*arguments: Any) -> asyncio.Future[Any]:
+        # A thread that the executor adds belongs to no request.
+        token = _current_execution.set(None)
+        try:
+            future = run_in_executor(*arguments)
+        finally:
+            _current_execution.reset(token)
+        future.add_done_callback(_track_abandoned_call)
+        return _track_future(future)
+
+    loop.set_task_factory(create_task)
+    loop.run_in_executor = run_tracked_call  # type: ignore[method-assign, assignment]
+    sys.addaudithook(_track_spawn)
+
+
+class _AsyncServer:
+    """Runs each request as a task.
+
+    The reply to a request that the node has cancelled allows another run of it. So it is sent only
+    once all of the request's work has ended. Without it, the node replaces this process.
+    """
+
+    def __init__(
+        self, connection: _Connection, handler: Callable[[Request], Awaitable[object]]
+    ) -> None:
+        import asyncio
+
+        self._connection = connection
+        self._handler = handler
+        self._loop = asyncio.get_running_loop()
+        self._executions: dict[int, _Execution] = {}
+        self._blocked_time = 0.0
+        # When `_check_loop` is due, if it is scheduled.
+        self._check_time: float | None = None
+
+    async def serve(self) -> None:
+        _track_started_work(self._loop)
+        await self._connection.receive_messages(self._start_request, self._stop_request)
+
+    def _start_request(self, message: _RequestMessage) -> None:
+        if self._check_time is None:
+            self._schedule_check()
+        execution = self._executions[message.request_id] = _Execution(self._measure_blocked_time())
+        execution.task = self._loop.create_task(self._run_request(message, execution))
+
+    def _stop_request(self, request_id: int) -> None:
+        if execution := self._executions.get(request_id):
+            execution.is_stopping = True
+            # A task that is cancelled before its first step would never reply.
+            self._loop.call_soon(execution.task.cancel)
+
+    async def _run_request(self, message: _RequestMessage, execution: _Execution) -> None:
+        import asyncio
+
+        _current_execution.set(execution)
+        outcome: object
+        try:
+            outcome = await self._handler(self._connection.create_request(message))
+        except asyncio.CancelledError:
+            # Unless the node has asked for it, the handler has awaited a task that others share.
+            outcome = TransientError("the handler's task was cancelled")
+        except Exception as error:
+            outcome = error
+        except BaseException:
+            # As in a plain handler, `SystemExit` and its like are a crash.
+            traceback.print_exc()
+            os._exit(1)
+        if execution.is_stopping:
+            outcome = self._create_stop_error(execution)
+            while execution.futures:
+                with suppress(asyncio.CancelledError):
+                    await asyncio.wait(execution.futures)
+            if execution.has_untracked_work:
+                return
+        else:
+            outcome = _encode_outcome(outcome)
+        del self._executions[message.request_id]
+        with suppress(ConnectionError):
+            self._connection.send_replies({message.request_id: outcome})
+
+    def _create_stop_error(self, execution: _Execution) -> Exception:
+        blocked_time = self._measure_blocked_time() - execution.blocked_time
+        if blocked_time > _MAX_BLOCKED_SHARE * (time.monotonic() - execution.start_time):
+            return TransientError(
+                f"the request exceeded max_runtime, but some handler blocked the event loop for "
+                f"{blocked_time:.1f} s of it; use asyncio.to_thread for blocking calls"
+            )
+        return RuntimeError("the node has stopped the request")
+
+    def _measure_blocked_time(self) -> float:
+        """Returns by how much all checks together have been late."""
+        assert self._check_time is not None
+        return self._blocked_time + max(0.0, time.monotonic() - self._check_time)
+
+    def _schedule_check(self) -> None:
+        self._check_time = time.monotonic() + _LOOP_CHECK_INTERVAL
+        self._loop.call_later(_LOOP_CHECK_INTERVAL, self._check_loop)
+
+    def _check_loop(self) -> None:
+        self._blocked_time, self._check_time = self._measure_blocked_time(), None
+        if self._executions:
+            self._schedule_check()
 
 
 def _encode_error(request_id: int, error: Exception, is_retained: bool) -> bytes:

@@ -246,12 +246,12 @@ def test_running_outside_a_node_explains_deployment() -> None:
     assert "nearfield up --functions" in process.stderr
 
 
-def test_async_handler_is_refused_before_it_can_save_an_error() -> None:
-    async def handle_request(request: worker.Request) -> object:
-        return request.params
+def test_async_batch_handler_is_refused_before_it_can_save_an_error() -> None:
+    async def handle_batch(requests: list[worker.Request]) -> object:
+        return requests
 
     with pytest.raises(TypeError, match="async def"):
-        worker.function(handle_request)
+        worker.batch_function(handle_batch)  # type: ignore[arg-type]
 
 
 def test_a_heartbeat_extends_every_later_report(node: Node) -> None:

@@ -25,6 +25,7 @@ mod cancellations;
 mod catalog;
 mod executor;
 mod inputs;
+mod isolated_reruns;
 mod job;
 mod job_directory;
 mod job_table;

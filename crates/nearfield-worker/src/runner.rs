@@ -10,7 +10,7 @@ use nearfield_membership::function::{FunctionConfig, FunctionKind};
 use nearfield_transport::{Task, spawn_scoped_task, spawn_task};
 
 use crate::context::{FunctionContext, RunnerContext, RunnerOptions};
-use crate::process::{IdleWorkers, Program, WorkerPool, maintain_secrets};
+use crate::process::{IdleWorkers, Program, RerunPool, WorkerPool, maintain_secrets};
 use crate::run::{Execution, Run};
 use crate::stand_in::{self, StandIn, StandInHost};
 use crate::startup::StartupLimiter;
@@ -41,6 +41,8 @@ enum Implementation {
 struct Function {
     context: Rc<FunctionContext>,
     implementation: Implementation,
+    /// Only a multiplexed function has one.
+    rerun_pool: Option<Rc<RerunPool>>,
     /// Dropping them kills the function's workers.
     _tasks: Vec<Task<()>>,
 }
@@ -124,7 +126,10 @@ impl Runner {
         if !context.config.secrets.is_empty() {
             tasks.push(spawn_scoped_task(maintain_secrets(context.clone())));
         }
+        let rerun_pool = (context.config.is_multiplexed()).then(|| RerunPool::new(context.clone()));
+        tasks.extend((rerun_pool.clone()).map(|pool| spawn_scoped_task(pool.stop_idle_workers())));
         let function = Function {
+            rerun_pool,
             context,
             implementation,
             _tasks: tasks,
@@ -179,6 +184,14 @@ impl Runner {
         }
     }
 
+    /// Starts a last attempt, which gets a process to itself.
+    pub fn start_rerun(&self, function_index: usize, execution: Execution) {
+        match self.functions[&function_index].rerun_pool.clone() {
+            Some(pool) => spawn_task(pool.run_execution(Run::new(execution, self.context.clone()))),
+            None => self.start(function_index, [execution]),
+        }
+    }
+
     /// Makes `execution` the next of the worker that runs `predecessor_id`. It ends as `NotStarted`,
     /// before that one ends, if the worker dies, retires or does not get to it within `timeout`. If
     /// `predecessor_id` has ended, this is like [`Self::start`].
@@ -201,6 +214,7 @@ impl Runner {
 
     /// Ends an execution as `Cancelled`. Its process is killed within 200 ms, unless it is also
     /// running an execution that is not cancelled. The result then follows the function's reply.
+    /// A multiplexed worker is first asked to stop the execution.
     pub fn cancel(&self, id: u64) {
         if let Some(is_cancelled) = self.context.is_cancelled_by_id.borrow_mut().get_mut(&id) {
             *is_cancelled = true;

@@ -58,10 +58,12 @@ impl Driver {
             Action::StartExecution(execution) => {
                 begin_run(self, std::slice::from_ref(&execution));
                 let (index, predecessor) = (execution.function_index, execution.predecessor);
+                let is_rerun = execution.attempt > 1;
                 demand_workers(self, now, index);
                 let execution = record_start(&mut self.functions, now, execution);
                 match predecessor {
                     Some((id, timeout)) => self.runner.start_after(index, execution, id, timeout),
+                    None if is_rerun => self.runner.start_rerun(index, execution),
                     None => self.runner.start(index, [execution]),
                 }
             }

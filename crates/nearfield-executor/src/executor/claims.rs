@@ -173,11 +173,19 @@ impl<S: Storage> Executor<S> {
         self.load.record_claim(now, claim_latency);
         self.jobs.get_job_mut(key).record_advance(now, None);
         let mut work = self.take_work(now, key, out);
-        let class = self.catalog.get_installed(work.function_index).class;
+        let config = self.catalog.get_installed(work.function_index);
+        let (class, is_isolated) = (
+            config.class,
+            attempt == MAX_ATTEMPTS && config.is_multiplexed(),
+        );
+        work.was_deferred |= is_isolated;
         if !work.inputs.verify_attached_blobs() {
             self.inputs.cache_attached_blobs(&mut work.inputs);
             self.engine.cancel_operation(now, key);
             self.start_upload(now, key, work.function_index);
+        } else if is_isolated && !self.isolated_reruns.admit_rerun(work.function_index, key) {
+            self.engine.cancel_operation(now, key);
+            self.enqueue_job(now, key, work);
         } else if attempt == MAX_ATTEMPTS
             && !work.was_deferred
             && !self.rerun_gate.admit_rerun(now, key, class)

@@ -43,6 +43,7 @@ use crate::announcer::Announcer;
 use crate::cancellations::CancellationTable;
 use crate::catalog::Catalog;
 use crate::inputs::{InputStore, SharedReads};
+use crate::isolated_reruns::IsolatedReruns;
 use crate::job::Phase;
 use crate::job_table::JobTable;
 use crate::load::LoadMonitor;
@@ -79,6 +80,7 @@ pub struct Executor<S> {
     packages: PackageDirectory,
     pub(crate) load: LoadMonitor,
     rerun_gate: RerunGate,
+    isolated_reruns: IsolatedReruns,
     claim_deadline: Time,
     last_batch_at: Time,
     lookup_batches: LookupBatches,
@@ -120,6 +122,7 @@ impl<S: Storage> Executor<S> {
             packages: PackageDirectory::default(),
             load: LoadMonitor::default(),
             rerun_gate: RerunGate::default(),
+            isolated_reruns: IsolatedReruns::default(),
             claim_deadline: Time::ZERO,
             lookup_batches: LookupBatches::default(),
             last_batch_at: Time::ZERO,
@@ -249,7 +252,7 @@ impl<S: Storage> Executor<S> {
                 self.readmit_job(now, key, out);
             } else if let Some(key) = self.scheduler.select_job_to_claim(now) {
                 self.start_claim(now, key, out);
-            } else {
+            } else if !self.resume_isolated_rerun(now) {
                 return;
             }
         }

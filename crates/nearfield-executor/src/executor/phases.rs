@@ -26,6 +26,9 @@ impl<S: Storage> Executor<S> {
                 let position = overflow.iter().position(|other| *other == key);
                 overflow.remove(position.expect("the job is in overflow"));
             }
+            Phase::Queued(work)
+                if work.was_deferred
+                    && (self.isolated_reruns).remove_waiting_rerun(work.function_index, key) => {}
             Phase::Queued(work) => {
                 (self.scheduler).remove_queued_job(work.function_index, work.get_ticket());
             }
@@ -63,6 +66,13 @@ impl<S: Storage> Executor<S> {
         let options = self.jobs.get_job(key).waiters.compute_options();
         let index = work.function_index;
         work.ticket = Some((self.scheduler).enqueue_job(now, index, key, &options, work.ticket));
+        if work.was_deferred
+            && self.catalog.get_installed(index).is_multiplexed()
+            && !self.isolated_reruns.admit_rerun(index, key)
+        {
+            self.scheduler.remove_queued_job(index, work.get_ticket());
+            self.isolated_reruns.add_waiting_rerun(index, key);
+        }
         self.set_phase(key, Phase::Queued(work));
     }
 

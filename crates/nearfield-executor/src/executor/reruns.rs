@@ -1,4 +1,4 @@
-//! Spreads the last attempts of long functions over the nodes.
+//! Spreads the last attempts of long functions over the nodes, and resumes those of multiplexed functions.
 //!
 //! The request that has crashed a node may crash the next one too, at any time, which would exhaust every
 //! last attempt beside it. A node with more than one therefore asks its peers in turn while the rerun
@@ -18,6 +18,29 @@ const MAX_SEARCH_DURATION: Duration = Duration::from_millis(150);
 const MAX_ASKED_PEERS: usize = 16;
 
 impl<S: Storage> Executor<S> {
+    /// Puts one waiting rerun of a multiplexed function in the scheduler's queue, if one may proceed.
+    pub(super) fn resume_isolated_rerun(&mut self, now: Time) -> bool {
+        let needs_process = |key| {
+            self.jobs.find_job(key).is_some_and(|job| {
+                matches!(
+                    job.phase,
+                    Phase::Queued(_)
+                        | Phase::Claiming(_)
+                        | Phase::Granted { .. }
+                        | Phase::Running(_)
+                )
+            })
+        };
+        let Some(key) = self.isolated_reruns.pop_admitted_rerun(needs_process) else {
+            return false;
+        };
+        let Phase::Queued(work) = self.jobs.get_job_mut(key).take_phase(now) else {
+            unreachable!("a waiting rerun is queued");
+        };
+        self.enqueue_job(now, key, work);
+        true
+    }
+
     /// The last attempt of the long job `key` has just been deferred.
     pub(super) fn spread_rerun(&mut self, now: Time, key: Key, out: &mut impl Outbox) {
         let has_moved = self.rerun_gate.find_offered_key(now) == Some(key);

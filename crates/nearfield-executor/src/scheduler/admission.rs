@@ -146,6 +146,11 @@ impl Share<'_> {
             });
         if batch_index < idle_count {
             return Some(Duration::ZERO);
+        } else if function.is_multiplexed() {
+            // Its many runs end at a steady rate.
+            let total_time =
+                function.predict_mean_runtime()? * (batch_index - idle_count + 1) as u32;
+            return total_time.checked_div(function.get_slot_limit() as u32);
         }
         let mut free_times = SmallVec::<[_; 16]>::from_elem(Duration::ZERO, idle_count);
         free_times.extend(

@@ -19,7 +19,8 @@ impl Scheduler {
     }
 
     pub fn count_ready_workers(&self, index: usize) -> u32 {
-        self.functions[&index].get_slot_limit() as u32
+        let function = &self.functions[&index];
+        (function.get_slot_limit() / function.slots_per_worker) as u32
     }
 
     pub fn count_waiting_jobs(&self, index: usize) -> usize {
@@ -46,13 +47,15 @@ impl Scheduler {
         // Only a node's own jobs compete for slots that are in use. Other nodes' jobs need free ones.
         let even_share = share.compute_even_share() * usize::from(batch_count > 0);
         let slot_count = (function.runs.len() + free_count).max(even_share);
+        let count_workers =
+            |slot_count: usize| slot_count.div_ceil(function.slots_per_worker) as u32;
         PoolReport {
             waiting_count: waiting_count as u32,
-            occupiable_count: (function.runs.len() + batch_count) as u32,
-            job_cost,
+            occupiable_count: count_workers(function.runs.len() + batch_count),
+            job_cost: job_cost / function.slots_per_worker as u32,
             is_cost_reliable,
             ready_count: self.count_ready_workers(index),
-            max_count: slot_count.min(function.max_slots) as u32,
+            max_count: count_workers(slot_count.min(function.max_slots)),
             ..PoolReport::default()
         }
     }

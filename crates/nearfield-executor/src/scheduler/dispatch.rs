@@ -151,8 +151,8 @@ impl Scheduler {
         let function = self.get_function_mut(index);
         let members = function.list_batch_members();
         function.runs.push(Run::new(id, now, &members));
-        let class = function.class;
-        self.pools[class as usize].last_changed_at = now;
+        let pool_index = function.pool_index;
+        self.pools[pool_index].last_changed_at = now;
         Some((id, members))
     }
 
@@ -190,8 +190,8 @@ impl Scheduler {
         if completed_flow.is_some() {
             (function.estimator).record_run(now, duration, run.member_count);
         }
-        let class = function.class;
-        self.pools[class as usize].last_changed_at = now;
+        let pool_index = function.pool_index;
+        self.pools[pool_index].last_changed_at = now;
         self.start_successor(now, index, &run)
     }
 
@@ -199,7 +199,7 @@ impl Scheduler {
     pub fn poll_timeout(&self, now: Time) -> Option<Time> {
         let lead = self.get_claim_lead();
         let times = self.iter_functions_if_waiting().flat_map(|(_, function)| {
-            let stall_time = self.pools[function.class as usize].last_changed_at + STALL_TIMEOUT;
+            let stall_time = self.pools[function.pool_index].last_changed_at + STALL_TIMEOUT;
             let has_queue = function.queue.count_jobs() > 0;
             [
                 has_queue

@@ -73,11 +73,14 @@ impl Run {
 pub(super) struct FunctionState {
     pub class: FunctionClass,
     kind: FunctionKind,
-    /// The lower of the function's `concurrency` and its pool's size.
+    pub pool_index: usize,
+    /// Above 1 only for a multiplexed function.
+    pub slots_per_worker: usize,
+    /// The lower of the slots of the function's `concurrency` and its pool's size.
     pub max_slots: usize,
     pub batch_size: usize,
     /// `None` if the driver has reported no worker count.
-    pub ready_workers: Option<usize>,
+    pub ready_slots: Option<usize>,
     pub queue: FairQueue,
     /// One entry for each claim in progress.
     pub claims: Vec<Precedence>,
@@ -99,16 +102,19 @@ pub(super) struct SlotHold {
 }
 
 impl FunctionState {
-    pub fn new(config: &FunctionConfig, pool_size: usize) -> Self {
-        let max_slots = pool_size.min(config.concurrency.unwrap_or(u32::MAX) as usize);
+    pub fn new(config: &FunctionConfig, pool_index: usize, pool_size: usize) -> Self {
+        let max_workers = pool_size.min(config.concurrency.unwrap_or(u32::MAX) as usize);
+        let slots_per_worker = config.get_requests_per_worker() as usize;
         // Each worker's first call may load a model, which matters little beside a long run.
-        let warm_up_count = max_slots * usize::from(config.class == FunctionClass::Short);
+        let warm_up_count = max_workers * usize::from(config.class == FunctionClass::Short);
         Self {
             class: config.class,
             kind: config.kind,
-            max_slots,
+            pool_index,
+            slots_per_worker,
+            max_slots: max_workers * slots_per_worker,
             batch_size: config.max_batch_size as usize,
-            ready_workers: None,
+            ready_slots: None,
             queue: FairQueue::default(),
             claims: Vec::new(),
             slot_holds: Vec::new(),
@@ -121,12 +127,16 @@ impl FunctionState {
 
     /// Returns how many runs the function's workers allow at once.
     pub fn get_slot_limit(&self) -> usize {
-        self.max_slots.min(self.ready_workers.unwrap_or(usize::MAX))
+        self.max_slots.min(self.ready_slots.unwrap_or(usize::MAX))
+    }
+
+    pub fn is_multiplexed(&self) -> bool {
+        self.slots_per_worker > 1
     }
 
     /// Returns whether the driver runs the function in persistent workers.
     pub fn has_workers(&self) -> bool {
-        self.kind == FunctionKind::Worker && self.ready_workers.is_some()
+        self.kind == FunctionKind::Worker && self.ready_slots.is_some()
     }
 
     /// Returns whether the runtime justifies refusing a job that would finish late.
@@ -185,7 +195,11 @@ impl FunctionState {
         runtime.filter(|runtime| self.batch_size > 1 || runtime.deviation <= OVERDUE_MARGIN)
     }
 
+    /// A multiplexed worker does not idle during a claim, so nothing starts early for its runs' ends.
     fn predict_end(&self, run: &Run) -> Option<Time> {
+        if self.is_multiplexed() {
+            return None;
+        }
         Some(run.started_at + self.predict_runtime(run.member_count)?)
     }
 

@@ -40,6 +40,10 @@ const MIN_ROUND_TRIP: Duration = Duration::from_millis(3);
 /// Covers the granularity of the driver's timers.
 const TIMER_SLACK: Duration = Duration::from_millis(1);
 
+/// Multiplexed functions mostly wait, so only their own workers limit them. In their pool, which has no
+/// limit, each request in flight is a run and takes a slot.
+const MULTIPLEXED_POOL_INDEX: usize = 2;
+
 pub(crate) const DEFAULT_RANK: Rank = Rank {
     is_child: false,
     priority: Priority::Normal,
@@ -68,8 +72,8 @@ struct Pool {
 
 #[derive(Debug)]
 pub(crate) struct Scheduler {
-    /// Indexed by `FunctionClass`.
-    pools: [Pool; 2],
+    /// Indexed by `FunctionClass`, and then [`MULTIPLEXED_POOL_INDEX`].
+    pools: [Pool; 3],
     /// Keyed by the index in the catalog.
     functions: BTreeMap<usize, FunctionState>,
     /// The moving average of the time from a claim to its grant.
@@ -93,6 +97,7 @@ impl Scheduler {
             pools: [
                 create_pool(slots, settings.queue_per_slot, slots / 4, 100),
                 create_pool(long_slots, settings.long_queue_per_slot, 0, 1000),
+                create_pool(u32::MAX, settings.queue_per_slot, 0, 100),
             ],
             functions: BTreeMap::new(),
             claim_latency: Duration::ZERO,
@@ -103,8 +108,13 @@ impl Scheduler {
 
     /// Must precede every other call with `index`. Repeating it does nothing.
     pub fn register_function(&mut self, index: usize, config: &FunctionConfig) {
-        let pool_size = self.pools[config.class as usize].size;
-        (self.functions.entry(index)).or_insert_with(|| FunctionState::new(config, pool_size));
+        self.functions.entry(index).or_insert_with(|| {
+            let pool_index = match config.is_multiplexed() {
+                true => MULTIPLEXED_POOL_INDEX,
+                false => config.class as usize,
+            };
+            FunctionState::new(config, pool_index, self.pools[pool_index].size)
+        });
     }
 
     pub fn set_ready_workers(
@@ -116,7 +126,7 @@ impl Scheduler {
     ) {
         self.register_function(index, config);
         let function = self.get_function_mut(index);
-        function.ready_workers = Some(ready_count as usize);
+        function.ready_slots = Some(ready_count as usize * function.slots_per_worker);
         function.batch_size = if accepts_batches {
             config.max_batch_size as usize
         } else {
@@ -279,7 +289,7 @@ impl Scheduler {
             ..SlotUsage::default()
         };
         for function in self.functions.values().filter(|state| state.class == class) {
-            usage.used += function.runs.len() as u64;
+            usage.used += function.runs.len() as u64 * u64::from(!function.is_multiplexed());
             usage.queued += function.queue.count_jobs() as u64;
         }
         usage

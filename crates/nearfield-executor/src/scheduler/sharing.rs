@@ -31,13 +31,14 @@ pub(super) struct Share<'a> {
 
 impl<'a> Share<'a> {
     pub fn get_pool(&self) -> &'a Pool {
-        &self.scheduler.pools[self.function.class as usize]
+        &self.scheduler.pools[self.function.pool_index]
     }
 
     pub fn iter_other_functions(&self) -> impl Iterator<Item = &'a FunctionState> + use<'a> {
         let function = self.function;
-        (self.scheduler.functions.values())
-            .filter(move |other| other.class == function.class && !std::ptr::eq(*other, function))
+        (self.scheduler.functions.values()).filter(move |other| {
+            other.pool_index == function.pool_index && !std::ptr::eq(*other, function)
+        })
     }
 
     /// Counts the further runs that the function may have at `rank`, if each function uses

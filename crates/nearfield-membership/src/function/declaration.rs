@@ -184,6 +184,7 @@ impl FunctionConfig {
             retention: source.retention,
             error_retention: source.error_retention,
             max_batch_size: source.max_batch_size,
+            max_requests_in_flight: source.max_requests_in_flight,
             predates_calls: source.predates_calls,
             relocates_embedded_paths: source.relocates_embedded_paths,
             ..self.clone()

@@ -190,6 +190,9 @@ pub struct FunctionConfig {
     /// The most requests that a worker receives at once.
     #[serde(default = "get_default_batch_size")]
     pub max_batch_size: u32,
+    /// The most requests that a worker runs at once, each by itself. With `None`, it is 1.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_requests_in_flight: Option<u32>,
 }
 
 mod duration {
@@ -255,6 +258,7 @@ impl FunctionConfig {
             error_retention: None,
             max_requests_per_worker: None,
             max_batch_size: get_default_batch_size(),
+            max_requests_in_flight: None,
         }
     }
 
@@ -264,6 +268,15 @@ impl FunctionConfig {
 
     pub fn get_min_workers(&self) -> u32 {
         self.min_workers.unwrap_or(self.get_max_workers())
+    }
+
+    pub fn get_requests_per_worker(&self) -> u32 {
+        self.max_requests_in_flight.unwrap_or(1)
+    }
+
+    /// Returns whether a worker runs several independent requests at once.
+    pub fn is_multiplexed(&self) -> bool {
+        self.get_requests_per_worker() > 1
     }
 
     pub fn get_idle_timeout(&self) -> Duration {

@@ -26,6 +26,7 @@ pub(super) fn deserialize_version<'de, D: Deserializer<'de>>(
 impl FunctionConfig {
     const MAX_CONCURRENCY: u32 = 1024;
     const MAX_BATCH_SIZE: u32 = 1024;
+    const MAX_REQUESTS_IN_FLIGHT: u32 = 4096;
     /// No process fits in less, so a smaller value is in another unit.
     const MIN_MEMORY_BYTES: u64 = 1 << 20;
     const MAX_SECRET_COUNT: usize = 64;
@@ -42,6 +43,7 @@ impl FunctionConfig {
             format!("must be from 1 to {}", Self::MAX_CONCURRENCY),
         )?;
         self.validate_worker_keys()?;
+        self.validate_multiplexing()?;
         self.validate_paths()?;
         self.validate_secrets()?;
         if let Some(memory_bytes) = self.memory_bytes {
@@ -216,6 +218,10 @@ impl FunctionConfig {
             ("idle_timeout", self.idle_timeout.is_some()),
             ("max_batch_size", self.max_batch_size > 1),
             (
+                "max_requests_in_flight",
+                self.max_requests_in_flight.is_some(),
+            ),
+            (
                 "max_requests_per_worker",
                 self.max_requests_per_worker.is_some(),
             ),
@@ -236,6 +242,33 @@ impl FunctionConfig {
                 self.get_max_workers()
             ),
         )
+    }
+
+    fn validate_multiplexing(&self) -> Result<(), InvalidKey> {
+        const KEY: &str = "max_requests_in_flight";
+        require(
+            (1..=Self::MAX_REQUESTS_IN_FLIGHT).contains(&self.get_requests_per_worker()),
+            KEY,
+            format!("must be from 1 to {}", Self::MAX_REQUESTS_IN_FLIGHT),
+        )?;
+        [
+            (
+                self.max_batch_size > 1,
+                "cannot be combined with `max_batch_size`; omit one of them",
+            ),
+            (
+                !self.calls.is_empty(),
+                "cannot be combined with `calls`, since the node could not tell which request \
+                 makes a call; raise `concurrency` instead",
+            ),
+            (
+                self.gpus > 0,
+                "cannot be combined with `gpus`, since reruns need further processes; use \
+                 `max_batch_size` instead",
+            ),
+        ]
+        .into_iter()
+        .try_for_each(|(is_set, message)| require(!is_set || !self.is_multiplexed(), KEY, message))
     }
 
     fn validate_command(&self) -> Result<(), InvalidKey> {

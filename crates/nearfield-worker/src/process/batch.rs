@@ -1,14 +1,13 @@
-//! Matches a worker's messages with the requests that it is running.
+//! The requests that a worker runs as one batch, which share their progress and their timeout.
 
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 use std::time::Duration;
 
 use nearfield_membership::function::ProgressMode;
-use nearfield_wire::limits::MAX_BLOB_BYTES;
 
-use super::diagnostics::MAX_MESSAGE_BYTES;
-use super::protocol::{MessageReader, ProtocolError, WorkerMessage, describe_oversized_result};
+use super::protocol::{MessageReader, ProtocolError};
+use super::reply::{PendingRequests, read_reply};
 use super::request_writer::RequestWriter;
 use super::shared_memory::LentExtents;
 use super::watchdog::Assignment;
@@ -32,21 +31,6 @@ impl PendingBatch {
         Ok(self.runs.borrow_mut().remove(index).1)
     }
 
-    /// A worker that advances one member advances the others towards their turn.
-    fn handle_progress(&self, id: Option<u64>, fraction: Option<f32>, heartbeat: Duration) {
-        let runs = self.runs.borrow();
-        let is_subject = |request_id: u64| id.is_none_or(|id| id == request_id);
-        if !runs.iter().any(|(request_id, _)| is_subject(*request_id)) {
-            return;
-        }
-        for (request_id, run) in runs.iter() {
-            if is_subject(*request_id) {
-                run.set_heartbeat(heartbeat);
-            }
-            run.report_progress(fraction.filter(|_| is_subject(*request_id)));
-        }
-    }
-
     fn report_progress(&self) {
         for (_, run) in self.runs.borrow().iter() {
             run.report_progress(None);
@@ -67,11 +51,13 @@ impl PendingBatch {
     pub async fn read_replies(
         &self,
         reader: &mut MessageReader,
-        extents: &mut LentExtents,
+        extents: &LentExtents,
         on_reply: impl Fn(Run, ExecutionResult),
     ) -> Result<(Run, ExecutionResult), ProtocolError> {
         loop {
-            let (run, execution_result) = self.read_reply(reader, extents).await?;
+            let reply = read_reply(reader, extents, self).await?;
+            let (mut run, execution_result) = (self.take_run(reply.id)?, reply.execution_result);
+            run.has_local_fault = reply.has_local_fault;
             if self.runs.borrow().is_empty() {
                 return Ok((run, execution_result));
             }
@@ -82,65 +68,30 @@ impl PendingBatch {
             }
         }
     }
+}
 
-    /// Handles progress until a reply arrives.
-    async fn read_reply(
-        &self,
-        reader: &mut MessageReader,
-        extents: &mut LentExtents,
-    ) -> Result<(Run, ExecutionResult), ProtocolError> {
-        loop {
-            match reader.read_message().await? {
-                WorkerMessage::Progress {
-                    id,
-                    fraction,
-                    heartbeat_ms,
-                } => {
-                    let heartbeat = Duration::from_millis(heartbeat_ms.unwrap_or(0));
-                    self.handle_progress(id, fraction, heartbeat);
-                }
-                WorkerMessage::Result {
-                    id,
-                    length,
-                    retained,
-                } => {
-                    self.find_run(id)?;
-                    if length > MAX_BLOB_BYTES && self.has_batch_mates {
-                        reader.skip_result(length).await?;
-                        extents.handle_reply(id, retained);
-                        let execution_result =
-                            ExecutionResult::Error(describe_oversized_result(length));
-                        return Ok((self.take_run(id)?, execution_result));
-                    }
-                    let result = reader.read_result(length).await?;
-                    extents.handle_reply(id, retained);
-                    return Ok((self.take_run(id)?, ExecutionResult::Result(result)));
-                }
-                WorkerMessage::Error {
-                    id,
-                    mut message,
-                    transient,
-                    local_fault,
-                    retained,
-                } => {
-                    message.truncate(message.floor_char_boundary(MAX_MESSAGE_BYTES));
-                    let execution_result = match transient {
-                        true => ExecutionResult::Transient(message),
-                        false => ExecutionResult::Error(message),
-                    };
-                    let mut run = self.take_run(id)?;
-                    extents.handle_reply(id, retained);
-                    run.has_local_fault = local_fault;
-                    return Ok((run, execution_result));
-                }
-                WorkerMessage::Release { id } => extents.release_extent(id),
-                WorkerMessage::Ready { .. } => {
-                    return Err(ProtocolError::Violation(
-                        "it sent a second ready message".into(),
-                    ));
-                }
-            }
+impl PendingRequests for PendingBatch {
+    /// A worker that advances one member advances the others towards their turn.
+    fn handle_progress(&self, id: Option<u64>, fraction: Option<f32>, heartbeat: Duration) {
+        let runs = self.runs.borrow();
+        let is_subject = |request_id: u64| id.is_none_or(|id| id == request_id);
+        if !runs.iter().any(|(request_id, _)| is_subject(*request_id)) {
+            return;
         }
+        for (request_id, run) in runs.iter() {
+            if is_subject(*request_id) {
+                run.set_heartbeat(heartbeat);
+            }
+            run.report_progress(fraction.filter(|_| is_subject(*request_id)));
+        }
+    }
+
+    fn check_reply_id(&self, id: u64) -> Result<(), ProtocolError> {
+        self.find_run(id).map(drop)
+    }
+
+    fn share_worker(&self) -> bool {
+        self.has_batch_mates
     }
 }
 

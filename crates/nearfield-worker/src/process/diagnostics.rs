@@ -30,6 +30,8 @@ pub(super) struct Diagnostics {
 struct RequestLabel {
     params: Vec<Bytes>,
     digests: OnceCell<Option<String>>,
+    /// The output may be that of any number of requests.
+    is_multiplexed: bool,
 }
 
 impl RequestLabel {
@@ -104,10 +106,15 @@ impl Diagnostics {
         (requests.params).extend(runs.into_iter().map(|run| run.params.clone()));
     }
 
-    /// Returns the end of the output. That of a batch is withheld, since it has several callers.
+    pub fn set_multiplexed(&self) {
+        self.requests.borrow_mut().is_multiplexed = true;
+    }
+
+    /// Returns the end of the output. It is withheld if it may have several callers.
     pub fn get_tail(&self) -> String {
-        match self.requests.borrow().params.len() {
-            0 | 1 => self.tail.borrow().trim().into(),
+        let requests = self.requests.borrow();
+        match requests.params.len() {
+            0 | 1 if !requests.is_multiplexed => self.tail.borrow().trim().into(),
             _ => String::new(),
         }
     }

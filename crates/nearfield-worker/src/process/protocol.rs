@@ -29,6 +29,8 @@ pub(super) enum WorkerMessage {
         pipeline: bool,
         #[serde(default)]
         shared_memory: bool,
+        #[serde(default)]
+        multiplex: bool,
     },
     /// Without `id`, it applies to every unanswered request.
     Progress {

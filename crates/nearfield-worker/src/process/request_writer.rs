@@ -5,6 +5,7 @@ use std::mem::MaybeUninit;
 use std::net::Shutdown;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use nix::poll::{PollFd, PollFlags, poll};
@@ -30,6 +31,8 @@ pub(super) struct RequestWriter {
     /// How much of the current batch has been written, or `None` if it is known to have been read.
     /// A write holds the lock, so that [`Self::is_unread`] never sees bytes that are not counted.
     written_bytes: Mutex<Option<usize>>,
+    /// The total of all batches and lines, without early requests. It changes under the same lock.
+    sent_bytes: AtomicU64,
 }
 
 impl RequestWriter {
@@ -40,6 +43,7 @@ impl RequestWriter {
             socket,
             worker_socket,
             written_bytes: Mutex::new(Some(0)),
+            sent_bytes: AtomicU64::new(0),
         })
     }
 
@@ -70,10 +74,28 @@ impl RequestWriter {
             if is_complete {
                 return Ok(());
             }
-            let socket = self.socket.try_clone()?.into();
-            let sender = pipe::Sender::from_owned_fd_unchecked(socket)?;
-            sender.writable().await?;
+            self.wait_for_space().await?;
         }
+    }
+
+    /// Writes a short message that is no request.
+    pub async fn write_line(&self, line: &str) -> io::Result<()> {
+        let mut remainder = line.as_bytes();
+        while !remainder.is_empty() {
+            match self.write_counted(&[IoSlice::new(remainder)]) {
+                Ok(byte_count) => remainder = &remainder[byte_count..],
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                    self.wait_for_space().await?
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    async fn wait_for_space(&self) -> io::Result<()> {
+        let socket = self.socket.try_clone()?.into();
+        (pipe::Sender::from_owned_fd_unchecked(socket)?.writable()).await
     }
 
     /// Returns true at the end of the batch, or false once the socket has been full for `timeout_ms`.
@@ -102,6 +124,7 @@ impl RequestWriter {
         let mut written_bytes = self.lock_written_bytes();
         let byte_count = (&self.socket).write_vectored(slices)?;
         *written_bytes = written_bytes.map(|offset| offset + byte_count);
+        (self.sent_bytes).fetch_add(byte_count as u64, Ordering::Relaxed);
         Ok(byte_count)
     }
 
@@ -173,6 +196,17 @@ impl RequestWriter {
             rustix::io::ioctl_fionread(&self.worker_socket)
                 .is_ok_and(|unread_bytes| unread_bytes >= written_bytes as u64)
         })
+    }
+
+    pub fn count_sent_bytes(&self) -> u64 {
+        self.sent_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Returns how many of [`Self::count_sent_bytes`] a worker without early requests may have read.
+    pub fn count_read_bytes(&self) -> u64 {
+        let _guard = self.lock_written_bytes();
+        let unread_bytes = rustix::io::ioctl_fionread(&self.worker_socket).unwrap_or(0);
+        self.count_sent_bytes().saturating_sub(unread_bytes)
     }
 
     /// Ends reads and writes as the worker's exit would, if the node had no duplicate of its end.

@@ -49,22 +49,27 @@ fn log_failure(error: &std::io::Error) {
 /// The extents that one worker may read, by request id. It must be dead before this is dropped.
 #[derive(Default)]
 pub(super) struct LentExtents {
-    unanswered: HashMap<u64, Arc<Extent>>,
-    retained: HashMap<u64, Arc<Extent>>,
+    unanswered: RefCell<HashMap<u64, Arc<Extent>>>,
+    retained: RefCell<HashMap<u64, Arc<Extent>>>,
 }
 
 impl LentExtents {
-    pub fn add_request(&mut self, id: u64, extent: Arc<Extent>) {
-        self.unanswered.insert(id, extent);
+    pub fn add_request(&self, id: u64, extent: Arc<Extent>) {
+        self.unanswered.borrow_mut().insert(id, extent);
     }
 
-    pub fn handle_reply(&mut self, id: u64, is_retained: bool) {
-        if let Some(extent) = self.unanswered.remove(&id).filter(|_| is_retained) {
-            self.retained.insert(id, extent);
+    pub fn handle_reply(&self, id: u64, is_retained: bool) {
+        if let Some(extent) = self
+            .unanswered
+            .borrow_mut()
+            .remove(&id)
+            .filter(|_| is_retained)
+        {
+            self.retained.borrow_mut().insert(id, extent);
         }
     }
 
-    pub fn release_extent(&mut self, id: u64) {
-        self.retained.remove(&id);
+    pub fn release_extent(&self, id: u64) {
+        self.retained.borrow_mut().remove(&id);
     }
 }

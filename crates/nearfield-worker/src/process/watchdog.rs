@@ -24,6 +24,10 @@ pub(super) trait Assignment {
     fn is_unread(&self) -> bool;
 }
 
+pub(super) fn describe_timeout(max_runtime: Duration) -> String {
+    format!("the function exceeded its max_runtime of {max_runtime:?}")
+}
+
 /// Returns the result that applies once the caller has killed the process.
 ///
 /// It counts ticks instead of reading the clock. A pause of the whole node then costs one tick, and
@@ -49,8 +53,7 @@ pub(super) async fn watch_process(
             assignment.handle_live_process(tick);
         }
         if assignment.get_runtime() >= max_runtime {
-            let message = format!("the function exceeded its max_runtime of {max_runtime:?}");
-            return ExecutionResult::Error(message);
+            return ExecutionResult::Error(describe_timeout(max_runtime));
         }
         if stop_duration >= MAX_UNREAD_STOP_DURATION && assignment.is_unread() {
             return ExecutionResult::NotStarted(StartError::Other("the worker is stopped".into()));

@@ -1,6 +1,7 @@
 //! One persistent worker process.
 
 use std::cell::{Cell, RefCell};
+use std::future::pending;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
@@ -18,6 +19,7 @@ use super::arena::Arena;
 use super::batch::PendingBatch;
 use super::calls::open_endpoint;
 use super::diagnostics::Diagnostics;
+use super::in_flight::{InFlightRequests, Interruption, RequestSource};
 use super::launch::{ProcessTree, describe_spawn_error};
 use super::protocol::{
     MessageReader, PROTOCOL_VERSION, ProtocolError, WorkerMessage, create_connection,
@@ -57,7 +59,7 @@ pub(super) struct Worker {
     accepts_shared_memory: bool,
     /// The arena whose descriptor it was last sent.
     arena: Option<Arc<Arena>>,
-    extents: LentExtents,
+    extents: Rc<LentExtents>,
 }
 
 /// Requests that are ready for one worker, of which `sent_bytes` have been written.
@@ -90,10 +92,18 @@ impl Worker {
         let first_message = timeout(startup_timeout, worker.read_first_message());
         let reason = match hold_permit_while_busy(permit, reaper_pid, first_message).await {
             Ok(Ok(WorkerMessage::Ready {
+                multiplex: false, ..
+            })) if function.config.is_multiplexed() => concat!(
+                "max_requests_in_flight needs an `async def` handler and the Python package of ",
+                r#"release 0.7.0 or later, or "multiplex":true in the ready message"#
+            )
+            .into(),
+            Ok(Ok(WorkerMessage::Ready {
                 protocol: PROTOCOL_VERSION,
                 batch,
                 pipeline,
                 shared_memory,
+                multiplex: _,
             })) => {
                 worker.accepts_batches = batch;
                 worker.accepts_shared_memory = shared_memory;
@@ -137,7 +147,7 @@ impl Worker {
             accepts_early_requests: false,
             accepts_shared_memory: false,
             arena: None,
-            extents: LentExtents::default(),
+            extents: Rc::default(),
         })
     }
 
@@ -256,7 +266,7 @@ impl Worker {
             }
             tokio::select! {
                 biased;
-                outcome = batch.read_replies(&mut self.reader, &mut self.extents, on_reply) => outcome,
+                outcome = batch.read_replies(&mut self.reader, &self.extents, on_reply) => outcome,
                 never = slot.serve_successors(&batch.writer, early_request_id, arena) => match never {},
             }
         };
@@ -307,6 +317,52 @@ impl Worker {
             ),
             execution_result => BatchEnd::Interrupted(runs, execution_result),
         }
+    }
+
+    /// Runs `first_run` and further runs of `source` at once, until the worker is idle again. It fails
+    /// once the worker is dead, with its requests and the reason.
+    pub async fn run_multiplexed(
+        &mut self,
+        first_run: Run,
+        source: &impl RequestSource,
+    ) -> Result<(), (Interruption, String)> {
+        self.diagnostics.set_multiplexed();
+        let (function, extents) = (self.function.clone(), self.extents.clone());
+        let writer = self.writer.borrow().clone();
+        let requests = InFlightRequests::new(
+            &function.config,
+            source,
+            writer,
+            &extents,
+            self.request_count,
+        );
+        let first_id = requests.add_request(first_run);
+        let write_messages = async {
+            // After a failed write, the socket may still hold replies.
+            if (requests.write_messages(first_id, self.arena.as_ref()).await).is_err() {
+                pending().await
+            }
+        };
+        let failure = tokio::select! {
+            biased;
+            () = write_messages => None,
+            Err(error) = requests.read_replies(&mut self.reader) => Some(error),
+            execution_result = watch_process(&function.config, self.process.reaper_pid, &requests) => {
+                Some(ProtocolError::Violation(match execution_result {
+                    ExecutionResult::Cancelled => "it did not stop a request that was cancelled or \
+                        had exceeded max_runtime".into(),
+                    execution_result => describe_execution_result(execution_result),
+                }))
+            }
+        };
+        self.request_count = requests.last_id.get();
+        let Some(error) = failure else {
+            return Ok(());
+        };
+        let reason = self.stop_after_error(error).await;
+        let interruption = requests.into_interruption(&reason);
+        self.request_count -= interruption.unread.len() as u64;
+        Err((interruption, reason))
     }
 
     /// Returns whether `slot` is empty afterwards.

@@ -2,6 +2,7 @@
 
 mod backup;
 mod deployment;
+mod multiplexing;
 mod pinning;
 mod removal;
 mod saved_results;

@@ -4,6 +4,7 @@ mod batches;
 mod cluster;
 mod fixture;
 mod gpus;
+mod multiplexing;
 mod programs;
 mod recovery;
 mod resources;

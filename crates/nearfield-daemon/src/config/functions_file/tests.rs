@@ -69,6 +69,30 @@ fn errors_name_the_line_and_the_key() {
             append("memory_bytes = '2G'"),
             ":6: function[0].memory_bytes",
         ),
+        (
+            append("max_requests_in_flight = 0"),
+            ":6: function[0].max_requests_in_flight",
+        ),
+        (
+            append("max_requests_in_flight = 4097"),
+            "must be from 1 to 4096",
+        ),
+        (
+            append("max_requests_in_flight = 2").replace("worker", "program"),
+            "applies only to kind",
+        ),
+        (
+            append("max_requests_in_flight = 2\nmax_batch_size = 2"),
+            "with `max_batch_size`",
+        ),
+        (
+            append("max_requests_in_flight = 2\ncalls = ['/a']"),
+            "with `calls`",
+        ),
+        (
+            append("max_requests_in_flight = 2\ngpus = 1"),
+            "with `gpus`",
+        ),
         (append("secrets = 'a'"), ":6: function[0].secrets"),
         (append("secrets = ['']"), ":6: function[0].secrets[0]"),
         (
@@ -147,6 +171,7 @@ fn the_digest_covers_the_result_keys_and_no_others() {
         ("calls = []", None),
         ("secrets = ['password']", Some("secrets")),
         ("secrets = []", None),
+        ("max_requests_in_flight = 8", None),
         ("retention = '1d'\nconcurrency = 3\ndirectory = 'a'", None),
     ] {
         let other = load(keys);

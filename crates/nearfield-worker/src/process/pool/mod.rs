@@ -1,5 +1,7 @@
 //! Starts and stops a function's workers, and gives each one batch at a time.
 
+mod multiplexed;
+
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::pin::pin;
@@ -11,6 +13,8 @@ use nearfield_transport::{Task, read_clock, spawn_scoped_task, spawn_task};
 use tokio::sync::{Mutex, Notify};
 use tokio::time::{sleep, timeout};
 
+use self::multiplexed::MultiplexedService;
+use super::dispatcher::Dispatcher;
 use super::gpus::GpuAssignment;
 use super::health::PoolHealth;
 use super::launch::build_command;
@@ -23,7 +27,8 @@ use crate::context::FunctionContext;
 use crate::run::{REPORT_INTERVAL, Run};
 use crate::{ExecutionResult, StartCause, WorkerStatus};
 
-const WORKER_INDEX_VARIABLE: &str = "NEARFIELD_WORKER_INDEX";
+const UNHEALTHY_REASON: &str = "it failed far more requests than its peers";
+pub(super) const WORKER_INDEX_VARIABLE: &str = "NEARFIELD_WORKER_INDEX";
 const MIN_RESTART_DELAY: Duration = Duration::from_millis(100);
 const MAX_RESTART_DELAY: Duration = Duration::from_secs(5);
 /// A worker that ends sooner without having read a request has failed to start.
@@ -48,6 +53,8 @@ pub(crate) struct WorkerPool {
     queue: RefCell<VecDeque<(Vec<Run>, Duration)>>,
     /// Wakes the worker that has been idle longest, so that their error rates are comparable.
     batch_added: Notify,
+    /// Replaces `batch_added` for a multiplexed function.
+    dispatcher: Option<Dispatcher>,
     /// A batch has found no idle worker.
     batch_delayed: Notify,
     /// One worker at a time waits for the node's startup limiter, so that functions take turns.
@@ -64,6 +71,8 @@ impl WorkerPool {
         states.resize(worker_count, WorkerState::Stopped);
         let usage = PoolUsage::new(worker_count, function.config.get_idle_timeout());
         let pool = Rc::new(Self {
+            dispatcher: (function.config.is_multiplexed())
+                .then(|| Dispatcher::new(&function.config)),
             function,
             states: RefCell::new(states),
             resize_signals: (0..worker_count).map(|_| Notify::new()).collect(),
@@ -138,9 +147,16 @@ impl WorkerPool {
 
     pub fn submit_batch(&self, runs: Vec<Run>) {
         self.queue.borrow_mut().push_back((runs, Duration::ZERO));
-        self.batch_added.notify_one();
+        self.wake_worker();
         if self.queue.borrow().len() > self.count_workers(&WorkerState::Idle) {
             self.batch_delayed.notify_one();
+        }
+    }
+
+    fn wake_worker(&self) {
+        match &self.dispatcher {
+            Some(dispatcher) => dispatcher.wake_selected_worker(),
+            None => self.batch_added.notify_one(),
         }
     }
 
@@ -192,7 +208,17 @@ impl WorkerPool {
                     }
                     let ready_time = Instant::now();
                     worker.request_limit = request_limit.unwrap_or(u64::MAX);
-                    let Some(reason) = self.serve(index, &mut worker, is_quick).await else {
+                    let reason = match &self.dispatcher {
+                        Some(dispatcher) => {
+                            let service = MultiplexedService::new(self, dispatcher, index);
+                            service.serve(&mut worker, is_quick).await
+                        }
+                        None => self.serve(index, &mut worker, is_quick).await,
+                    };
+                    if reason.as_deref() != Some(UNHEALTHY_REASON) {
+                        self.health.borrow_mut().clear_history(index);
+                    }
+                    let Some(reason) = reason else {
                         *restart_delay = MIN_RESTART_DELAY;
                         return;
                     };
@@ -259,10 +285,7 @@ impl WorkerPool {
         worker: &mut Worker,
         is_quick_to_start: bool,
     ) -> Option<String> {
-        let leave_service = || match is_quick_to_start {
-            true => self.set_state(index, WorkerState::Restarting),
-            false => self.set_state(index, WorkerState::Starting),
-        };
+        let leave_service = || self.leave_service(index, is_quick_to_start);
         let record_result = |run: &Run, execution_result: &ExecutionResult| {
             self.health
                 .borrow_mut()
@@ -272,7 +295,7 @@ impl WorkerPool {
         self.set_state(index, WorkerState::Idle);
         let slot = &self.successor_slots[index];
         let mut is_unhealthy = false;
-        let reason = loop {
+        loop {
             let batch = if let Some(successor) = self.take_successor(index) {
                 worker.encode_successor(successor).await
             } else {
@@ -331,7 +354,7 @@ impl WorkerPool {
                     worker.retire().await;
                     if is_unhealthy {
                         (self.function).update_counters(|counters| counters.unhealthy_workers += 1);
-                        return Some("it failed far more requests than its peers".into());
+                        break Some(UNHEALTHY_REASON.into());
                     }
                     break Some("it reached max_requests_per_worker".into());
                 }
@@ -347,9 +370,14 @@ impl WorkerPool {
                     break Some(reason);
                 }
             }
-        };
-        self.health.borrow_mut().clear_history(index);
-        reason
+        }
+    }
+
+    fn leave_service(&self, index: usize, is_quick_to_start: bool) {
+        match is_quick_to_start {
+            true => self.set_state(index, WorkerState::Restarting),
+            false => self.set_state(index, WorkerState::Starting),
+        }
     }
 
     /// A successor that has not been sent goes behind the batches that wait for a replacement.
@@ -380,7 +408,7 @@ impl WorkerPool {
 
     fn return_batch(&self, runs: Vec<Run>, wait_duration: Duration) {
         self.queue.borrow_mut().push_front((runs, wait_duration));
-        self.batch_added.notify_one();
+        self.wake_worker();
         self.batch_delayed.notify_one();
     }
 

@@ -1,0 +1,92 @@
+//! Reads a busy worker's messages, and matches them with the requests that it is running.
+
+use std::time::Duration;
+
+use nearfield_wire::limits::MAX_BLOB_BYTES;
+
+use super::diagnostics::MAX_MESSAGE_BYTES;
+use super::protocol::{MessageReader, ProtocolError, WorkerMessage, describe_oversized_result};
+use super::shared_memory::LentExtents;
+use crate::ExecutionResult;
+
+/// The unanswered requests of one worker, by their ids in the protocol.
+pub(super) trait PendingRequests {
+    /// Without `id`, the report is for all of them.
+    fn handle_progress(&self, id: Option<u64>, fraction: Option<f32>, heartbeat: Duration);
+    /// Fails unless the worker owes a reply with this `id`.
+    fn check_reply_id(&self, id: u64) -> Result<(), ProtocolError>;
+    /// Returns whether killing the worker for one request's fault could end other requests.
+    fn share_worker(&self) -> bool;
+}
+
+pub(super) struct Reply {
+    pub id: u64,
+    pub execution_result: ExecutionResult,
+    pub has_local_fault: bool,
+}
+
+/// Handles progress until a reply arrives.
+pub(super) async fn read_reply(
+    reader: &mut MessageReader,
+    extents: &LentExtents,
+    requests: &impl PendingRequests,
+) -> Result<Reply, ProtocolError> {
+    loop {
+        let (id, execution_result, has_local_fault, is_retained) =
+            match reader.read_message().await? {
+                WorkerMessage::Progress {
+                    id,
+                    fraction,
+                    heartbeat_ms,
+                } => {
+                    let heartbeat = Duration::from_millis(heartbeat_ms.unwrap_or(0));
+                    requests.handle_progress(id, fraction, heartbeat);
+                    continue;
+                }
+                WorkerMessage::Result {
+                    id,
+                    length,
+                    retained,
+                } => {
+                    requests.check_reply_id(id)?;
+                    let execution_result = if length > MAX_BLOB_BYTES && requests.share_worker() {
+                        reader.skip_result(length).await?;
+                        ExecutionResult::Error(describe_oversized_result(length))
+                    } else {
+                        ExecutionResult::Result(reader.read_result(length).await?)
+                    };
+                    (id, execution_result, false, retained)
+                }
+                WorkerMessage::Error {
+                    id,
+                    mut message,
+                    transient,
+                    local_fault,
+                    retained,
+                } => {
+                    requests.check_reply_id(id)?;
+                    message.truncate(message.floor_char_boundary(MAX_MESSAGE_BYTES));
+                    let execution_result = match transient {
+                        true => ExecutionResult::Transient(message),
+                        false => ExecutionResult::Error(message),
+                    };
+                    (id, execution_result, local_fault, retained)
+                }
+                WorkerMessage::Release { id } => {
+                    extents.release_extent(id);
+                    continue;
+                }
+                WorkerMessage::Ready { .. } => {
+                    return Err(ProtocolError::Violation(
+                        "it sent a second ready message".into(),
+                    ));
+                }
+            };
+        extents.handle_reply(id, is_retained);
+        return Ok(Reply {
+            id,
+            execution_result,
+            has_local_fault,
+        });
+    }
+}
