@@ -16,7 +16,10 @@ use super::reaper;
 use super::resource_sampler::{Sample, SampleTarget, sample_trees};
 use crate::context::FunctionContext;
 
-const SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
+/// A sample reads two files for each tree, so the interval grows with their number, within this range.
+const SAMPLE_INTERVAL_PER_TREE: Duration = Duration::from_millis(100);
+const MIN_SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_SAMPLE_INTERVAL: Duration = Duration::from_secs(15);
 /// The interval for trees that have a limit, unless sampling would then take too much of a core.
 const LIMIT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const INTERVAL_IN_SAMPLE_DURATIONS: u32 = 20;
@@ -104,7 +107,7 @@ impl ResourceMonitor {
 
     async fn sample_periodically(self: Rc<Self>) {
         let mut table = ProcessTable::default();
-        let mut next_sample_time = Instant::now() + SAMPLE_INTERVAL;
+        let mut next_sample_time = Instant::now() + MIN_SAMPLE_INTERVAL;
         let mut check_interval = LIMIT_CHECK_INTERVAL;
         loop {
             if self.list_trees(true).is_empty() {
@@ -113,11 +116,13 @@ impl ResourceMonitor {
             tokio::time::sleep_until(next_sample_time.min(Instant::now() + check_interval)).await;
             let start_time = Instant::now();
             let is_limit_check = start_time < next_sample_time;
-            if !is_limit_check {
-                next_sample_time = start_time + SAMPLE_INTERVAL;
-            }
             let (trees, targets): (Vec<_>, Vec<_>) =
                 self.list_trees(is_limit_check).into_iter().unzip();
+            if !is_limit_check {
+                let interval = SAMPLE_INTERVAL_PER_TREE * trees.len() as u32;
+                next_sample_time =
+                    start_time + interval.clamp(MIN_SAMPLE_INTERVAL, MAX_SAMPLE_INTERVAL);
+            }
             if trees.is_empty() {
                 continue;
             }
