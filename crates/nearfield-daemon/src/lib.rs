@@ -6,6 +6,7 @@ pub mod cancelled_jobs;
 pub mod checksummed_line;
 pub mod config;
 pub mod controller;
+mod logging;
 pub mod monitor;
 pub mod node;
 pub mod process;

@@ -15,13 +15,12 @@ use nearfield_wire::config::NodeConfig;
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
-use tracing::level_filters::LevelFilter;
-use tracing_subscriber::filter::Targets;
-use tracing_subscriber::prelude::*;
 
 use crate::config::{ClusterConfig, NodeArguments};
+use crate::logging::{flush_log, init_logging};
 
 const RESERVED_DESCRIPTOR_COUNT: u64 = 16_384;
+const PANIC_REPORT_TIMEOUT_SECONDS: u32 = 3;
 
 /// What a node knows about itself.
 pub struct NodeContext {
@@ -101,11 +100,14 @@ pub fn run_node(
     // A panicking task must not leave a half-working node: a crash is the fault that peers handle.
     let report_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |info| {
+        // The signal ends the process if the reader of standard error is stalled.
+        nix::unistd::alarm::set(PANIC_REPORT_TIMEOUT_SECONDS);
+        flush_log();
         report_panic(info);
         std::process::abort();
     }));
-    init_logging();
     reserve_descriptor_table(raise_file_limit()?)?;
+    init_logging();
     let context = NodeContext::load(arguments, roles)?;
     request_short_time_slice();
     let runtime = create_runtime()?;
@@ -113,36 +115,6 @@ pub fn run_node(
     // A host name lookup cannot be cancelled, and must not delay the exit.
     runtime.shutdown_background();
     outcome
-}
-
-/// Logs JSON lines to standard error, at the level in `NEARFIELD_LOG` or else `info`.
-pub fn init_logging() {
-    let level = std::env::var("NEARFIELD_LOG")
-        .ok()
-        .and_then(|level| level.parse().ok())
-        .unwrap_or(LevelFilter::INFO);
-    // A full disk fails the log's writes, and reporting that on standard error would panic.
-    let subscriber = tracing_subscriber::fmt()
-        .json()
-        .flatten_event(true)
-        .log_internal_errors(false);
-    // The Raft and storage libraries log routine events as warnings.
-    let library_level = if level > LevelFilter::INFO {
-        level
-    } else {
-        LevelFilter::ERROR
-    };
-    let targets = Targets::new()
-        .with_default(level)
-        .with_target("openraft", library_level)
-        .with_target("lsm_tree", library_level);
-    // A second call keeps the first subscriber.
-    let _ = subscriber
-        .with_max_level(level)
-        .with_writer(io::stderr)
-        .finish()
-        .with(targets)
-        .try_init();
 }
 
 /// Grows the descriptor table while the process has one thread. Later, each doubling would block

@@ -17,7 +17,7 @@ use crate::http::release::{add_release_headers, check_node_release, depends_on_r
 use crate::security::{
     CredentialsDirectory, RevokedNodes, SecurityError, create_operator_config, get_server_name,
 };
-use crate::socket::{DEVICE_TCP_SETTINGS, connect_stream};
+use crate::socket::{DEVICE_TCP_SETTINGS, connect_stream, resolve_address};
 use crate::tls::ClientTls;
 use crate::{BoxedStream, LocalNode, spawn_task};
 
@@ -183,7 +183,12 @@ impl AdminClient {
             let (head, body) = exchange_messages(method, path, body).await?;
             anyhow::Ok(check_release(&head.headers).map(|()| (head.status, body)))
         };
-        let error = match tokio::time::timeout(self.timeout, exchange).await {
+        // The first lookup of a host may be slow, and does not count towards the timeout.
+        let outcome = match resolve_address(&node.http_address).await {
+            Ok(_) => tokio::time::timeout(self.timeout, exchange).await,
+            Err(error) => Ok(Err(error.into())),
+        };
+        let error = match outcome {
             Ok(Ok(response)) => {
                 return response.map_err(|failure| AdminError::Refused {
                     node: node.name.clone(),

@@ -63,6 +63,8 @@ use runtime::lock_mutex;
 pub use runtime::{
     Runtime, Task, consume_budget, create_runtime, sleep_until, spawn_scoped_task, spawn_task,
 };
-pub use socket::{BoxedStream, LastArrival, Socket, Stream, wait_until_output_acknowledged};
+pub use socket::{
+    BoxedStream, LastArrival, Socket, Stream, resolve_address, wait_until_output_acknowledged,
+};
 pub use time_slice::request_short_time_slice;
 pub use yielding_stream::{YieldingStream, grow_buffer};

@@ -47,7 +47,7 @@ impl LocalNode {
     }
 
     pub async fn connect_bulk(&self, name: &str, address: &str) -> io::Result<BulkConnection> {
-        let stream = Box::new(handshake::dial_node(self, address, None).await?);
+        let stream = Box::new(handshake::dial_node(self, address).await?);
         let handshake = handshake::connect_node(self, name, address, stream, true);
         Ok(BulkConnection(
             timeout(HANDSHAKE_TIMEOUT, handshake).await??,

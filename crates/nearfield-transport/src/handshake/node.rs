@@ -1,12 +1,10 @@
 //! The handshake between two nodes.
 
 use std::io;
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use nearfield_wire::limits::{PROTOCOL_VERSION, RELEASE};
 use nearfield_wire::{Peer, Sha256Digest};
-use tokio::time::sleep;
 
 use super::Hello;
 use crate::authenticator::Authenticator;
@@ -17,7 +15,6 @@ use crate::{BoxedStream, LocalNode, Socket};
 
 /// Shorter than TCP's first SYN retransmission, so that a healed link is found sooner.
 const NODE_CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
-const KNOWN_ADDRESS_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A connection to another node, after the handshake.
 pub(crate) struct NodeConnection {
@@ -30,35 +27,9 @@ pub(crate) struct NodeConnection {
     pub is_bulk: bool,
 }
 
-/// Connects to `address`. While its name lookup is slow, it also tries `known_address`, at which the
-/// node last answered, so that a silent name server does not keep a healed link down.
-pub(crate) async fn dial_node(
-    context: &LocalNode,
-    address: &str,
-    known_address: Option<SocketAddr>,
-) -> io::Result<Socket> {
-    let connect = async |address: &str| {
-        connect_stream(
-            address,
-            context.node.source_ip,
-            NODE_CONNECT_TIMEOUT,
-            NODE_TCP_SETTINGS,
-        )
-        .await
-    };
-    let Some(known_address) = known_address.filter(|_| address.parse::<SocketAddr>().is_err())
-    else {
-        return connect(address).await;
-    };
-    let reconnect = async {
-        loop {
-            sleep(KNOWN_ADDRESS_INTERVAL).await;
-            if let Ok(stream) = connect(&known_address.to_string()).await {
-                return Ok(stream);
-            }
-        }
-    };
-    tokio::select! { outcome = connect(address) => outcome, outcome = reconnect => outcome }
+pub(crate) async fn dial_node(context: &LocalNode, address: &str) -> io::Result<Socket> {
+    let source_ip = context.node.source_ip;
+    connect_stream(address, source_ip, NODE_CONNECT_TIMEOUT, NODE_TCP_SETTINGS).await
 }
 
 pub(crate) async fn connect_node(

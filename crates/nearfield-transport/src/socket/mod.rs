@@ -4,6 +4,7 @@ mod acceptor;
 mod connection_table;
 mod last_arrival;
 mod output;
+mod resolver;
 mod stream;
 mod timestamp;
 
@@ -17,7 +18,7 @@ use nix::errno::Errno;
 use nix::libc::{self, SO_RCVLOWAT, SOL_SOCKET, c_int};
 use nix::sys::socket::{setsockopt, sockopt};
 use socket2::{SockRef, TcpKeepalive};
-use tokio::net::{TcpSocket, TcpStream, lookup_host};
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::timeout;
 
 #[cfg(any(feature = "server", test))]
@@ -27,6 +28,7 @@ pub(crate) use self::output::get_unacknowledged_bytes;
 pub use self::output::wait_until_output_acknowledged;
 #[cfg(feature = "server")]
 pub(crate) use self::output::{FlushTracker, OutputState, QueuedOutput};
+pub use self::resolver::resolve_address;
 pub use self::stream::{BoxedStream, Socket, Stream};
 
 #[derive(Clone, Copy)]
@@ -117,13 +119,16 @@ pub(crate) async fn connect_stream(
     connect_timeout: Duration,
     settings: TcpSettings,
 ) -> io::Result<Socket> {
-    let attempts = lookup_host(address).await?.map(|address| async move {
-        let socket = create_socket(address, settings)?;
-        if let Some(ip) = source_ip.filter(|ip| ip.is_ipv4() == address.is_ipv4()) {
-            socket.bind((ip, 0).into())?;
-        }
-        timeout(connect_timeout, socket.connect(address)).await?
-    });
+    let attempts = resolve_address(address)
+        .await?
+        .into_iter()
+        .map(|address| async move {
+            let socket = create_socket(address, settings)?;
+            if let Some(ip) = source_ip.filter(|ip| ip.is_ipv4() == address.is_ipv4()) {
+                socket.bind((ip, 0).into())?;
+            }
+            timeout(connect_timeout, socket.connect(address)).await?
+        });
     configure_stream(race_attempts(attempts).await?, settings)
 }
 

@@ -5,7 +5,10 @@ use std::io;
 use std::rc::Rc;
 use std::time::Duration;
 
-use nearfield_transport::{BoxedStream, DeviceCredentials, connect_device, connect_device_http};
+use nearfield_transport::{
+    BoxedStream, DeviceCredentials, connect_device, connect_device_http, resolve_address,
+    spawn_task,
+};
 use nearfield_wire::config::{Listener, NodeConfig};
 use tokio::time::timeout;
 
@@ -61,6 +64,10 @@ impl EdgeList {
         let edges = nodes.into_iter().take(MAX_EDGE_COUNT).map(|node| {
             let previous_edge = previous_edges.iter().find(|edge| edge.node == node);
             previous_edge.cloned().unwrap_or_else(|| {
+                // A name server may be silent at the first call, which could not wait for it.
+                for address in [node.ndn_address.clone(), node.http_address.clone()] {
+                    spawn_task(async move { resolve_address(&address).await });
+                }
                 Rc::new(Edge {
                     node,
                     credentials: self.credentials.clone(),

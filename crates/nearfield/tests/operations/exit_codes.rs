@@ -1,6 +1,7 @@
 //! The exit codes by which systemd decides whether to restart a node.
 
 use std::fs::{self, File};
+use std::io::Write;
 use std::net::TcpListener;
 use std::path::PathBuf;
 use std::process::{Child, Command};
@@ -9,6 +10,7 @@ use anyhow::Result;
 use nearfield_daemon::node::REFUSED_EXIT_CODE;
 use nearfield_testkit::local::FaultAction::Kill;
 use nearfield_testkit::local::harness::{LocalCluster, wait_until};
+use nix::fcntl::{FcntlArg, fcntl};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
@@ -98,4 +100,26 @@ fn an_abandoned_disk_prevents_restarts_but_a_bind_failure_does_not() -> Result<(
 
     let _listener = TcpListener::bind(address)?;
     start_node()?.assert_exit(78, "cannot start")
+}
+
+#[test]
+fn a_node_starts_and_drains_while_the_reader_of_its_log_is_stalled() -> Result<()> {
+    let cluster = LocalCluster::start(BINARY, &["--compute-nodes", "3"])?;
+    cluster.apply_fault(Kill, "compute-0")?;
+    let (_reader, mut writer) = std::io::pipe()?;
+    let capacity = fcntl(&writer, FcntlArg::F_GETPIPE_SZ)?;
+    writer.write_all(&vec![b'\n'; capacity as usize])?;
+    let child = Command::new(BINARY)
+        .args(["compute", "--node", "compute-0", "--config"])
+        .arg(cluster.get_directory().join("cluster.toml"))
+        .stderr(writer)
+        .spawn()?;
+    let log_path = "/dev/null".into();
+    let supervisor = NodeProcess { child, log_path };
+    cluster.run_command(&["status", "--wait", "60s"])?;
+    kill(
+        Pid::from_raw(supervisor.child.id().cast_signed()),
+        Signal::SIGTERM,
+    )?;
+    supervisor.assert_exit(0, "")
 }

@@ -18,7 +18,8 @@ use serde::{Deserialize, Serialize};
 
 use self::host_lock::HostLock;
 use crate::config::NodeArguments;
-use crate::process::{NodeContext, init_logging};
+use crate::logging::init_logging;
+use crate::process::NodeContext;
 
 /// The exit code with which a node tells its supervisor that an immediate restart would not help.
 /// systemd still retries, since the cause may be an address that the host does not have yet.
@@ -60,7 +61,6 @@ pub fn get_launch() -> anyhow::Result<Option<(Launch, Vec<HostLockId>)>> {
 /// Runs this program again, with the same arguments, until it drains or fails fatally. The process
 /// must not have started another thread.
 pub fn run(arguments: &NodeArguments) -> anyhow::Result<ExitCode> {
-    init_logging();
     let host_lock = HostLock::acquire(&*NodeContext::load(arguments, &[Role::Compute])?)?;
     // The path is read once, since it gains a suffix when an upgrade replaces the file.
     let mut command = Command::new(std::env::current_exe()?);
@@ -77,6 +77,7 @@ pub fn run(arguments: &NodeArguments) -> anyhow::Result<ExitCode> {
     signals.thread_block()?;
     // The kernel sends SIGHUP to a stopped process group that the node's death leaves orphaned.
     SigSet::from(Signal::SIGHUP).thread_block()?;
+    init_logging();
 
     let mut restart_count = 0;
     loop {

@@ -89,23 +89,13 @@ impl<E: Endpoint + 'static> Reactor<E> {
         Ok(())
     }
 
-    async fn serve_dialed(
-        &self,
-        name: &str,
-        address: &str,
-        known_address: &mut Option<SocketAddr>,
-    ) -> io::Result<()> {
+    async fn serve_dialed(&self, name: &str, address: &str) -> io::Result<()> {
         match &self.0.dialer {
             Dialer::Node(context) => {
-                let stream =
-                    Box::pin(handshake::dial_node(context, address, *known_address)).await?;
-                let peer_address = stream.stream.peer_addr()?;
-                // Another node may have taken the address over, which only the handshake shows.
-                *known_address = None;
+                let stream = Box::pin(handshake::dial_node(context, address)).await?;
                 let handshake =
                     handshake::connect_node(context, name, address, Box::new(stream), false);
                 let connection = Box::pin(timeout(HANDSHAKE_TIMEOUT, handshake)).await??;
-                *known_address = Some(peer_address);
                 self.serve_node(connection, true).await;
             }
             Dialer::Device(get_credentials) => {
@@ -195,9 +185,9 @@ impl<E: Endpoint + 'static> Reactor<E> {
             Dialer::Node(context) => context.node.role,
             Dialer::Device(_) => Role::Device,
         };
-        let (mut backoff, mut known_address) = (RedialBackoff::new(role), None);
+        let mut backoff = RedialBackoff::new(role);
         loop {
-            let outcome = self.serve_dialed(&name, &address, &mut known_address).await;
+            let outcome = self.serve_dialed(&name, &address).await;
             backoff.wait_after_dial(&name, &address, outcome).await;
         }
     }
