@@ -33,3 +33,12 @@ tests:
       - expr: count(ALERTS{alertstate="firing",alertname="NearfieldNoControllerLeader"})
         eval_time: 70m
         exp_samples: [{labels: "{}", value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'nearfield_controller_is_leader{site="north"}', values: 1x10}
+      - {series: 'nearfield_controller_is_leader{site="south"}', values: 0x10}
+    promql_expr_test:
+      - expr: count by (site) (ALERTS{alertstate="firing",alertname="NearfieldNoControllerLeader"})
+        eval_time: 10m
+        exp_samples: [{labels: '{site="south"}', value: 1}]

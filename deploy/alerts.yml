@@ -25,7 +25,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} shards have no quorum, so their requests fail."}
       - alert: NearfieldNoControllerLeader
-        expr: absent(nearfield_controller_is_leader == 1)
+        expr: absent(nearfield_controller_is_leader == 1) or max by (site) (nearfield_controller_is_leader) == 0
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "The controllers have no leader, so failed compute nodes are not replaced."}

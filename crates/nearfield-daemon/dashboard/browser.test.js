@@ -280,6 +280,20 @@ test("a merged request lists no stage longer than its latency", async (context) 
   assert.doesNotMatch(text, /run: 10 s/);
 });
 
+test("links to each of several sites, with its health", async (context) => {
+  assert.equal(await page.locator("#sites").isVisible(), false);
+  const { scriptedPage, overview } = await openScriptedPage(context);
+  overview.sites = ["main", "east"];
+  const outages = ["no edge router is ready"];
+  await scriptedPage.route(/overview\?site=east$/, (route) =>
+    route.fulfill({ json: { ...overview, site: "east", outages } }),
+  );
+  await scriptedPage.locator("#sites a[aria-current]", { hasText: "main: " }).waitFor();
+  await scriptedPage.locator("#sites a.error", { hasText: `east: Outage: ${outages[0]}` }).click();
+  await scriptedPage.locator("#sites a[aria-current]", { hasText: "east: " }).waitFor();
+  await scriptedPage.locator("#health.error", { hasText: outages[0] }).waitFor();
+});
+
 test("names a failed node, marks old data, and recovers with its controller", async () => {
   await runCommand("fault", "kill", "edge-2");
   await waitForText("#problems li", "edge-2 in zone-2 is unreachable");

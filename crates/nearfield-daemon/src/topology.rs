@@ -86,6 +86,14 @@ pub(crate) fn watch_nodes(
                 // `install` sets the file's group after its content, so the read is repeated.
                 Err(ConfigError::Read { .. }) => continue,
                 Err(error) => tracing::warn!(%error, "the changed cluster file is ignored"),
+                Ok(config)
+                    if (config.find_node(&context.node.name))
+                        .is_some_and(|node| node.site != context.node.site) =>
+                {
+                    tracing::warn!(
+                        "the changed cluster file is ignored until a restart, since this node's `site` differs"
+                    );
+                }
                 Ok(config) => match config.select_node_view(&context.node.name) {
                     Some(view) => handle_nodes(&context, &view),
                     None => tracing::warn!(

@@ -25,6 +25,8 @@ pub(crate) struct Host {
     /// A lowercase DNS name, or an IP address without brackets.
     pub address: String,
     pub site: String,
+    /// Whether the line names the site.
+    pub has_site_prefix: bool,
     pub zone: String,
     pub node_counts: BTreeMap<Role, usize>,
 }
@@ -57,6 +59,7 @@ fn parse_host(fields: &[&str], earlier_hosts: &[Host]) -> anyhow::Result<Host> {
         );
     };
     let address = parse_address(address)?;
+    let has_site_prefix = zone.contains('/');
     let (site, zone) = zone.split_once('/').unwrap_or((DEFAULT_SITE, zone));
     ensure!(
         is_valid_label(site) && site.len() <= MAX_SITE_LENGTH,
@@ -88,6 +91,7 @@ fn parse_host(fields: &[&str], earlier_hosts: &[Host]) -> anyhow::Result<Host> {
     Ok(Host {
         address,
         site: site.into(),
+        has_site_prefix,
         zone: zone.into(),
         node_counts,
     })
@@ -135,12 +139,14 @@ mod tests {
             Host {
                 address: "a.example".into(),
                 site: DEFAULT_SITE.into(),
+                has_site_prefix: false,
                 zone: "quay".into(),
                 node_counts: [(Role::Edge, 4), (Role::Controller, 1)].into(),
             },
             Host {
                 address: "fd00::1".into(),
                 site: DEFAULT_SITE.into(),
+                has_site_prefix: false,
                 zone: "yard".into(),
                 node_counts: [(Role::Edge, 1), (Role::Compute, 1)].into(),
             },

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{bail, ensure};
 use nearfield_daemon::config::ClusterConfig;
 use nearfield_membership::function::FunctionScope;
-use nearfield_wire::config::NodeConfig;
+use nearfield_wire::config::{DEFAULT_SITE, NodeConfig};
 
 use crate::deploy::hosts::Host;
 use crate::deploy::layout::assign_site_nodes;
@@ -25,6 +25,13 @@ pub(crate) fn assign_nodes(
         if !sites.contains(&site) {
             sites.push(site);
         }
+    }
+    // A forgotten prefix must not create a site. An existing cluster's lines may stay as they are.
+    if sites.len() > 1
+        && current_nodes.iter().all(|node| node.site != DEFAULT_SITE)
+        && let Some(Host { address, zone, .. }) = hosts.iter().find(|host| !host.has_site_prefix)
+    {
+        bail!("the host {address} has no site, as others do; write its zone as SITE/{zone}");
     }
     let mut nodes = Vec::new();
     for &site in &sites {
@@ -110,6 +117,13 @@ mod tests {
             (after.iter()).flat_map(|node| [&node.name, &node.ndn_address, &node.http_address]);
         assert_eq!(HashSet::<_>::from_iter(keys).len(), 3 * after.len());
         assert_eq!(assign_from_text(&text, &after).unwrap(), after);
+    }
+
+    #[test]
+    fn a_forgotten_prefix_creates_no_site() {
+        let error = assign_from_text("a west/quay\nb west/yard\nc gate", &[]).unwrap_err();
+        assert!(error.to_string().contains("SITE/gate"), "{error}");
+        assign_from_text("a west/quay\nb west/yard\nc main/gate", &[]).unwrap();
     }
 
     #[test]

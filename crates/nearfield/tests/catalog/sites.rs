@@ -171,6 +171,25 @@ fn a_command_names_the_site_that_it_missed_and_its_repetition_completes_it() -> 
 }
 
 #[test]
+fn sites_do_not_give_one_version_to_different_code_unnoticed() -> Result<()> {
+    let cluster = start_sites(&[])?;
+    let other_keys = format!("{SITE_SCOPE}\nenvironment = {{ MODE = 'other' }}");
+    deploy_version(&cluster, "1", SITE_SCOPE, &["--site=site-0"])?;
+    for options in [&[][..], &["--site=site-1"]] {
+        assert_fails_with(
+            deploy_version(&cluster, "1", &other_keys, options),
+            "site site-0: ",
+        );
+    }
+    apply_to_site(&cluster, FaultAction::Kill, "site-0")?;
+    deploy_version(&cluster, "1", &other_keys, &["--site=site-1"])?;
+    apply_to_site(&cluster, FaultAction::Restart, "site-0")?;
+    let activation = cluster.run_command(&["function", "activate", FUNCTION, "1"]);
+    assert_fails_with(activation, "different code as version 1");
+    Ok(())
+}
+
+#[test]
 fn inspect_delete_and_reset_find_the_sites_of_a_function() -> Result<()> {
     let cluster = start_sites(&[])?;
     for (version, keys, sites) in [

@@ -16,7 +16,7 @@ use nearfield_package::FileScanner;
 
 use super::deploy::LocalPackage;
 use super::{ControllerClient, format_share};
-use crate::sites::{AbsentError, label_error, run_in_sites};
+use crate::sites::{AbsentError, label_error, run_in_sites, visit_sites};
 
 /// A site, and its map unless the controllers have not answered.
 struct SiteMap<'a> {
@@ -104,7 +104,30 @@ pub(super) async fn activate_in_sites(
             ),
         })
     })
-    .await
+    .await?;
+    match home.is_none() && clients.len() > 1 {
+        true => check_same_code(clients, name, version).await,
+        false => Ok(()),
+    }
+}
+
+/// Fails if sites have given `version` to different code, as deployments that each missed a site can.
+async fn check_same_code(
+    clients: &[ControllerClient],
+    name: &str,
+    version: &str,
+) -> anyhow::Result<()> {
+    let (digests, outcome) = visit_sites(clients, async |client| {
+        let map = client.read_map().await?;
+        Ok(map.find_version(name, version).map(|pinned| pinned.digest))
+    })
+    .await;
+    ensure!(
+        digests.windows(2).all(|pair| pair[0] == pair[1]),
+        "the sites have different code as version {version} of {name}, as `nearfield function list` shows; \
+         deploy a new version"
+    );
+    outcome
 }
 
 /// Fails if the site of `client` serves the function `name` itself, and so ignores its home.
@@ -152,7 +175,6 @@ pub(super) async fn deploy_in_sites(
                 .map_err(|error| error.context("nothing was deployed"))?;
         }
     }
-    sites.retain(|site| selected_site.is_none_or(|name| site.client.config.get_site() == name));
 
     let scanner = FileScanner::new(config.credentials.as_deref())
         .with_secrets_directory(config.compute.secrets_directory.clone());
@@ -162,9 +184,10 @@ pub(super) async fn deploy_in_sites(
         for function in (functions.iter()).filter(|function| site.runs_function(function)) {
             let package = LocalPackage::scan(function.clone(), &scanner, map)
                 .map_err(|error| label_error(site.as_ref(), error))?;
-            packages.push((site.as_ref().get_site(), package));
+            packages.push((site.client.config.get_site(), package));
         }
     }
+    sites.retain(|site| selected_site.is_none_or(|name| site.client.config.get_site() == name));
     run_in_sites(&sites, async |site| {
         let (own, others): (Vec<_>, Vec<_>) =
             (functions.iter()).partition(|function| site.runs_function(function));
