@@ -50,7 +50,11 @@ impl Simulation {
             Ok(())
         });
         self.run_for(RECONNECTION_TIME);
-        self.schedule_callback(PHASE_TIMEOUT / 2, Self::confirm_unprovable_deaths);
+        for site in 0..self.scenario.site_count {
+            self.schedule_callback(PHASE_TIMEOUT / 2, move |simulation| {
+                simulation.confirm_unprovable_deaths(site)
+            });
+        }
         self.wait_until("the cluster recovers", |simulation| {
             simulation
                 .check_idle()
@@ -60,8 +64,8 @@ impl Simulation {
 
     /// Lost nodes that are most of their group could be renewing each other's leases. Only an
     /// operator can declare them dead.
-    fn confirm_unprovable_deaths(&mut self) {
-        let map = self.consensus.get_map();
+    fn confirm_unprovable_deaths(&mut self, site: usize) {
+        let map = self.consensus[site].get_map();
         let is_evicting = |member: &Incarnation| !map.is_live(*member) && !map.is_dead(*member);
         let unprovable = map.iter_records().filter(|record| {
             is_evicting(&record.incarnation)
@@ -74,7 +78,7 @@ impl Simulation {
             Vec::from_iter(unprovable.map(|record| map[record.incarnation.node].name.clone()));
         for node in nodes {
             self.recorder.coverage.increment("operator", "confirm-dead");
-            self.submit_operation(Operation::ConfirmDead { node });
+            self.submit_site_operation(site, Operation::ConfirmDead { node });
         }
     }
 
@@ -157,11 +161,15 @@ impl Simulation {
 
     /// Requires that every member is ready and that every shard has all its replicas.
     pub fn check_membership(&self) -> Condition {
+        (0..self.scenario.site_count).try_for_each(|site| self.check_site_membership(site))
+    }
+
+    fn check_site_membership(&self, site: usize) -> Condition {
         require!(
-            self.consensus.has_latest_map(),
+            self.consensus[site].has_latest_map(),
             "the controllers have an old map"
         );
-        let map = self.consensus.get_map();
+        let map = self.consensus[site].get_map();
         for node in map.get_nodes() {
             let host = &self.hosts[self.network.resolve_address(&node.address)];
             if node.state != NodeState::Member {

@@ -209,8 +209,13 @@ pub fn draw_request_with_runtime(
 }
 
 pub fn build_versioned_request(serial_number: usize) -> Request {
-    let params = build_params(serial_number, Duration::from_millis(20), "result");
-    Request::new(VERSIONED_FUNCTION, params.to_string()).expect("the request is valid")
+    build_request(VERSIONED_FUNCTION, serial_number, Duration::from_millis(20))
+}
+
+/// Builds a request without blobs, which succeeds.
+pub fn build_request(function: &str, serial_number: usize, runtime: Duration) -> Request {
+    let params = build_params(serial_number, runtime, "result");
+    Request::new(function, params.to_string()).expect("the request is valid")
 }
 
 pub fn build_expiring_request(serial_number: usize, ending: &str) -> Request {

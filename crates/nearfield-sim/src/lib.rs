@@ -38,6 +38,7 @@ pub mod request_path;
 pub mod scale;
 mod scenario;
 mod simulation;
+pub mod sites;
 mod submissions;
 mod test_request;
 mod timeline;

@@ -9,6 +9,7 @@ use nearfield_sim::balancing::{BalancingLoad, measure_balancing};
 use nearfield_sim::load::{LoadOptions, Situation, measure_situation};
 use nearfield_sim::request_path::{PathCost, measure_request_paths};
 use nearfield_sim::scale::measure_cluster;
+use nearfield_sim::sites::{SiteLoad, measure_capacity};
 use nearfield_sim::{Coverage, Mutation, Suite, run_mutated_seed};
 use rayon::prelude::*;
 
@@ -43,7 +44,7 @@ enum Command {
         /// Seeds to try for each rule and suite
         #[arg(long, default_value_t = 10_000)]
         seed_count: u64,
-        #[arg(long = "suite", default_values = ["interleavings", "attempts", "faults"])]
+        #[arg(long = "suite", default_values = ["interleavings", "attempts", "faults", "sites"])]
         suites: Vec<Suite>,
         /// Count only failures whose message contains this text
         #[arg(long = "expect", default_value = "")]
@@ -64,6 +65,8 @@ enum Command {
     },
     /// Measure how long requests wait for a worker, and how many are handed off
     Balance(BalancingLoad),
+    /// Measure the results and the latency of a site-scoped function in several sites
+    Sites(SiteLoad),
     /// Measure links, messages and memory per node, with 8 edge routers for every 3 compute nodes
     Scale {
         /// Compute node counts
@@ -118,6 +121,10 @@ fn main() -> ExitCode {
         }
         Command::Balance(load) => {
             println!("{:.2?}", measure_balancing(&load));
+            true
+        }
+        Command::Sites(load) => {
+            println!("{:.2?}", measure_capacity(load));
             true
         }
         Command::Scale { sizes, zones } => {

@@ -11,6 +11,8 @@ pub enum Mutation {
     ControlRule(nearfield_membership::Rule),
     /// Edge routers drop one reply in twenty.
     DropReplies,
+    /// The identities of site-scoped functions, as devices see them, lack the site.
+    DropSites,
 }
 
 impl Mutation {
@@ -20,7 +22,7 @@ impl Mutation {
         claim_rules
             .map(Self::ClaimRule)
             .chain(control_rules.map(Self::ControlRule))
-            .chain([Self::DropReplies])
+            .chain([Self::DropReplies, Self::DropSites])
             .collect()
     }
 }
@@ -30,7 +32,7 @@ pub(crate) fn with_removed_rule<T>(mutation: Option<Mutation>, run: impl FnOnce(
     let (claim_rule, control_rule) = match mutation {
         Some(Mutation::ClaimRule(rule)) => (Some(rule), None),
         Some(Mutation::ControlRule(rule)) => (None, Some(rule)),
-        Some(Mutation::DropReplies) | None => (None, None),
+        Some(Mutation::DropReplies | Mutation::DropSites) | None => (None, None),
     };
     // While the checkers of one run wait for other threads, rayon may start another run on this one.
     let outer_claim_rule = nearfield_replication::REMOVED_RULE.replace(claim_rule);
@@ -46,7 +48,7 @@ impl fmt::Display for Mutation {
         formatter.pad(&match self {
             Self::ClaimRule(rule) => format!("{rule:?}"),
             Self::ControlRule(rule) => format!("{rule:?}"),
-            Self::DropReplies => format!("{self:?}"),
+            Self::DropReplies | Self::DropSites => format!("{self:?}"),
         })
     }
 }

@@ -50,6 +50,8 @@ pub enum Suite {
     Planned,
     /// Lasting losses of several hosts, after which the rest must keep serving
     Outages,
+    /// Two or three sites, with cuts between them, losses of one, and failovers
+    Sites,
     /// More load than the workers can run, checked for goodput and fairness
     Overload,
 }
@@ -87,12 +89,14 @@ pub fn run_mutated_seed(
         Suite::Outages => outages::generate_scenario(&mut rng),
         Suite::Overload => overload::generate_scenario(&mut rng),
         Suite::Planned => planned::generate_scenario(&mut rng),
+        Suite::Sites => crate::sites::generate_scenario(&mut rng),
         Suite::Pipelines => Scenario {
             has_pipelines: true,
             ..Scenario::generate_random(&mut rng)
         },
     };
     scenario.drops_replies = mutation == Some(Mutation::DropReplies);
+    scenario.drops_sites = mutation == Some(Mutation::DropSites);
     let mut simulation = Simulation::new(scenario, rng, is_tracing);
     let run_suite = || match suite {
         Suite::Faults
@@ -109,6 +113,7 @@ pub fn run_mutated_seed(
         Suite::Retention => simulation.run_with_retentions(),
         Suite::Outages => simulation.run_outage(),
         Suite::Overload => simulation.run_overload(seed),
+        Suite::Sites => simulation.run_sites(),
         Suite::Planned => simulation.run_planned_operations(),
         Suite::Pipelines => simulation.run_scenario(),
     };

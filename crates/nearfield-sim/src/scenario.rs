@@ -10,6 +10,7 @@ use nearfield_forwarder::Limits;
 use nearfield_membership::ControlSettings;
 use nearfield_replication::MessageKind;
 use nearfield_wire::Shard;
+use nearfield_wire::config::DEFAULT_SITE;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -33,6 +34,12 @@ pub struct Topology {
 #[derive(Clone, Debug)]
 pub struct Scenario {
     pub topology: Topology,
+    /// It divides the number of zones and that of controllers.
+    pub site_count: usize,
+    /// Every site has the functions with `scope = "site"`.
+    pub has_site_functions: bool,
+    /// The history lacks their sites, which the run must detect.
+    pub drops_sites: bool,
     pub network: NetworkModel,
     pub max_sync_seconds: f64,
     /// Added to each commit of the controllers' log, which then batches more changes.
@@ -86,6 +93,9 @@ impl Scenario {
     pub fn new(topology: Topology) -> Self {
         Self {
             topology,
+            site_count: 1,
+            has_site_functions: false,
+            drops_sites: false,
             network: NetworkModel::default(),
             max_sync_seconds: 0.002,
             extra_commit_delay: Duration::ZERO,
@@ -115,6 +125,13 @@ impl Scenario {
             interleavings: None,
             drops_replies: false,
             allows_failures: true,
+        }
+    }
+
+    pub fn format_site(&self, site: usize) -> String {
+        match self.site_count {
+            1 => DEFAULT_SITE.into(),
+            _ => format!("site-{site}"),
         }
     }
 

@@ -39,6 +39,8 @@ const HANDSHAKE_BYTES: usize = 2_000;
 pub struct NetworkModel {
     pub min_latency_seconds: f64,
     pub max_latency_seconds: f64,
+    /// Added in each direction between two sites.
+    pub site_latency: Duration,
     /// Lets later frames of normal priority overtake bulk frames.
     pub bulk_delay: Duration,
     /// A connection between nodes closes after this long, or up to twice it, without a TCP reply.
@@ -50,6 +52,7 @@ impl Default for NetworkModel {
         Self {
             min_latency_seconds: 0.000_02,
             max_latency_seconds: 0.001,
+            site_latency: Duration::ZERO,
             bulk_delay: Duration::from_micros(500),
             node_silence_timeout: Duration::from_secs(2),
         }
@@ -128,6 +131,8 @@ pub struct Network {
     blocked_paths: BTreeMap<(HostId, HostId), usize>,
     /// Indexed by [`HostId`]. Without them, bytes and handshakes take no time.
     pub host_links: Vec<HostLink>,
+    /// The index of each host's site.
+    pub host_sites: Vec<usize>,
     pub uplink: Option<Uplink>,
     pub switch: Switch,
     /// Here, so that an outbox can charge what it sends.
@@ -139,7 +144,7 @@ pub struct Network {
 
 impl Network {
     pub fn new<'a>(model: NetworkModel, peers: impl Iterator<Item = &'a Peer>) -> Self {
-        let (interfaces, addresses) = peers
+        let (interfaces, addresses): (Vec<_>, _) = peers
             .enumerate()
             .map(|(host, peer)| {
                 (
@@ -154,6 +159,7 @@ impl Network {
             .unzip();
         Self {
             model,
+            host_sites: vec![0; interfaces.len()],
             interfaces,
             addresses,
             connections: SlotMap::new(),
@@ -331,7 +337,10 @@ impl Network {
         };
         let sent_at = self.pass_host_links(timeline.now, hosts, segment.count_bytes());
         let sent_at = sent_at.max(self.pass_switch(timeline.now, id, &segment));
-        let arrival = sent_at + timeline.draw_duration(latency);
+        let is_crossing = self.host_sites[hosts[0]] != self.host_sites[hosts[1]];
+        let arrival = sent_at
+            + timeline.draw_duration(latency)
+            + self.model.site_latency * u32::from(is_crossing);
         self.get_socket(id).in_flight.push_back((arrival, segment));
         self.schedule_delivery(timeline, id);
     }

@@ -173,7 +173,9 @@ impl Simulation {
         };
         let agent = process.node.get_agent();
         if let Some(incarnation) = agent.get_incarnation()
-            && self.consensus.get_map().is_dead(incarnation)
+            && self.consensus[self.network.host_sites[id]]
+                .get_map()
+                .is_dead(incarnation)
         {
             assert!(
                 process.functions.is_empty(),

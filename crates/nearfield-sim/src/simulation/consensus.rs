@@ -4,6 +4,7 @@
 //! deposed leader believes that it leads until it hears from its successor, its last proposals may
 //! or may not commit, and a new leader may learn of its term before it has applied the log.
 
+use std::ops::{Deref, Index, IndexMut};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -52,8 +53,42 @@ impl Consensus {
     }
 }
 
+/// The home of the functions that are not site-scoped, and the only site of most scenarios.
+pub const FIRST_SITE: usize = 0;
+
+/// The log of each site, by index. Without an index, it stands for that of [`FIRST_SITE`].
+pub struct SiteLogs(Vec<Consensus>);
+
+impl SiteLogs {
+    pub fn new(site_count: usize) -> Self {
+        Self((0..site_count).map(|_| Consensus::default()).collect())
+    }
+}
+
+impl Deref for SiteLogs {
+    type Target = Consensus;
+
+    fn deref(&self) -> &Consensus {
+        &self[FIRST_SITE]
+    }
+}
+
+impl Index<usize> for SiteLogs {
+    type Output = Consensus;
+
+    fn index(&self, site: usize) -> &Consensus {
+        &self.0[site]
+    }
+}
+
+impl IndexMut<usize> for SiteLogs {
+    fn index_mut(&mut self, site: usize) -> &mut Consensus {
+        &mut self.0[site]
+    }
+}
+
 impl Simulation {
-    pub fn bootstrap_map(&mut self, members: &[HostId]) {
+    pub fn bootstrap_map(&mut self, site: usize, members: &[HostId]) {
         let descriptors = members
             .iter()
             .map(|&host| to_descriptor(&self.peers[host]))
@@ -63,66 +98,74 @@ impl Simulation {
             descriptors,
             self.scenario.control.copyset_width,
         );
-        self.commit_command(Command::Bootstrap(
-            map.expect("the topology is valid").into(),
-        ));
-        self.run_election_timer();
+        self.commit_command(
+            site,
+            Command::Bootstrap(map.expect("the topology is valid").into()),
+        );
+        self.run_election_timer(site);
     }
 
     pub fn process_consensus_requests(&mut self, host: HostId) {
+        let site = self.network.host_sites[host];
         let Some(Process::Controller(process)) = &mut self.hosts[host].process else {
             return;
         };
         let requests = std::mem::take(&mut process.log.requests);
-        if !requests.is_empty() && process.log.term == Some(self.consensus.term) {
-            self.consensus.pending_requests.extend(requests);
+        if !requests.is_empty() && process.log.term == Some(self.consensus[site].term) {
+            self.consensus[site].pending_requests.extend(requests);
             let round_trip =
                 2.0 * self.scenario.network.max_latency_seconds + self.scenario.max_sync_seconds;
             let delay = self.scenario.extra_commit_delay
                 + self.timeline.draw_duration(0.000_1..=round_trip);
-            self.schedule_callback(delay, Self::replicate_log);
+            self.schedule_callback(delay, move |simulation| simulation.replicate_log(site));
         }
+    }
+
+    pub fn list_site_controllers(&self, site: usize) -> impl Iterator<Item = HostId> {
+        (self.list_hosts(Role::Controller))
+            .filter(move |host| self.network.host_sites[*host] == site)
     }
 
     /// Lists the controllers that `host` exchanges messages with, itself included.
     fn list_reachable_controllers(&self, host: HostId) -> impl Iterator<Item = HostId> {
-        self.list_hosts(Role::Controller).filter(move |&other| {
-            self.hosts[host].is_responsive()
-                && self.hosts[other].is_responsive()
-                && self.network.are_connected(host, other)
-        })
+        self.list_site_controllers(self.network.host_sites[host])
+            .filter(move |&other| {
+                self.hosts[host].is_responsive()
+                    && self.hosts[other].is_responsive()
+                    && self.network.are_connected(host, other)
+            })
     }
 
     fn has_majority(&self, host: HostId) -> bool {
-        2 * self.list_reachable_controllers(host).count() > self.scenario.topology.controller_count
+        let controller_count = self.scenario.topology.controller_count / self.scenario.site_count;
+        2 * self.list_reachable_controllers(host).count() > controller_count
     }
 
-    fn find_effective_leader(&self) -> Option<HostId> {
-        let leader = self.consensus.leader?;
-        (self.hosts[leader].start_count == self.consensus.leader_start_count
+    fn find_effective_leader(&self, site: usize) -> Option<HostId> {
+        let leader = self.consensus[site].leader?;
+        (self.hosts[leader].start_count == self.consensus[site].leader_start_count
             && self.has_majority(leader))
         .then_some(leader)
     }
 
-    fn run_election_timer(&mut self) {
-        if self.find_effective_leader().is_none() {
-            self.elect_leader();
+    fn run_election_timer(&mut self, site: usize) {
+        if self.find_effective_leader(site).is_none() {
+            self.elect_leader(site);
         }
-        self.replicate_log();
-        if self
-            .consensus
+        self.replicate_log(site);
+        if self.consensus[site]
             .recovery_time
             .is_some_and(|time| time <= self.timeline.now)
         {
             self.request_map_recovery();
         }
         let delay = self.timeline.draw_duration(0.3..=1.5);
-        self.schedule_callback(delay, Self::run_election_timer);
+        self.schedule_callback(delay, move |simulation| simulation.run_election_timer(site));
     }
 
     /// Restores every controller's disk to an earlier state, or empties it. They must all be down.
     pub fn roll_back_log(&mut self, recovery_delay: Duration) {
-        let (consensus, rng) = (&mut self.consensus, &mut self.timeline.rng);
+        let (consensus, rng) = (&mut self.consensus[FIRST_SITE], &mut self.timeline.rng);
         let length = consensus.log.len();
         let version_indexes = Vec::from_iter(
             (0..length)
@@ -168,44 +211,44 @@ impl Simulation {
         }
     }
 
-    pub fn elect_leader(&mut self) {
+    pub fn elect_leader(&mut self, site: usize) {
         let candidates = Vec::from_iter(
-            self.list_hosts(Role::Controller)
+            self.list_site_controllers(site)
                 .filter(|&host| self.has_majority(host)),
         );
         let Some(leader) = candidates.into_iter().choose(&mut self.timeline.rng) else {
             return;
         };
-        for request in std::mem::take(&mut self.consensus.pending_requests) {
+        for request in std::mem::take(&mut self.consensus[site].pending_requests) {
             match request {
                 LogRequest::Propose(command) if self.timeline.rng.random() => {
-                    self.commit_command(command)
+                    self.commit_command(site, command)
                 }
                 LogRequest::Propose(_) => break,
                 _ => {}
             }
         }
-        self.consensus.term += 1;
-        self.consensus.leader = Some(leader);
-        self.consensus.leader_start_count = self.hosts[leader].start_count;
+        self.consensus[site].term += 1;
+        self.consensus[site].leader = Some(leader);
+        self.consensus[site].leader_start_count = self.hosts[leader].start_count;
         trace!(
             self,
-            "process {} leads term {}", self.peers[leader].name, self.consensus.term
+            "process {} leads term {}", self.peers[leader].name, self.consensus[site].term
         );
         self.push_input(
             leader,
-            Input::Consensus(ConsensusInput::Leadership(Some(self.consensus.term))),
+            Input::Consensus(ConsensusInput::Leadership(Some(self.consensus[site].term))),
         );
     }
 
-    fn replicate_log(&mut self) {
-        let Some(leader) = self.find_effective_leader() else {
+    fn replicate_log(&mut self, site: usize) {
+        let Some(leader) = self.find_effective_leader(site) else {
             return;
         };
         let mut confirmations = Vec::new();
-        for request in std::mem::take(&mut self.consensus.pending_requests) {
+        for request in std::mem::take(&mut self.consensus[site].pending_requests) {
             match request {
-                LogRequest::Propose(command) => self.commit_command(command),
+                LogRequest::Propose(command) => self.commit_command(site, command),
                 LogRequest::ConfirmQuorum(id) => {
                     confirmations.push(ConsensusInput::QuorumConfirmed(id))
                 }
@@ -215,12 +258,14 @@ impl Simulation {
             let Some(Process::Controller(process)) = &mut self.hosts[host].process else {
                 continue;
             };
-            let start =
-                std::mem::replace(&mut process.log.replicated_count, self.consensus.log.len());
+            let start = std::mem::replace(
+                &mut process.log.replicated_count,
+                self.consensus[site].log.len(),
+            );
             let is_deposed = host != leader && process.log.term.is_some();
             let mut inputs = Vec::from_iter(is_deposed.then_some(ConsensusInput::Leadership(None)));
             inputs.extend(
-                self.consensus.log[start..]
+                self.consensus[site].log[start..]
                     .iter()
                     .cloned()
                     .map(ConsensusInput::Commit),
@@ -234,10 +279,10 @@ impl Simulation {
         }
     }
 
-    fn commit_command(&mut self, command: Command) {
-        let has_changed = command.apply_to(&mut self.consensus.state);
+    fn commit_command(&mut self, site: usize, command: Command) {
+        let has_changed = command.apply_to(&mut self.consensus[site].state);
         if has_changed {
-            self.consensus.map = self.consensus.state.clone();
+            self.consensus[site].map = self.consensus[site].state.clone();
         }
         if has_changed && let Command::Recover { map, .. } = &command {
             trace!(self, "map recovered: {map:?}");
@@ -246,7 +291,11 @@ impl Simulation {
                 .increment("operator", "bootstrap --recover");
         }
         if has_changed && let Command::Update(delta) = &command {
-            trace!(self, "{}", describe_delta(self.consensus.get_map(), delta));
+            trace!(
+                self,
+                "{}",
+                describe_delta(self.consensus[site].get_map(), delta)
+            );
             for node in &delta.nodes {
                 self.check_fencing(self.network.resolve_address(&node.address));
             }
@@ -274,6 +323,6 @@ impl Simulation {
                 );
             }
         }
-        self.consensus.log.push(command);
+        self.consensus[site].log.push(command);
     }
 }

@@ -30,6 +30,7 @@ impl Simulation {
             process,
             started_us,
         });
+        self.record_site_execution(host, execution.identity.as_ref(), &mut function);
         let key = function.key;
         let name = if execution.attempt == 1 {
             "first"

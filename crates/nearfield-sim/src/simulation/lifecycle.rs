@@ -7,10 +7,13 @@ use nearfield_client::{Device, DeviceConfig, Edge, EdgeLocation, select_spread_e
 use nearfield_executor::ComputeConfig;
 use nearfield_forwarder::{Forwarder, ForwarderConfig};
 use nearfield_membership::{Launch, NodeDescriptor};
+use nearfield_wire::config::NodeConfig;
 use nearfield_wire::{Outbox, Peer, Role};
 use rand::Rng;
 
 use super::Simulation;
+use super::consensus::FIRST_SITE;
+use super::site_calls::list_site_functions;
 use crate::compute::ComputeProcess;
 use crate::controller::{ControllerProcess, LogReplica};
 use crate::function::{OTHER_FUNCTION_INDEX, list_functions};
@@ -27,12 +30,12 @@ pub fn to_descriptor(peer: &Peer) -> NodeDescriptor {
     }
 }
 
-/// Whether the driver of `local` dials `remote` at startup.
-fn is_dialed(local: &Peer, remote: &Peer) -> bool {
+/// Whether the driver of `local` dials `remote` at startup. No two sites have a zone of the same name.
+fn is_dialed(local: &Peer, remote: &Peer, is_same_site: bool) -> bool {
     match (local.role, remote.role) {
         (Role::Edge | Role::Compute, Role::ZoneRouter) => local.zone == remote.zone,
         (Role::ZoneRouter, Role::ZoneRouter) => local.name < remote.name,
-        (Role::Compute, Role::Controller) => true,
+        (Role::Compute, Role::Controller) => is_same_site,
         _ => false,
     }
 }
@@ -47,7 +50,11 @@ impl Simulation {
             self.hosts[host].outage_count = 1;
         }
         (0..self.hosts.len()).for_each(|host| self.start_process(host));
-        self.bootstrap_map(&members);
+        for site in 0..self.scenario.site_count {
+            let mut members = members.clone();
+            members.retain(|host| self.network.host_sites[*host] == site);
+            self.bootstrap_map(site, &members);
+        }
     }
 
     /// Starts the devices once every zone serves, so that each stays with its preferred edge router.
@@ -91,17 +98,24 @@ impl Simulation {
                 )
                 .into(),
             ),
-            Role::Edge | Role::ZoneRouter => self.create_router(&peer),
+            Role::Edge | Role::ZoneRouter => self.create_router(id),
             Role::Device | Role::Admin => self.create_device(id),
         };
         self.network.start_listening(id);
+        let remotes =
+            Vec::from_iter((0..self.peers.len()).filter(|remote| self.is_dialed(id, *remote)));
+        let edge_configs = self.list_edge_configs();
+        let now = self.read_clock(id);
         let out = &mut HostOutbox {
             host: id,
             network: &mut self.network,
             timeline: &mut self.timeline,
         };
-        for remote in self.peers.iter().filter(|remote| is_dialed(&peer, remote)) {
+        for remote in remotes.into_iter().map(|remote| &self.peers[remote]) {
             out.connect(&remote.name, &remote.name);
+        }
+        if let Process::Router(router) = &mut process {
+            router.set_sites(now, &edge_configs, out);
         }
         if let Process::Device(device) = &mut process {
             device.start(out.timeline.now, out);
@@ -138,14 +152,37 @@ impl Simulation {
         }
     }
 
-    fn create_router(&mut self, peer: &Peer) -> Process {
+    fn is_dialed(&self, local: HostId, remote: HostId) -> bool {
+        let is_same_site = self.network.host_sites[local] == self.network.host_sites[remote];
+        is_dialed(&self.peers[local], &self.peers[remote], is_same_site)
+    }
+
+    fn get_site_name(&self, host: HostId) -> String {
+        self.scenario.format_site(self.network.host_sites[host])
+    }
+
+    /// Lists what routers need of the cluster file, which is nothing in a single site.
+    fn list_edge_configs(&self) -> Vec<NodeConfig> {
+        let edges = self
+            .list_hosts(Role::Edge)
+            .filter(|_| self.scenario.site_count > 1);
+        Vec::from_iter(edges.map(|edge| {
+            let Peer { name, zone, .. } = self.peers[edge].clone();
+            NodeConfig {
+                site: self.get_site_name(edge),
+                ..NodeConfig::new(name.clone(), Role::Edge, zone, name.clone(), name)
+            }
+        }))
+    }
+
+    fn create_router(&mut self, id: HostId) -> Process {
+        let peer = &self.peers[id];
         let mut config = ForwarderConfig {
             seed: self.timeline.rng.random(),
             short_hash_mask: self.scenario.short_hash_mask,
-            neighbour_count: self
-                .peers
-                .iter()
-                .filter(|other| is_dialed(peer, other) || is_dialed(other, peer))
+            site: self.get_site_name(id),
+            neighbour_count: (0..self.peers.len())
+                .filter(|&other| self.is_dialed(id, other) || self.is_dialed(other, id))
                 .count(),
             zone_node_count: (self.peers.iter())
                 .filter(|other| other.role == Role::Compute && other.zone == peer.zone)
@@ -188,12 +225,20 @@ impl Simulation {
         let host = &self.hosts[id];
         let (&host_lock, dead_host_locks) =
             host.host_locks.split_last().expect("the host has booted");
+        let site = self.network.host_sites[id];
+        let mut functions = list_functions(self.scenario.retentions);
+        if site != FIRST_SITE {
+            functions.clear();
+        }
+        if self.scenario.has_site_functions {
+            functions.extend(list_site_functions());
+        }
         let config = ComputeConfig {
-            site: nearfield_wire::config::DEFAULT_SITE.into(),
+            site: self.get_site_name(id),
             work_spawner: None,
             descriptor: to_descriptor(&self.peers[id]),
             controllers: self
-                .list_hosts(Role::Controller)
+                .list_site_controllers(site)
                 .map(|host| self.peers[host].name.clone())
                 .collect(),
             launch: Launch {
@@ -202,7 +247,7 @@ impl Simulation {
             },
             dead_host_locks: dead_host_locks.to_vec(),
             settings: self.scenario.compute.clone(),
-            functions: list_functions(self.scenario.retentions),
+            functions,
             seed: self.timeline.rng.random(),
         };
         let now = host.clock.to_local_time(self.timeline.now);

@@ -13,6 +13,7 @@ pub mod recorder;
 pub mod replies;
 mod result_copies;
 pub mod retention;
+pub mod site_calls;
 pub mod uploads;
 pub mod workload;
 
@@ -27,11 +28,12 @@ use rand::rngs::SmallRng;
 use slotmap::{DefaultKey, SlotMap};
 
 use self::activation::Activations;
-use self::consensus::Consensus;
+use self::consensus::SiteLogs;
 use self::faults::FaultState;
 use self::frames::Link;
 use self::recorder::Recorder;
 use self::retention::Expiries;
+use self::site_calls::SiteCalls;
 use self::workload::Workload;
 use crate::controller::handle_consensus_input;
 use crate::cpu::{Work, take_turn};
@@ -57,11 +59,12 @@ pub struct Simulation {
     /// Indexed by [`HostId`], like `hosts`. Hosts of one role are adjacent.
     pub peers: Vec<Peer>,
     pub hosts: Vec<Host>,
-    pub consensus: Consensus,
+    pub consensus: SiteLogs,
     pub workload: Workload,
     pub faults: FaultState,
     pub activations: Activations,
     pub expiries: Expiries,
+    pub site_calls: SiteCalls,
     pub recorder: Recorder,
     pub load_counters: Counters,
     pub is_tracing: bool,
@@ -72,17 +75,18 @@ impl Simulation {
     pub fn new(scenario: Scenario, rng: SmallRng, is_tracing: bool) -> Self {
         let mut timeline = Timeline::new(rng);
         let peers = list_peers(&scenario.topology);
-        Self {
+        let mut simulation = Self {
             network: Network::new(scenario.network.clone(), peers.iter()),
             hosts: peers
                 .iter()
                 .map(|peer| Host::new(peer.role, &mut timeline))
                 .collect(),
-            consensus: Consensus::default(),
+            consensus: SiteLogs::new(scenario.site_count),
             workload: Workload::default(),
             faults: FaultState::default(),
             activations: Activations::default(),
             expiries: Expiries::default(),
+            site_calls: SiteCalls::default(),
             recorder: Recorder::default(),
             load_counters: Counters::default(),
             scenario,
@@ -90,6 +94,20 @@ impl Simulation {
             peers,
             is_tracing,
             callbacks: SlotMap::new(),
+        };
+        if simulation.scenario.site_count > 1 {
+            let sites = (0..simulation.peers.len()).map(|host| simulation.find_site(host));
+            simulation.network.host_sites = sites.collect();
+        }
+        simulation
+    }
+
+    /// Each role's nodes are dealt to the zones, and those to the sites. A device is in the site of its
+    /// first edge router.
+    fn find_site(&self, host: HostId) -> usize {
+        match self.peers[host].role {
+            Role::Device => self.find_site(self.list_device_edges(host)[0]),
+            role => (host - self.list_hosts(role).start) % self.scenario.site_count,
         }
     }
 

@@ -77,6 +77,9 @@ impl Simulation {
         while let Some(Process::Device(device)) = &mut self.hosts[host].process
             && let Some(event) = device.poll_event()
         {
+            let Some(event) = self.record_site_event(event) else {
+                continue;
+            };
             let Recorder {
                 history,
                 resend_counts,

@@ -90,7 +90,8 @@ impl Simulation {
     /// Requires that a call which its device has just timed out gets its edge router's reply within
     /// one round trip, unless a fault has affected an edge router that the call may have used.
     pub fn check_device_timeout(&mut self, call_id: u64) {
-        let round_trip = Duration::from_secs_f64(2.0 * self.scenario.network.max_latency_seconds);
+        let round_trip = Duration::from_secs_f64(2.0 * self.scenario.network.max_latency_seconds)
+            + 2 * self.scenario.network.site_latency;
         self.schedule_callback(round_trip + SCHEDULING_SLACK, move |simulation| {
             let device = simulation.recorder.history.requests[call_id as usize].device;
             let mut edges = simulation.list_device_edges(device as HostId).into_iter();

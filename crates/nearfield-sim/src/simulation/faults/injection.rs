@@ -12,6 +12,7 @@ use crate::function::ends_in_error;
 use crate::host::{ConsensusInput, HostId, Input};
 use crate::scenario::choose_value;
 use crate::simulation::Simulation;
+use crate::simulation::consensus::FIRST_SITE;
 use crate::trace::trace;
 
 impl Simulation {
@@ -82,7 +83,7 @@ impl Simulation {
                 });
             }
             FaultKind::Delete => self.delete_random_outcomes(),
-            FaultKind::LeaderChange => self.elect_leader(),
+            FaultKind::LeaderChange => self.elect_leader(FIRST_SITE),
             FaultKind::Join if self.faults.spare_hosts.is_empty() => {}
             FaultKind::Join => {
                 let host = self.faults.spare_hosts.remove(0);
@@ -185,7 +186,11 @@ impl Simulation {
     }
 
     pub fn submit_operation(&mut self, operation: Operation) {
-        if let Some(leader) = self.consensus.leader {
+        self.submit_site_operation(FIRST_SITE, operation);
+    }
+
+    pub fn submit_site_operation(&mut self, site: usize, operation: Operation) {
+        if let Some(leader) = self.consensus[site].leader {
             self.push_input(
                 leader,
                 Input::Consensus(ConsensusInput::Operation(operation.into())),
