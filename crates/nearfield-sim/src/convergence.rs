@@ -112,6 +112,8 @@ impl Simulation {
         });
         self.wait_until("every outcome is replicated", Self::check_replication);
 
+        // A reply of another site's edge router may still be on its way to the device.
+        self.run_for(2 * self.scenario.network.site_latency);
         self.check_edge_replies();
         self.check_cancellation_effects();
         self.check_promises();

@@ -1,11 +1,11 @@
 //! Binding the versions of a function's callees.
 
 use nearfield_wire::binding::{
-    RouteTable, covers_version, create_exact_pattern, is_within_size_limit, qualify_label,
-    qualify_version, strip_digests,
+    RouteTable, covers_version, create_exact_pattern, get_site, is_within_size_limit, list_callees,
+    qualify_label, qualify_version, strip_digests,
 };
 use nearfield_wire::limits::MAX_BOUND_VERSION_BYTES;
-use nearfield_wire::link::{Announcement, FunctionRoute, LinkMessage, VersionRoute};
+use nearfield_wire::link::{Announcement, FunctionRoute, LinkMessage, VersionRoute, VersionScope};
 use nearfield_wire::{ErrorCode, Failure, FunctionName, Packet};
 
 const CANARY_DIGEST: [u8; 32] = [0; 32];
@@ -221,4 +221,25 @@ fn an_announcement_carries_calls_digests_and_lineages() {
         panic!("the frame is not a message");
     };
     assert_eq!(LinkMessage::decode(payload), Ok(create_message(&routes)));
+}
+
+#[test]
+fn site_follows_the_callees_of_a_site_scoped_version_only() {
+    let mut routes = create_qualified_routes();
+    for route in &mut routes[..2] {
+        route.site = "north".into();
+        route.scopes.insert("1".into(), VersionScope::Site);
+    }
+    let bind = |pattern| routes.bind_request(&parse_name("/a"), pattern, &[255; 32]);
+    let version = bind("1").unwrap();
+    assert_eq!(version, "1#aa,/b@1,site@north");
+    assert_eq!(get_site(&version), Some("north"));
+    assert_eq!(Vec::from_iter(list_callees(&version)), [("/b", "1")]);
+    assert_eq!(bind("1,site@north").as_ref(), Ok(&version));
+    assert!(bind("1,site@south").is_err() && bind("1,site@nort").is_err());
+    assert_eq!(create_exact_pattern(&version), "1#aa,/b@1#,site@north");
+    let child = routes.bind_child(&parse_name("/b"), &parse_name("/a"), &version);
+    assert_eq!(child.unwrap(), "1,site@north");
+    let home_version = routes.bind_request(&parse_name("/c"), "1", &[255; 32]);
+    assert_eq!(get_site(&home_version.unwrap()), None);
 }

@@ -165,6 +165,7 @@ impl Links {
             .pool
             .get_active()
             .is_none_or(Connection::needs_comparison)
+            || self.site.is_searching()
         {
             self.keep_spares_until = now + RETENTION_PERIOD;
             if !is_idle && self.get_dial_time() <= now {

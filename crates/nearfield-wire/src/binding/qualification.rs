@@ -10,6 +10,7 @@
 
 use std::borrow::Cow;
 
+use super::site::is_site;
 use super::{CALLEE_SEPARATOR, VERSION_SEPARATOR};
 use crate::Sha256Digest;
 use crate::limits::MAX_BOUND_VERSION_BYTES;
@@ -51,9 +52,11 @@ pub fn is_within_size_limit(version: &str) -> bool {
 
 /// Returns the pattern that matches no other code than that of the qualified `version`.
 pub fn create_exact_pattern(version: &str) -> String {
-    map_parts(version, |part| match get_label(part) == part {
-        true => format!("{part}{}", char::from(DIGEST_SEPARATOR)),
-        false => part.into(),
+    map_parts(version, |part| {
+        match get_label(part) == part && !is_site(part) {
+            true => format!("{part}{}", char::from(DIGEST_SEPARATOR)),
+            false => part.into(),
+        }
     })
 }
 

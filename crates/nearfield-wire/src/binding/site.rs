@@ -12,3 +12,7 @@ pub fn get_site(version: &str) -> Option<&str> {
     let mut parts = version.split(char::from(super::CALLEE_SEPARATOR)).skip(1);
     parts.find_map(|part| part.strip_prefix(&SITE_PREFIX[1..]))
 }
+
+pub(super) fn is_site(part: &str) -> bool {
+    part.starts_with(&SITE_PREFIX[1..])
+}

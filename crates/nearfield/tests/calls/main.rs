@@ -13,6 +13,7 @@ mod proxies;
 mod references;
 mod resets;
 mod scheduling;
+mod sites;
 mod submissions;
 mod support;
 mod tracing;
