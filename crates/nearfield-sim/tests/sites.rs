@@ -33,9 +33,9 @@ fn sites_keep_every_promise_through_cuts_and_failovers() {
 
 #[test]
 fn identities_without_their_sites_break_the_promises() {
-    for promise in ["P3", "P4"] {
-        let detection = Mutation::DropSites.find_detection(&[Suite::Sites], 10, promise);
-        assert!(detection.is_some(), "no seed violates {promise}");
+    for violation in ["changed_result", "duplicate_execution"] {
+        let detection = Mutation::DropSites.find_detection(&[Suite::Sites], 10, violation);
+        assert!(detection.is_some(), "no seed has a {violation}");
     }
 }
 
