@@ -12,7 +12,7 @@ use crate::lifetimes::{Lifetimes, Retention};
 use crate::outcome::{OutcomeHeader, OutcomeRecord, Stamp};
 use crate::{Ballot, DiscardRules, OutcomeKind, ResultQuery, StoredResult};
 
-/// The only version of each function.
+/// The default version of each function.
 const VERSION: &[u8] = b"1";
 
 impl StoredResult {
@@ -39,6 +39,13 @@ impl StoredResult {
             is_repeated: false,
             record: OutcomeRecord::new(header, identity.to_identity(), content),
         }
+    }
+
+    /// Also sets the key to that of the new identity.
+    pub fn with_version(mut self, version: &[u8]) -> Self {
+        self.record.identity = self.record.identity.with_version(version);
+        self.key = self.record.identity.compute_key();
+        self
     }
 
     pub fn with_counter(mut self, counter: u64) -> Self {

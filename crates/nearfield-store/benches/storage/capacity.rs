@@ -19,11 +19,10 @@ use nix::sys::resource::{UsageWho, getrusage};
 use rand::seq::IndexedRandom;
 use walkdir::WalkDir;
 
-use crate::filling::{flush_results, import_results, write_results};
+use crate::loading::{flush_results, import_results, write_results};
 use crate::measurement::{ResourceSample, format_latencies};
-use crate::workload::{Completions, FUNCTION, Request, compute_date, open_store};
+use crate::workload::{Completions, DEFAULT_VERSION, FUNCTION, Request, compute_date, open_store};
 
-const IMPORT_THREAD_COUNT: usize = 10;
 const SCANNED_RESULT_COUNT: usize = 20_000;
 const MAX_COPIED_BYTES: usize = 1 << 30;
 /// An outcome with its key and header, as a result file holds it.
@@ -34,7 +33,7 @@ pub struct Arguments {
     /// Each takes about 350 bytes of disk
     #[arg(long, default_value_t = 10_000_000)]
     results: u64,
-    /// How many of them are imported instead of written, which is faster. It needs 4 GB in TMPDIR
+    /// How many of them are imported instead of written, which is faster. It needs 200 MB in TMPDIR for each core
     #[arg(long, default_value_t = 0)]
     imported_results: u64,
     /// The lookups of each kind in each round
@@ -167,13 +166,9 @@ impl Arguments {
     }
 
     fn load_results(&self, directory: &Path) -> Result<()> {
-        let (mut storage, completions) = open_store(directory)?;
-        import_results(
-            &mut storage,
-            &completions,
-            self.imported_results,
-            IMPORT_THREAD_COUNT,
-        )?;
+        let mut stores = [open_store(directory)?];
+        import_results(&mut stores, self.imported_results, DEFAULT_VERSION)?;
+        let [(mut storage, completions)] = stores;
         let start_sample = ResourceSample::read_counters()?;
         write_results(
             &mut storage,

@@ -3,7 +3,8 @@
 mod capacity;
 mod commit;
 mod disk_sync;
-mod filling;
+mod fill;
+mod loading;
 mod measurement;
 mod workload;
 
@@ -36,6 +37,8 @@ enum Benchmark {
     Commit(commit::Arguments),
     /// Measures lookups, memory and restart time with many stored results
     Capacity(capacity::Arguments),
+    /// Adds results of the OCR stand-in to the stores of stopped nodes, and prints a sample of them
+    Fill(fill::Arguments),
 }
 
 fn main() -> anyhow::Result<()> {
@@ -47,5 +50,6 @@ fn main() -> anyhow::Result<()> {
         Benchmark::DiskSync(benchmark) => benchmark.run(directory.path()),
         Benchmark::Commit(benchmark) => benchmark.run(directory.path()),
         Benchmark::Capacity(benchmark) => benchmark.run(directory.path()),
+        Benchmark::Fill(arguments) => arguments.run(),
     }
 }

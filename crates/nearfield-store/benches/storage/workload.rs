@@ -6,15 +6,17 @@ use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use bytes::Bytes;
 use nearfield_replication::{Storage, StorageError, StoredResult, SyncId, Table};
 use nearfield_store::{DiskStorage, StoreSettings};
 use nearfield_wire::{FunctionName, Key};
+use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
 
 #[path = "../../tests/store/ocr_outcome.rs"]
 mod ocr_outcome;
 
+pub const DEFAULT_VERSION: &str = "1#0123456789ab";
 const GRANT_BYTES: usize = 48;
 const CHANGE_LOG_CAPACITY: u64 = 1 << 22;
 /// An importer reads what its store has in the same window, so each import has a window of its own.
@@ -43,31 +45,33 @@ pub fn sample_interval(rate: f64) -> Duration {
     Duration::from_secs_f64(-(1.0 - rand::random::<f64>()).ln() / rate)
 }
 
-/// An OCR request whose key and outcome follow from its index.
+/// A request for the OCR stand-in, whose parameters and committed result follow from its index.
 pub struct Request {
     index: u64,
     pub key: Key,
+    pub content: Bytes,
     pub result: StoredResult,
 }
 
 impl Request {
     pub fn new(index: u64) -> Self {
+        Self::with_version(index, DEFAULT_VERSION)
+    }
+
+    pub fn with_version(index: u64, version: &str) -> Self {
         let mut random = SmallRng::seed_from_u64(index);
-        let mut key = Key(random.random());
-        let shard = key.get_shard();
-        key.0[..2].copy_from_slice(&shard.to_be_bytes());
         let (params, content) = ocr_outcome::build_params_and_result(&mut random);
-        let result = StoredResult::create(
-            key,
-            &FUNCTION,
-            &params,
-            compute_date(index),
-            &content.into(),
-        );
+        let (content, date) = (Bytes::from(content), compute_date(index));
+        let mut result = StoredResult::create(Key([0; 32]), &FUNCTION, &params, date, &content)
+            .with_version(version.as_bytes())
+            .with_counter(index)
+            .to_repeated();
+        result.is_repeated = false;
         Self {
             index,
-            key,
-            result: result.with_counter(index),
+            key: result.key,
+            content,
+            result,
         }
     }
 
