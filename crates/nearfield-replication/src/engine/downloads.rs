@@ -24,7 +24,7 @@ use crate::operation::LocatedOutcome;
 use crate::outcome::{OutcomeRecord, SegmentedBody, slice_parts};
 
 /// The segments that a source loads beyond those that are requested.
-const READ_AHEAD_SEGMENTS: u32 = 4 * SEGMENT_WINDOW;
+const READ_AHEAD_SEGMENTS: u32 = 4 * MAX_REQUESTED_SEGMENTS;
 
 /// What waits for a download.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -73,7 +73,11 @@ impl Download {
 
     /// Refills the window once half of it is free.
     fn request_segments(&mut self, id: DownloadId, links: &mut Links) {
-        let size = u64::from(if self.is_throttled { 1 } else { SEGMENT_WINDOW });
+        let size = u64::from(match (id.is_to_disk, self.is_throttled) {
+            (false, _) => MAX_REQUESTED_SEGMENTS,
+            (true, false) => SEGMENT_WINDOW,
+            (true, true) => 1,
+        });
         let segment_count = id.body.count_segments().into();
         if let Some(range) = (self.window).poll_range(size, size.div_ceil(2), segment_count) {
             let request = SegmentMessage::Fetch(range.start as u32..range.end as u32);
