@@ -186,6 +186,10 @@ impl DiscardRules {
             || versions.any(|retention| retention.results.is_some())
     }
 
+    pub fn can_discard_results(&self) -> bool {
+        self.can_end_results() || self.has_unused_shards()
+    }
+
     pub fn is_discarded(&self, result: &StoredResult) -> bool {
         self.is_shard_unused(result.key.get_shard()) || self.has_ended(&result.record)
     }

@@ -293,7 +293,7 @@ impl Storage for DiskStorage {
 
     fn write_log(&mut self) -> Result<()> {
         if let Some(rules) = self.new_rules.take() {
-            if rules.can_end_results() || rules.has_unused_shards() {
+            if rules.can_discard_results() {
                 self.log.submit_records(None);
             }
             self.maintenance.add_rules(self.log.get_position(), rules);

@@ -52,6 +52,10 @@ impl<S: Storage> Engine<S> {
 
     pub(super) fn apply_map(&mut self, previous: Option<&ClusterMap>) -> StorageResult {
         self.acceptor.handle_map_change(&self.shared)?;
+        let deletion = self.shared.topology.map.get_deletions().last();
+        if deletion.map(|deletion| deletion.number) > previous.map(ClusterMap::get_version) {
+            self.next_deletion = self.shared.wakeup.schedule(self.shared.now);
+        }
         self.record_claims_at_drain();
         self.shared.links.update_dials(&self.shared.topology.map);
         self.resolve_faces()?;

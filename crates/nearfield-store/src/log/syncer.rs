@@ -41,6 +41,8 @@ struct State {
     backlog_start_time: Option<Instant>,
     /// Whether the thread sleeps until it is notified.
     is_idle: bool,
+    /// Whether another thread waits for the next write to complete.
+    is_position_awaited: bool,
     /// Syncs wait while this is set, which slows writers down to the rate of flushes.
     is_paused: bool,
     is_stopped: bool,
@@ -53,6 +55,7 @@ pub(crate) struct Syncer {
     backlog_bytes: AtomicU64,
     state: Mutex<State>,
     state_changed: Condvar,
+    position_changed: Condvar,
 }
 
 impl Syncer {
@@ -66,11 +69,21 @@ impl Syncer {
                 ..State::default()
             }),
             state_changed: Condvar::new(),
+            position_changed: Condvar::new(),
         }
     }
 
     pub fn get_synced_position(&self) -> LogPosition {
         self.lock_state().synced_position
+    }
+
+    /// Waits until the log is synced up to `position`, or for `timeout`.
+    pub fn wait_for_position(&self, position: LogPosition, timeout: Duration) {
+        let must_wait = |state: &mut State| {
+            state.is_position_awaited = state.synced_position < position;
+            state.is_position_awaited
+        };
+        drop((self.position_changed).wait_timeout_while(self.lock_state(), timeout, must_wait));
     }
 
     /// Returns whether a write waits for disk space.
@@ -164,6 +177,9 @@ impl Syncer {
             if batch.frames.capacity() <= MAX_SPARE_BYTES {
                 batch.frames.clear();
                 state.spare_buffer = batch.frames;
+            }
+            if std::mem::take(&mut state.is_position_awaited) {
+                self.position_changed.notify_one();
             }
             drop(state);
             if let Some(id) = batch.sync {

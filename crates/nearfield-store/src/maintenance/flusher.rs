@@ -1,7 +1,7 @@
 //! The thread that flushes sealed segments, commits the catalog's changes and measures disk space.
 
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use nearfield_replication::{StoredResult, Table};
 
@@ -19,8 +19,9 @@ use crate::tree::TreeWriter;
 const URGENT_LEVEL_0_RUN_COUNT: usize = 24;
 /// Flushes wait at this many runs, since a read of the tree searches each.
 const MAX_LEVEL_0_RUN_COUNT: usize = 48;
-/// Changes of the catalog wait this long for a flush. On their own they cost the tree another run.
-const MAX_CATALOG_DELAY: Duration = Duration::from_secs(1);
+/// Changes of the catalog wait for a flush until this long after the previous commit. On their own
+/// they cost the tree another run.
+const MIN_COMMIT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A failed commit may be durable, so its retry has the same files and changes.
 struct Flusher<'a> {
@@ -29,6 +30,7 @@ struct Flusher<'a> {
     /// The files with the sealed segment's results, once they are written.
     files: Option<Vec<NewFile>>,
     changes: CatalogChanges,
+    commit_time: Instant,
 }
 
 pub(super) fn run_flushes(maintenance: &Maintenance) -> Result<()> {
@@ -37,6 +39,7 @@ pub(super) fn run_flushes(maintenance: &Maintenance) -> Result<()> {
         writer: TreeWriter::new(&maintenance.tree)?,
         files: None,
         changes: CatalogChanges::default(),
+        commit_time: Instant::now(),
     };
     maintenance.run_steps(Job::Flush, || flusher.run_step())
 }
@@ -66,8 +69,8 @@ impl Flusher<'_> {
             }
             // The catalog must not name a flush's files without its checkpoint.
             _ if self.files.is_none()
-                && (self.changes.start_time)
-                    .is_some_and(|time| time.elapsed() >= MAX_CATALOG_DELAY) =>
+                && !self.changes.is_empty()
+                && self.commit_time.elapsed() >= MIN_COMMIT_INTERVAL =>
             {
                 self.writer
                     .flush_records(self.changes.iter_records().collect(), None)?;
@@ -76,6 +79,7 @@ impl Flusher<'_> {
             }
             _ => return Ok(false),
         }
+        self.commit_time = Instant::now();
         Ok(true)
     }
 

@@ -17,12 +17,17 @@ pub(super) fn run_merges(maintenance: &Maintenance) -> Result<()> {
         if let Some(synced_rules) = maintenance.take_synced_rules() {
             rules = synced_rules;
         }
-        merger.run_step(
+        let has_worked = merger.run_step(
             rules.clone(),
             maintenance.syncer.get_synced_position(),
             space.get_usage().free_bytes,
             space.get_available_bytes(),
-        )
+        )?;
+        if has_worked {
+            // The flush thread commits the change of the catalog.
+            maintenance.update_state(|_| {});
+        }
+        Ok(has_worked)
     })
 }
 

@@ -25,6 +25,8 @@ use crate::threads::{NO_PANIC, Threads};
 use crate::tree::Tree;
 
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Merges continue under the previous rules if the writes before new ones take longer to sync.
+const RULES_SYNC_TIMEOUT: Duration = Duration::from_millis(100);
 /// Reads wait while the engine reopens, so a job that lacks space waits this many times as long.
 const RETRY_DELAY_FACTOR: u32 = 20;
 /// Added to each thread's nice value, so that it does not take a core from a request.
@@ -34,6 +36,8 @@ const NICE_INCREMENT: i32 = 10;
 struct State {
     /// The oldest and the newest rules that no merge has taken, each with the end of the writes before it.
     pending_rules: VecDeque<(LogPosition, Arc<DiscardRules>)>,
+    /// That of the newest rules.
+    deletion_number: u64,
     sealed_segment: Option<SealedSegment>,
     /// Counts the changes that may give a waiting thread work.
     change_count: u64,
@@ -113,9 +117,14 @@ impl Maintenance {
 
     /// Lets merges apply `rules` once the log is synced up to `position`.
     pub fn add_rules(&self, position: LogPosition, rules: Arc<DiscardRules>) {
-        let pending_rules = &mut self.lock_state().pending_rules;
-        pending_rules.truncate(1);
-        pending_rules.push_back((position, rules));
+        let (mut state, deletion_number) = (self.lock_state(), rules.get_deletion_number());
+        state.pending_rules.truncate(1);
+        state.pending_rules.push_back((position, rules));
+        // An operator waits for a deletion, while expiry can wait for the next poll.
+        if std::mem::replace(&mut state.deletion_number, deletion_number) < deletion_number {
+            drop(state);
+            self.update_state(|_| {});
+        }
     }
 
     pub fn stop(&self) {
@@ -125,6 +134,10 @@ impl Maintenance {
     }
 
     fn take_synced_rules(&self) -> Option<Arc<DiscardRules>> {
+        let newest_rules = self.lock_state().pending_rules.back().cloned();
+        if let Some((position, _)) = newest_rules.filter(|(_, rules)| rules.can_discard_results()) {
+            self.syncer.wait_for_position(position, RULES_SYNC_TIMEOUT);
+        }
         let (synced_position, mut state) = (self.syncer.get_synced_position(), self.lock_state());
         let take_rules =
             || (state.pending_rules).pop_front_if(|(position, _)| *position <= synced_position);

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Instant;
 
 use hashbrown::HashMap;
 
@@ -57,8 +56,6 @@ impl ResultFile {
 pub(crate) struct CatalogChanges {
     /// Each file with whether it is added.
     files: BTreeMap<CatalogKey, (Arc<StoredFile>, bool)>,
-    /// The time of the first change.
-    pub start_time: Option<Instant>,
 }
 
 impl CatalogChanges {
@@ -73,7 +70,10 @@ impl CatalogChanges {
 
     pub fn append(&mut self, later: &mut Self) {
         self.files.append(&mut later.files);
-        self.start_time = self.start_time.or(later.start_time.take());
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.files.is_empty()
     }
 
     pub fn iter_records(&self) -> impl Iterator<Item = Record<'_>> {
@@ -88,7 +88,6 @@ impl CatalogChanges {
     }
 
     fn record_change(&mut self, file: &ResultFile, is_added: bool) {
-        self.start_time.get_or_insert_with(Instant::now);
         (self.files).insert(
             encode_catalog_key(file.get_id()),
             (file.stored.clone(), is_added),

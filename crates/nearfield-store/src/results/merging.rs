@@ -68,6 +68,9 @@ impl<'a> Merger<'a> {
             self.jobs.clear();
             return Ok(false);
         }
+        if rules.get_deletion_number() != self.rules.get_deletion_number() {
+            self.next_planning_time = start_time;
+        }
         (self.rules, self.synced_position) = (rules, synced_position);
         let view = self.results.get_view();
         (self.results.damage).remove_entries(synced_position, |id| view.files.contains_key(&id));
