@@ -38,6 +38,13 @@ impl ResultQuery {
         first.start.max(shards.start)..ranges.next_back().unwrap_or(first).end.min(shards.end)
     }
 
+    /// Iterates over the ranges of selected shards within `shards`.
+    pub fn iter_shard_ranges(&self, shards: &Range<Shard>) -> impl Iterator<Item = Range<Shard>> {
+        let Range { start, end } = *shards;
+        (self.shards.overlapping(start..end))
+            .map(move |range| range.start.max(start)..range.end.min(end))
+    }
+
     /// Returns the digest that the parameters of every selected result have.
     pub fn get_params_sha256(&self) -> Option<Sha256Digest> {
         self.selector.as_ref()?.params_sha256

@@ -125,13 +125,19 @@ impl<S: Storage> Database<S> {
         Ok(record.get_segmented_body().is_some())
     }
 
-    /// Moves a result that a release up to 0.6.0 wrote to [`Table::Results`].
+    /// Moves a result that a release up to 0.6.0 wrote to [`Table::Results`], unless an import has
+    /// added it there.
     pub fn convert_result(&mut self, key: Key, record: &OutcomeRecord) -> StorageResult {
-        self.write(
-            Table::Results,
-            &record.encode_result_key(key, false),
-            record,
-        )?;
+        let results = self.storage.read_results(key)?;
+        let is_imported = (results.iter())
+            .any(|result| !result.is_repeated && result.record.header == record.header);
+        if !is_imported {
+            self.write(
+                Table::Results,
+                &record.encode_result_key(key, false),
+                record,
+            )?;
+        }
         self.remove_mutable_outcome(key, record)
     }
 

@@ -9,6 +9,9 @@ use super::{Database, StorageResult};
 use crate::outcome::{OutcomeHeader, OutcomeRecord};
 use crate::{DiscardRules, Import, ImportFiles, Storage, StoredResult, Table};
 
+/// The reads that a batch of mutable outcomes has in flight. Requests' reads queue behind them.
+const MAX_RESULT_READS: usize = 64;
+
 /// Returns the outcome among `mutable` and `results`, and the highest of the results that have ended.
 fn select_outcome(
     rules: &DiscardRules,
@@ -53,6 +56,19 @@ impl<S: Storage> Database<S> {
     ) -> bool {
         let missing_keys = keys.filter(|key| !self.prefetch_outcome(*key));
         missing_keys.take(max_read_count).count() == 0
+    }
+
+    /// Starts the reads of `keys` in [`Table::Results`], at most `MAX_RESULT_READS` at a time.
+    pub fn prefetch_results(&mut self, keys: impl Iterator<Item = Key>) -> bool {
+        let missing_keys = keys.filter(|key| !self.storage.prefetch(Table::Results, &key.0));
+        missing_keys.take(MAX_RESULT_READS).count() == 0
+    }
+
+    pub fn has_live_result(&self, key: Key) -> StorageResult<bool> {
+        let results = self.storage.read_results(key)?;
+        Ok(select_outcome(&self.discard_rules, None, results)
+            .0
+            .is_some())
     }
 
     /// It may return a mutable outcome that has ended.

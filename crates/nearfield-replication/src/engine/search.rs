@@ -10,7 +10,7 @@ use super::Engine;
 use crate::database::{get_first_key, get_next_key};
 use crate::job::convert_job_key;
 use crate::limits::{PREFETCH_WINDOW, SCAN_BATCH_SIZE};
-use crate::outcome::OutcomeRecord;
+use crate::outcome::{Body, OutcomeRecord};
 use crate::{OutcomeKind, ResultQuery, Storage, StorageError};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -54,6 +54,15 @@ impl SearchPage {
             next_key: Some(start),
         }
     }
+}
+
+/// Returns whether [`Table::Results`](crate::Table) may have a copy of `record`, which then counts instead.
+fn is_small(record: &OutcomeRecord) -> bool {
+    matches!(record.body, Body::Inline(_))
+}
+
+fn iter_small_keys(records: &[(Key, OutcomeRecord)]) -> impl Iterator<Item = Key> {
+    (records.iter().filter(|(_, record)| is_small(record))).map(|(key, _)| *key)
 }
 
 impl<S: Storage> Engine<S> {
@@ -143,8 +152,14 @@ impl<S: Storage> Engine<S> {
         }
         let records =
             (replica.database).read_mutable_outcomes(start, end_shard, SCAN_BATCH_SIZE)?;
-        for (_, record) in &records {
-            if record.header.kind == OutcomeKind::Result && !replica.lifetimes.has_ended(record) {
+        if !replica.database.prefetch_results(iter_small_keys(&records)) {
+            return Ok(true);
+        }
+        for (key, record) in &records {
+            if record.header.kind == OutcomeKind::Result
+                && !replica.lifetimes.has_ended(record)
+                && !(is_small(record) && replica.database.has_live_result(*key)?)
+            {
                 let identity = record.identity.as_ref();
                 let version = (
                     identity.function.into(),
@@ -191,7 +206,9 @@ impl<S: Storage> Engine<S> {
         let failed_job_keys = (records.iter())
             .filter(|(_, record)| record.get_job().is_some() && record.header.is_failure())
             .map(|(key, _)| convert_job_key(*key));
-        if !database.prefetch_outcomes(failed_job_keys, PREFETCH_WINDOW) {
+        if !database.prefetch_outcomes(failed_job_keys, PREFETCH_WINDOW)
+            || !database.prefetch_results(iter_small_keys(&records))
+        {
             return Ok(SearchPage::retry_from(start));
         }
         let mut matches = Vec::new();
@@ -199,10 +216,13 @@ impl<S: Storage> Engine<S> {
             .into_iter()
             .filter(|(_, record)| is_included(record))
         {
-            let is_job = record.get_job().is_some();
+            let (is_job, is_small) = (record.get_job().is_some(), is_small(&record));
             let Some(mut found) = self.match_outcome(selector, key, record) else {
                 continue;
             };
+            if is_small && found.is_counted {
+                found.is_counted = !self.acceptor.replica.database.has_live_result(key)?;
+            }
             // A job's error counts only if the identity's own outcome does not.
             if is_job && found.is_counted {
                 let key = convert_job_key(key);

@@ -149,6 +149,12 @@ impl<S: Storage> Replica<S> {
             progress.end_shard,
             SCAN_BATCH_SIZE,
         )?;
+        let converted_keys = (records.iter())
+            .filter(|(_, record)| has_conversion_space && record.is_plain_result())
+            .map(|(key, _)| *key);
+        if !self.database.prefetch_results(converted_keys) {
+            return Ok(true);
+        }
         let mut next_key = records
             .get(SCAN_BATCH_SIZE - 1)
             .map(|(key, _)| get_next_key(*key));
@@ -230,7 +236,7 @@ mod tests {
     use crate::database::Database;
     use crate::model::create_initial_map;
     use crate::outcome::{OutcomeHeader, OutcomeRecord, Stamp};
-    use crate::{Ballot, MemoryStorage, OutcomeKind, SyncId};
+    use crate::{Ballot, MemoryStorage, OutcomeKind, StoredResult, SyncId};
 
     const RESULT_COUNT: usize = SCAN_BATCH_SIZE + 2;
 
@@ -301,5 +307,21 @@ mod tests {
             }
             assert_eq!(run_sweeps(&mut restarted), [0, RESULT_COUNT]);
         }
+    }
+
+    #[test]
+    fn a_conversion_does_not_repeat_an_imported_result() {
+        let (map, incarnation) = (create_initial_map(), Incarnation::new(NodeId(0), 1));
+        let mut database = Database::open(MemoryStorage::new(), &map, incarnation).unwrap();
+        let (key, function) = (get_first_key(0), "/f".parse().unwrap());
+        let result = StoredResult::create(key, &function, b"", 1, &Bytes::new());
+        (database.write(Table::Results, &result.encode_entry_key(), &result.record)).unwrap();
+        let mut count_writes = |record: &OutcomeRecord| {
+            let start_count = database.storage.get_unsynced_count();
+            database.convert_result(key, record).unwrap();
+            database.storage.get_unsynced_count() - start_count
+        };
+        assert_eq!(count_writes(&result.record), 1);
+        assert_eq!(count_writes(&result.with_counter(1).record), 2);
     }
 }

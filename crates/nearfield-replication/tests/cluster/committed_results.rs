@@ -9,7 +9,7 @@ use nearfield_wire::Selector;
 use crate::deletion::delete_outcomes;
 use crate::harness::{Call, Cluster};
 use crate::node::create_identity;
-use crate::search::select_all;
+use crate::search::{list_results, put_results, select_all};
 
 #[test]
 fn every_replica_answers_alone_and_sends_nothing() {
@@ -98,13 +98,16 @@ fn shard_without_a_quorum_serves_no_deleted_result() {
         params_sha256: Some(create_identity(1).as_ref().compute_params_sha256()),
         ..select_all()
     };
-    // The sweep that frees the result then is almost a second away.
+    // The next discard of ended results then is almost a second away.
     cluster.wait_until(5, |cluster| {
         cluster.get_engine(0).poll_timeout() > cluster.now + Duration::from_millis(900)
     });
     // Node 1 misses the deletion, so only the voter can withhold the result.
     cluster.nodes[1].is_isolated = true;
+    let entries = list_results(cluster.get_engine(0).get_storage());
     delete_outcomes(&mut cluster, selector);
+    // A disk may keep a deleted result for any time.
+    put_results(cluster.get_engine(0).get_storage_mut(), &entries);
     expect_withheld_result(&mut cluster);
 }
 

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
-use nearfield_replication::{FailureReason, Match, Storage, StoredResult, Table};
+use nearfield_replication::{
+    FailureReason, Match, MemoryStorage, ResultSample, Storage, StoredResult, Table,
+};
 use nearfield_wire::{Identity, Selector};
 
 use crate::harness::{Call, Cluster};
@@ -11,6 +13,30 @@ use crate::node::create_identity;
 
 pub fn select_all() -> Selector {
     Selector::new("/ocr".parse().unwrap())
+}
+
+pub fn list_results(disk: &MemoryStorage) -> Vec<(Vec<u8>, Vec<u8>)> {
+    let mut entries = Vec::new();
+    let mut visit = |key: &[u8], value: &[u8]| {
+        entries.push((key.to_vec(), value.to_vec()));
+        ControlFlow::Continue(())
+    };
+    (disk.scan(Table::Results, &[], &[u8::MAX], &mut visit)).unwrap();
+    entries
+}
+
+pub fn put_results(disk: &mut MemoryStorage, entries: &[(Vec<u8>, Vec<u8>)]) {
+    (entries.iter()).for_each(|(key, value)| disk.put(Table::Results, key, value).unwrap());
+}
+
+/// Stores the results of `disk` as releases up to 0.6.0 did, and returns their former entries.
+pub fn move_results_to_outcomes(disk: &mut MemoryStorage) -> Vec<(Vec<u8>, Vec<u8>)> {
+    let entries = list_results(disk);
+    for (key, value) in &entries {
+        disk.delete(Table::Results, key).unwrap();
+        disk.put(Table::Outcomes, &key[..32], value).unwrap();
+    }
+    entries
 }
 
 fn search_nodes(cluster: &mut Cluster, selector: &Selector, only_failures: bool) -> Vec<Match> {
@@ -69,6 +95,31 @@ fn each_outcome_is_counted_once() {
     );
     let other_function = Selector::new("/other".parse().unwrap());
     assert_eq!(search_nodes(&mut cluster, &other_function, false), []);
+}
+
+#[test]
+fn a_mutable_outcome_does_not_count_beside_a_result() {
+    let mut cluster = Cluster::start(3);
+    cluster.expect_outcomes(Call::Claim, 0, 0..100);
+    cluster.run_for_millis(3000);
+    let count_mutable_outcomes = |cluster: &mut Cluster| {
+        (0..3).fold([0, 0], |[searched_count, sampled_count], node| {
+            let (engine, mut sample) = (cluster.get_engine(node), ResultSample::default());
+            let matches = engine.search_outcomes(&select_all(), None).unwrap().matches;
+            while engine.extend_sample(&mut sample).unwrap() {}
+            [
+                searched_count + matches.iter().filter(|found| found.is_counted).count() as u64,
+                sampled_count + sample.totals.values().map(|sums| sums.0).sum::<u64>(),
+            ]
+        })
+    };
+    let entries =
+        [0, 1, 2].map(|node| move_results_to_outcomes(cluster.get_engine(node).get_storage_mut()));
+    assert_eq!(count_mutable_outcomes(&mut cluster), [100, 100]);
+    for (node, entries) in entries.iter().enumerate() {
+        put_results(cluster.get_engine(node).get_storage_mut(), entries);
+    }
+    assert_eq!(count_mutable_outcomes(&mut cluster), [0, 0]);
 }
 
 #[test]

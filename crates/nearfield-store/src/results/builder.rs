@@ -201,6 +201,7 @@ impl Builder {
                 prefix: item.prefix,
                 slot: 0,
                 offset: writer.get_offset() as u32,
+                is_repeated: record.is_repeated,
             });
             record.encode_with_checksum(writer.file.id, &mut writer.buffer);
             writer.write_full_steps()?;

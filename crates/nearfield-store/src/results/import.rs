@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::export::{ChunkHeader, list_extents};
 use super::index::{Prefix, compute_prefix};
 use super::partition::FULL_FILE_BYTES;
-use super::record::Record;
+use super::record::{MAX_RECORD_BYTES, Record};
 use super::{Builder, NewFile, Results};
 use crate::compression::DictionaryId;
 use crate::error::{JobError, JobResult};
@@ -41,7 +41,7 @@ impl DiskImporter {
         Self {
             results,
             space,
-            builder: Builder::for_background(0),
+            builder: Builder::default(),
             files: Vec::new(),
             summary: ImportSummary::default(),
             block: None,
@@ -60,6 +60,10 @@ impl DiskImporter {
         dictionary_id: DictionaryId,
         frame: &[u8],
     ) -> JobResult<()> {
+        if self.builder.get_length() == 0 {
+            // A buffer that grows would be copied, and would end at twice this length.
+            self.builder = Builder::for_background(FULL_FILE_BYTES + MAX_RECORD_BYTES as u64);
+        }
         self.summary.add_result(result);
         self.builder.add_result(result, dictionary_id, frame);
         match self.builder.get_length() < FULL_FILE_BYTES {
@@ -69,10 +73,7 @@ impl DiskImporter {
     }
 
     fn write_files(&mut self) -> JobResult<()> {
-        let (builder, rules) = (
-            std::mem::replace(&mut self.builder, Builder::for_background(0)),
-            self.results.get_rules(),
-        );
+        let (builder, rules) = (std::mem::take(&mut self.builder), self.results.get_rules());
         self.files
             .extend(builder.write_files(&self.results, &rules, 0)?);
         Ok(())

@@ -18,7 +18,7 @@ use crate::key::get_prefix;
 use crate::tree::{Batch, MAX_BATCH_BYTES};
 
 /// An error, with the run whose pages have caused it.
-type ReadError = (StorageError, Option<Arc<Run>>);
+pub(super) type ReadError = (StorageError, Option<Arc<Run>>);
 
 impl Results {
     /// Returns whether no file has `key`. It reads only memory.
@@ -108,7 +108,7 @@ impl Results {
     }
 
     /// Returns `None` if the entry's file has been deleted, or its record is damaged.
-    fn read_entry(
+    pub(super) fn read_entry(
         &self,
         view: &View,
         (run, entry): (&Run, IndexEntry),

@@ -7,6 +7,7 @@ mod builder;
 mod catalog;
 mod damage;
 mod directory;
+mod duplicates;
 mod export;
 mod file;
 mod import;

@@ -1,20 +1,25 @@
 //! Counts and finds results for an operator, away from the event loop.
 //!
-//! The tables of slices answer a count, except for the few files that a date or a deletion divides.
+//! The tables of slices answer a count, except for the few files that a date or a deletion divides. The
+//! index shows which results they count twice.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
-use hashbrown::HashSet;
+use hashbrown::{HashMap, HashSet};
 use nearfield_replication::{Coverage, ResultQuery, StorageError, StoredResult, Window};
 use nearfield_wire::binding::strip_binding;
 use nearfield_wire::{Identity, Shard};
 
 use super::Results;
+use super::duplicates::DuplicateSearch;
 use super::file::ResultFile;
+use super::lookup::ReadError;
 use super::params_filter::{may_contain, truncate_digest};
+use super::slices::Slice;
+use super::view::View;
 use crate::error::Result;
 use crate::record::{decode_record, encode_record};
 use crate::write_buffer::WriteBuffer;
@@ -30,20 +35,24 @@ pub struct SearchOutput {
 }
 
 impl SearchOutput {
-    fn add_totals(
-        &mut self,
-        function: &[u8],
-        version: &[u8],
-        result_count: u64,
-        content_bytes: u64,
-    ) {
-        if result_count > 0 {
-            let totals = (self
-                .totals
-                .entry((function.into(), strip_binding(version).into())))
-            .or_default();
-            *totals = (totals.0 + result_count, totals.1 + content_bytes);
-        }
+    fn get_totals(&mut self, function: &[u8], version: &[u8]) -> &mut (u64, u64) {
+        (self
+            .totals
+            .entry((function.into(), strip_binding(version).into())))
+        .or_default()
+    }
+
+    fn add_result(&mut self, result: &StoredResult, is_listed: bool) {
+        let identity = result.get_identity();
+        let totals = self.get_totals(identity.function, identity.version);
+        *totals = (totals.0 + 1, totals.1 + result.get_content_length() as u64);
+        (self.identities).extend(is_listed.then(|| identity.to_identity()));
+    }
+
+    fn subtract_result(&mut self, result: &StoredResult) {
+        let identity = result.get_identity();
+        let totals = self.get_totals(identity.function, identity.version);
+        *totals = (totals.0 - 1, totals.1 - result.get_content_length() as u64);
     }
 }
 
@@ -51,7 +60,7 @@ impl SearchOutput {
 pub struct ResultSearch {
     results: Arc<Results>,
     query: ResultQuery,
-    files: Vec<Arc<ResultFile>>,
+    view: Arc<View>,
     /// The encoded log records of the results that are in no file.
     buffered_records: Vec<u8>,
 }
@@ -76,7 +85,7 @@ impl ResultSearch {
         Self {
             results,
             query,
-            files: view.files.values().cloned().collect(),
+            view,
             buffered_records,
         }
     }
@@ -90,71 +99,45 @@ impl ResultSearch {
         output: &mut SearchOutput,
         mut visit: impl FnMut(Range<Shard>) -> bool,
     ) -> Result<()> {
-        let mut plans = Vec::new();
-        for file in &self.files {
+        let (mut examined_files, mut counted_files) = (Vec::new(), HashMap::new());
+        for (id, file) in &self.view.files {
             check_deadline(deadline)?;
             let coverages = self.compute_coverages(file, deadline)?;
-            plans.extend(
-                (coverages.iter().any(|coverage| *coverage != Coverage::None))
-                    .then_some((file, coverages)),
-            );
+            if coverages.contains(&Coverage::Partial) {
+                examined_files.push(file);
+            } else if coverages.contains(&Coverage::Full) {
+                counted_files.insert(*id, (file, coverages));
+            }
         }
+        let duplicate_search = DuplicateSearch::new(&self.results, &self.view, |id| {
+            counted_files.contains_key(id)
+        });
         let buffered_results = self.select_buffered_results();
         for block in blocks {
             let shards = self.query.restrict_shards(&block);
             let mut examined_keys = HashSet::new();
-            let mut add_result = |output: &mut SearchOutput, result: &StoredResult| {
+            let mut add_result = |result: &StoredResult| {
                 if examined_keys.insert(result.key) {
-                    let identity = result.get_identity();
-                    output.add_totals(
-                        identity.function,
-                        identity.version,
-                        1,
-                        result.get_content_length() as u64,
-                    );
-                    (output.identities).extend(
-                        self.query
-                            .get_params_sha256()
-                            .map(|_| identity.to_identity()),
-                    );
+                    output.add_result(result, self.query.get_params_sha256().is_some());
                 }
             };
-            for result in buffered_results
-                .iter()
+            (buffered_results.iter())
                 .filter(|result| shards.contains(&result.key.get_shard()))
-            {
-                add_result(output, result);
-            }
-            for (file, coverages) in &plans {
+                .for_each(&mut add_result);
+            for file in &examined_files {
                 check_deadline(deadline)?;
-                let mut slices = file.read_slices(&shards, &(0..Window::MAX))?;
-                slices.retain(|slice| self.query.has_shard(slice.summary.shard));
-                if coverages.contains(&Coverage::Partial) {
-                    for run in slices.chunk_by(|left, right| left.get_range().end == right.offset) {
-                        file.visit_records(
-                            &self.results.damage,
-                            run[0].offset..run[run.len() - 1].get_range().end,
-                            |record| {
-                                let (result, _) = self.results.decode_record(record)?;
-                                if self.query.matches(&result) {
-                                    add_result(output, &result);
-                                }
-                                Ok(())
-                            },
-                        )?;
-                    }
-                    continue;
-                }
-                let mut sums = vec![(0, 0); coverages.len()];
-                for count in slices.iter().flat_map(|slice| &slice.group_counts) {
-                    let sum = &mut sums[count.group_index as usize];
-                    *sum = (sum.0 + count.result_count, sum.1 + count.content_bytes);
-                }
-                for (((group, _), coverage), sum) in
-                    file.footer.groups.iter().zip(coverages).zip(sums)
-                {
-                    if *coverage == Coverage::Full {
-                        output.add_totals(&group.function, &group.version, sum.0, sum.1);
+                self.examine_file(file, &shards, &mut add_result)?;
+            }
+            for (file, coverages) in counted_files.values() {
+                check_deadline(deadline)?;
+                self.count_file(file, coverages, &shards, output)?;
+            }
+            for shards in self.query.iter_shard_ranges(&block) {
+                let duplicates =
+                    duplicate_search.read_duplicates(shards, examined_keys.iter().copied());
+                for result in duplicates.map_err(|error| self.repair_index(error))? {
+                    if self.query.matches(&result) && !examined_keys.insert(result.key) {
+                        output.subtract_result(&result);
                     }
                 }
             }
@@ -163,6 +146,62 @@ impl ResultSearch {
             }
         }
         Ok(())
+    }
+
+    fn read_slices(&self, file: &ResultFile, shards: &Range<Shard>) -> Result<Vec<Slice>> {
+        let mut slices = file.read_slices(shards, &(0..Window::MAX))?;
+        slices.retain(|slice| self.query.has_shard(slice.summary.shard));
+        Ok(slices)
+    }
+
+    /// Visits the results of `shards` in `file` that the query selects.
+    fn examine_file(
+        &self,
+        file: &ResultFile,
+        shards: &Range<Shard>,
+        mut visit: impl FnMut(&StoredResult),
+    ) -> Result<()> {
+        let slices = self.read_slices(file, shards)?;
+        for run in slices.chunk_by(|left, right| left.get_range().end == right.offset) {
+            let range = run[0].offset..run[run.len() - 1].get_range().end;
+            file.visit_records(&self.results.damage, range, |record| {
+                let (result, _) = self.results.decode_record(record)?;
+                if self.query.matches(&result) {
+                    visit(&result);
+                }
+                Ok(())
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Adds the counts of `shards` in the table of `file` to `output`, for the fully covered groups.
+    fn count_file(
+        &self,
+        file: &ResultFile,
+        coverages: &[Coverage],
+        shards: &Range<Shard>,
+        output: &mut SearchOutput,
+    ) -> Result<()> {
+        let mut sums = vec![(0, 0); coverages.len()];
+        for count in (self.read_slices(file, shards)?.iter()).flat_map(|slice| &slice.group_counts)
+        {
+            let sum = &mut sums[count.group_index as usize];
+            *sum = (sum.0 + count.result_count, sum.1 + count.content_bytes);
+        }
+        for (((group, _), coverage), sum) in file.footer.groups.iter().zip(coverages).zip(sums) {
+            if *coverage == Coverage::Full && sum.0 > 0 {
+                let totals = output.get_totals(&group.function, &group.version);
+                *totals = (totals.0 + sum.0, totals.1 + sum.1);
+            }
+        }
+        Ok(())
+    }
+
+    /// Replaces the index file that has caused an error, so that the next search succeeds.
+    fn repair_index(&self, (error, run): ReadError) -> StorageError {
+        let repair = run.map(|run| self.results.replace_damaged_run(&run, error.clone()));
+        repair.and_then(Result::err).unwrap_or(error)
     }
 
     fn select_buffered_results(&self) -> Vec<StoredResult> {

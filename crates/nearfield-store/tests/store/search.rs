@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use itertools::Itertools;
 use nearfield_membership::Deletion;
 use nearfield_replication::{DiscardRules, ResultQuery, StoredResult};
 use nearfield_store::{ResultTotals, SearchOutput};
@@ -90,40 +91,80 @@ fn counts_are_exact_under_every_rule_and_selector() {
     }
 }
 
-fn count_result_with_two_ballots(is_flushed_between: bool) -> u64 {
+/// Where a test puts each copy of a result.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Location {
+    SameFile,
+    NewFile,
+    WriteBuffer,
+}
+
+fn count_copies(copies: &[StoredResult], location: Location, rules: &DiscardRules) -> (u64, u64) {
     let directory = TempDir::new_in("/dev/shm").unwrap();
     let mut store = TestStore::open(directory.path()).unwrap();
-    store.put_results([&build_result(1, 0, 0, 10)]);
-    if is_flushed_between {
+    store.put_results(&copies[..1]);
+    for copy in &copies[1..] {
+        if location != Location::SameFile {
+            store.flush_results();
+        }
+        store.put_results([copy]);
+    }
+    if location != Location::WriteBuffer {
         store.flush_results();
     }
-    store.put_results([&build_result(1, 0, 0, 10).with_counter(2)]);
-    store.flush_results();
-    assert!(has_result(
-        &store.storage,
-        &build_result(1, 0, 0, 10).with_counter(2)
-    ));
-    let query = ResultQuery::create(&DiscardRules::default(), None, &[ALL_SHARDS]);
-    search_store(&store, &query)
-        .0
-        .values()
-        .map(|sums| sums.0)
-        .sum()
+    assert!(has_result(&store.storage, copies.last().unwrap()));
+    let totals = search_store(&store, &ResultQuery::create(rules, None, &[ALL_SHARDS])).0;
+    totals.into_values().exactly_one().unwrap()
 }
 
 #[test]
-fn a_result_that_is_stored_again_under_a_higher_ballot_counts_once() {
-    assert_eq!(count_result_with_two_ballots(false), 1);
+fn a_result_with_several_copies_counts_once() {
+    let result = build_result(1, 0, 0, 10);
+    let rerun = build_result(1, 0, 2 * WINDOW_SECONDS, 10).with_counter(3);
+    let mut rules_with_deletion = DiscardRules::default();
+    rules_with_deletion.set_map(&[], &[build_deletion(0)]);
+    for location in [Location::SameFile, Location::NewFile, Location::WriteBuffer] {
+        for copies in [
+            vec![result.clone(), result.clone()],
+            vec![result.clone(), result.to_repeated()],
+            vec![result.clone(), result.clone().with_counter(2)],
+            vec![
+                result.clone(),
+                result.clone().with_counter(2),
+                rerun.clone(),
+            ],
+        ] {
+            let totals = count_copies(&copies, location, &DiscardRules::default());
+            assert_eq!(totals, (1, 10), "{location:?}, {copies:?}");
+        }
+        let copies = [result.clone(), rerun.clone().with_map_version(1)];
+        assert_eq!(
+            count_copies(&copies, location, &rules_with_deletion),
+            (1, 10)
+        );
+    }
 }
 
-mod known_issues {
-    #[test]
-    #[should_panic(expected = "the result counts twice")]
-    fn a_result_with_copies_in_two_files_counts_once() {
-        assert_eq!(
-            super::count_result_with_two_ballots(true),
-            1,
-            "the result counts twice"
-        );
+#[test]
+fn copies_in_merged_runs_and_in_divided_files_count_once() {
+    let directory = TempDir::new_in("/dev/shm").unwrap();
+    let mut store = TestStore::open(directory.path()).unwrap();
+    // Too few files for a merge, which would drop the copies.
+    for round in 0..8 {
+        let indexes = 50 * round..50 * round + 150;
+        let results = indexes.map(|index| build_result(index, 0, index, 10).with_counter(round));
+        store.put_results(&Vec::from_iter(results));
+        store.flush_results();
+    }
+    let index_files = || list_files(directory.path(), "index");
+    store.wait_until("runs are merged", |_| !index_files().is_empty());
+    for (saved_before, expected_count) in [(None, 500), (Some(222), 222)] {
+        let selector = Selector {
+            saved_before,
+            ..Selector::new(build_function(0))
+        };
+        let query = ResultQuery::create(&DiscardRules::default(), Some(selector), &[ALL_SHARDS]);
+        let totals = Vec::from_iter(search_store(&store, &query).0.into_values());
+        assert_eq!(totals, [(expected_count, 10 * expected_count)]);
     }
 }

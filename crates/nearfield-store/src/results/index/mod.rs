@@ -13,8 +13,8 @@ use hashbrown::{HashMap, HashSet};
 pub(crate) use merging::maintain_index;
 use nearfield_replication::StorageError;
 pub(super) use run::{
-    ENTRY_BYTES, IndexEntry, MAX_OFFSET, Prefix, Run, RunLayout, compute_prefix, get_lower_bound,
-    get_shard, write_run,
+    ENTRY_BYTES, IndexEntry, MAX_OFFSET, Prefix, Run, RunLayout, compute_prefix, get_first_prefix,
+    get_lower_bound, get_shard, write_run,
 };
 
 use super::Results;

@@ -20,6 +20,7 @@ const OFFSET_BITS: u32 = 26;
 pub(in crate::results) const MAX_OFFSET: u64 = 1 << OFFSET_BITS;
 /// The bits of a key's first eight bytes that follow its prefix.
 const OMITTED_BITS: u32 = 12;
+const REPEATED_BIT: u64 = 1 << 47;
 const MAX_PREFIX: Prefix = (1 << 48) - 1;
 
 /// The shard of a key and its next 36 bits. Keys and their prefixes have the same order.
@@ -29,6 +30,10 @@ pub(in crate::results) type Prefix = u64;
 pub(in crate::results) fn compute_prefix(key: &[u8]) -> Prefix {
     let bytes = std::array::from_fn(|index| key.get(index).copied().unwrap_or(0));
     (u64::from_be_bytes(bytes) >> OMITTED_BITS).min(MAX_PREFIX)
+}
+
+pub(in crate::results) fn get_first_prefix(shard: Shard) -> Prefix {
+    Prefix::from(shard) << 48 >> OMITTED_BITS
 }
 
 pub(in crate::results) fn get_shard(prefix: Prefix) -> Shard {
@@ -43,9 +48,11 @@ pub(in crate::results) fn get_lower_bound(prefix: Prefix) -> [u8; 8] {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(in crate::results) struct IndexEntry {
     pub prefix: Prefix,
-    /// An index in [`Run::file_ids`], of 22 bits.
+    /// An index in [`Run::file_ids`], of 21 bits.
     pub slot: u32,
     pub offset: u32,
+    /// As in the record, so that a search for duplicates need not read that.
+    pub is_repeated: bool,
 }
 
 impl IndexEntry {
@@ -55,7 +62,9 @@ impl IndexEntry {
     }
 
     fn encode(self) -> [u8; ENTRY_BYTES] {
-        let location = u64::from(self.slot) << OFFSET_BITS | u64::from(self.offset);
+        let location = (u64::from(self.is_repeated) * REPEATED_BIT)
+            | u64::from(self.slot) << OFFSET_BITS
+            | u64::from(self.offset);
         let bytes = (u128::from(self.prefix) << 48 | u128::from(location)).to_le_bytes();
         *bytes.first_chunk().expect("12 of 16 bytes")
     }
@@ -66,8 +75,9 @@ impl IndexEntry {
         let fields = u128::from_le_bytes(padded);
         Self {
             prefix: (fields >> 48) as u64,
-            slot: ((fields as u64 & MAX_PREFIX) >> OFFSET_BITS) as u32,
+            slot: ((fields as u64 % REPEATED_BIT) >> OFFSET_BITS) as u32,
             offset: (fields as u64 % MAX_OFFSET) as u32,
+            is_repeated: fields as u64 & REPEATED_BIT != 0,
         }
     }
 }
