@@ -112,17 +112,14 @@ impl<S: Storage> Database<S> {
         key: Key,
         record: &OutcomeRecord,
         tombstone: &OutcomeRecord,
-    ) -> StorageResult<bool> {
+    ) -> StorageResult {
         self.recent_writes.mark_deleted(key);
-        self.write_outcome(key, tombstone, Some(record))?;
-        Ok(record.get_segmented_body().is_some())
+        self.write_outcome(key, tombstone, Some(record))
     }
 
-    /// Returns whether the outcome had segments, whose deletion is enough work for one batch.
-    pub fn delete_outcome(&mut self, key: Key, record: &OutcomeRecord) -> StorageResult<bool> {
+    pub fn delete_outcome(&mut self, key: Key, record: &OutcomeRecord) -> StorageResult {
         self.recent_writes.mark_deleted(key);
-        self.remove_mutable_outcome(key, record)?;
-        Ok(record.get_segmented_body().is_some())
+        self.remove_mutable_outcome(key, record)
     }
 
     /// Moves a result that a release up to 0.6.0 wrote to [`Table::Results`], unless an import has

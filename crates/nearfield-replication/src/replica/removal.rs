@@ -13,6 +13,20 @@ use crate::limits::DELETE_BATCH_SIZE;
 use crate::outcome::{OutcomeHeader, OutcomeRecord};
 use crate::{OutcomeKind, Storage};
 
+/// The segments that one batch has deleted. A result may have a thousand.
+#[derive(Default)]
+pub(super) struct DeletedSegments(usize);
+
+impl DeletedSegments {
+    pub fn add_record(&mut self, record: &OutcomeRecord) {
+        self.0 += (record.get_segmented_body()).map_or(0, |body| body.count_segments() as usize);
+    }
+
+    pub fn is_batch_full(&self) -> bool {
+        self.0 >= DELETE_BATCH_SIZE
+    }
+}
+
 impl<S: Storage> Replica<S> {
     /// Reads the outcome of `key`, unless its lifetime has ended.
     pub fn read_live_outcome(&self, key: Key) -> StorageResult<Option<OutcomeRecord>> {
@@ -36,15 +50,16 @@ impl<S: Storage> Replica<S> {
         if !self.database.prefetch_outcomes(keys, DELETE_BATCH_SIZE) {
             return Ok(true);
         }
+        let mut segments = DeletedSegments::default();
         for &(expires_at, key) in &entries {
             let record = self.database.read_mutable_outcome(key)?;
-            let had_segments = match record.filter(|record| self.lifetimes.has_ended(record)) {
-                Some(record) => self.delete_ended_outcome(key, &record)?,
-                None => false,
-            };
+            if let Some(record) = record.filter(|record| self.lifetimes.has_ended(record)) {
+                self.delete_ended_outcome(key, &record)?;
+                segments.add_record(&record);
+            }
             self.database.remove_expiry(expires_at, key)?;
             self.expiry_start = expires_at;
-            if had_segments {
+            if segments.is_batch_full() {
                 return Ok(true);
             }
         }
@@ -69,8 +84,11 @@ impl<S: Storage> Replica<S> {
         let records = self
             .database
             .read_mutable_outcomes(start, shards.end, DELETE_BATCH_SIZE)?;
+        let mut segments = DeletedSegments::default();
         for (key, record) in &records {
-            if self.database.delete_outcome(*key, record)? {
+            self.database.delete_outcome(*key, record)?;
+            segments.add_record(record);
+            if segments.is_batch_full() {
                 return Ok(Some(*key));
             }
         }
@@ -85,12 +103,12 @@ impl<S: Storage> Replica<S> {
         self.database.add_expiry(expires_at, key)
     }
 
-    /// `record` must be the mutable outcome. Returns whether it had segments, whose deletion is enough work for one batch.
+    /// `record` must be the mutable outcome.
     pub(super) fn delete_ended_outcome(
         &mut self,
         key: Key,
         record: &OutcomeRecord,
-    ) -> StorageResult<bool> {
+    ) -> StorageResult {
         self.store_committed_age()?;
         self.expired_counter = self.expired_counter.max(record.header.ballot.counter);
         let tombstone = self.create_tombstone(key, record)?.map(Arc::new);

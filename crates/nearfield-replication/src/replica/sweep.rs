@@ -12,6 +12,7 @@ use nearfield_wire::{Key, Shard};
 use serde::{Deserialize, Serialize};
 
 use super::Replica;
+use super::removal::DeletedSegments;
 use crate::database::{MetadataTag, StorageResult, get_first_key, get_next_key};
 use crate::lifetimes::{Retention, Retentions};
 use crate::limits::{SCAN_BATCH_SIZE, SWEEP_READ_AHEAD_COUNT};
@@ -161,6 +162,7 @@ impl<S: Storage> Replica<S> {
         if !has_conversion_space && records.iter().any(|(_, record)| record.is_plain_result()) {
             self.database.delete(Table::Metadata, &CONVERSION_KEY)?;
         }
+        let mut segments = DeletedSegments::default();
         for (key, record) in records {
             let has_ended = self.lifetimes.has_ended(&record);
             if !has_ended && has_conversion_space && record.is_plain_result() {
@@ -176,9 +178,13 @@ impl<S: Storage> Replica<S> {
                 if progress.is_first {
                     self.database.index_job(key, &record)?;
                 }
-            } else if self.delete_ended_outcome(key, &record)? {
-                next_key = Some(key);
-                break;
+            } else {
+                self.delete_ended_outcome(key, &record)?;
+                segments.add_record(&record);
+                if segments.is_batch_full() {
+                    next_key = Some(key);
+                    break;
+                }
             }
         }
         match next_key {

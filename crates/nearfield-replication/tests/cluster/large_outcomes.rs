@@ -1,11 +1,14 @@
 //! Transfer, cleanup and expiry of outcomes that have segments.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use nearfield_replication::{Event, Table};
 
+use crate::deletion::delete_outcomes;
 use crate::harness::{Call, Cluster};
 use crate::node::compute_key;
+use crate::search::select_all;
 
 fn count_segments(cluster: &mut Cluster, node: usize) -> usize {
     cluster
@@ -95,4 +98,24 @@ fn only_outcomes_with_a_retention_expire() {
     cluster.history.allow_rerun(1);
     cluster.expect_outcome(Call::Claim, 2, 1);
     assert_eq!(cluster.history.count_executions(1), 1);
+}
+
+#[test]
+fn one_batch_removes_many_results_with_few_segments() {
+    for retention in [None, Some(Duration::from_secs(10))] {
+        let mut cluster = Cluster::start(3);
+        cluster.function.retention = retention;
+        cluster.function.result_bytes = Some(70_000);
+        cluster.expect_outcomes(Call::Claim, 0, 0..200);
+        cluster.wait_until(2, |cluster| count_segments(cluster, 0) == 400);
+        if retention.is_none() {
+            delete_outcomes(&mut cluster, select_all());
+        }
+        let mut counts = BTreeSet::new();
+        cluster.wait_until(15, |cluster| {
+            counts.insert(count_segments(cluster, 0));
+            counts.contains(&0)
+        });
+        assert!(counts.len() < 10, "{retention:?}: {counts:?}");
+    }
 }
