@@ -1,10 +1,14 @@
 """Runs both examples through a cluster. `.ci/run examples` sets up the environment."""
 
+import contextlib
 import hashlib
 import io
 import itertools
 import json
+import os
 import random
+import re
+import signal
 import subprocess
 import tempfile
 from collections import Counter
@@ -19,7 +23,7 @@ from iso6346 import compute_check_digit
 from pipeline import read_number
 
 from local_cluster import BINARY, LocalCluster, start_cluster
-from nearfield import Blob, Client
+from nearfield import Blob, Client, Progress
 
 CHUNK_BYTES = 64 * 1024
 
@@ -143,6 +147,42 @@ def test_the_planner_stacks_a_full_yard(cluster: LocalCluster) -> None:
         for lower, upper in itertools.pairwise(containers[key] for key in stack):
             assert lower["weight_kg"] >= upper["weight_kg"]
             assert lower["departure"] >= upper["departure"]
+
+
+def test_the_search_continues_from_its_checkpoint_after_a_crash(cluster: LocalCluster) -> None:
+    generator = random.Random(2)
+    containers = [
+        {
+            "id": f"C{index}",
+            "weight_kg": generator.randrange(30000),
+            "departure": f"{index % 28:02}",
+        }
+        for index in range(3000)
+    ]
+    params = {"manifest": {"containers": containers}, "trial_count": 1000}
+    expected = call_function(cluster, "/example/search-stacks", params | {"run": "whole"})
+    killed_pids: list[int] = []
+
+    def kill_worker(progress: Progress) -> None:
+        if not killed_pids and (progress.fraction or 0) > 0:
+            killed_pids.extend(list_worker_pids(cluster, "search_stacks.py"))
+            for pid in killed_pids:
+                os.kill(pid, signal.SIGKILL)
+
+    with Client(cluster.list_edges()) as client:
+        result = client.call("/example/search-stacks", params, on_progress=kill_worker)
+    assert json.loads(result.content) == expected
+    logs = "".join(path.read_text() for path in cluster.data_directory.glob("logs/*"))
+    assert re.search("starting at trial [1-9]", logs)
+
+
+def list_worker_pids(cluster: LocalCluster, script: str) -> Iterator[int]:
+    for process in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            arguments = (process / "cmdline").read_text().split("\0")
+            is_own = (process / "cwd").readlink().is_relative_to(cluster.data_directory.resolve())
+            if is_own and len(arguments) > 1 and arguments[1].endswith(script):
+                yield int(process.name)
 
 
 def test_the_planner_reports_invalid_input(cluster: LocalCluster) -> None:

@@ -7,6 +7,7 @@ prints {"stacks": [[id, ...], ...]} with each stack from the bottom up.
 
 import bisect
 import json
+import random
 import sys
 from operator import itemgetter
 from typing import TypedDict
@@ -20,8 +21,13 @@ class Container(TypedDict):
     departure: str
 
 
-def plan_stacks(containers: list[Container], max_tiers: int) -> list[list[str]]:
-    """Puts each container on the lightest one that is no lighter and departs no earlier."""
+def plan_stacks(
+    containers: list[Container], max_tiers: int, generator: random.Random | None = None
+) -> list[list[str]]:
+    """Puts each container on the lightest one that is no lighter and departs no earlier.
+
+    With `generator`, it chooses at random among the three lightest.
+    """
     if max_tiers < 1:
         raise ValueError(f"max_tiers must be at least 1, got {max_tiers}")
     stacks: list[list[str]] = []
@@ -30,6 +36,8 @@ def plan_stacks(containers: list[Container], max_tiers: int) -> list[list[str]]:
     for container in sorted(containers, key=itemgetter("departure", "weight_kg"), reverse=True):
         index = bisect.bisect_left(open_stacks, container["weight_kg"], key=itemgetter(0))
         if index < len(open_stacks):
+            if generator:
+                index = generator.randrange(index, min(index + 3, len(open_stacks)))
             _, stack = open_stacks.pop(index)
         else:
             stack = []

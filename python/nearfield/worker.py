@@ -56,6 +56,7 @@ __all__ = ["BatchFunction", "Function", "Request", "TransientError", "batch_func
 _PROTOCOL_VERSION = 1
 _SOCKET_DESCRIPTOR = 0
 _MAX_MESSAGE_LENGTH = 2048
+_MAX_CHECKPOINT_BYTES = 512 << 10
 _READ_BUFFER_BYTES = 128 << 10
 # The largest block that adjusts glibc's thresholds, with a margin.
 _MALLOC_THRESHOLD_BYTES = 31 << 20
@@ -121,6 +122,10 @@ class TransientError(Exception):
     """Raise this for a failure that a later attempt may not have. It is not saved."""
 
 
+class _ProgressSender(partial[None]):
+    """The ``on_progress`` of a node's request, which also takes a checkpoint."""
+
+
 @dataclass
 class Request:
     """The input of one execution. A unit test can construct one and call the function directly.
@@ -131,6 +136,7 @@ class Request:
         on_progress: Receives each call of ``report_progress``.
         heartbeat_timeout: The seconds for which each report counts as progress.
         traceparent: The W3C trace context of the first caller that sent one.
+        checkpoint: In the rerun after a crash, the latest checkpoint that has survived, if any.
     """
 
     params: dict[str, Any]
@@ -138,6 +144,7 @@ class Request:
     on_progress: Callable[[float | None], None] | None = field(default=None, repr=False)
     heartbeat_timeout: float = field(default=0.0, init=False, repr=False)
     traceparent: str | None = None
+    checkpoint: Any = None
 
     def get_blob_view(self, digest: str) -> memoryview:
         """Returns a read-only view of ``blobs[digest]``, without the copy that ``blobs`` needs.
@@ -146,12 +153,25 @@ class Request:
         """
         return memoryview(self.blobs[digest]).toreadonly()
 
-    def report_progress(self, fraction: float | None = None) -> None:
-        """Reports that the execution advances. Callers see ``fraction``, from 0 to 1."""
+    def report_progress(self, fraction: float | None = None, checkpoint: object = None) -> None:
+        """Reports that the execution advances. Callers see ``fraction``, from 0 to 1.
+
+        ``checkpoint`` is a state from which a rerun could continue, of up to 512 KiB as JSON. It is
+        encoded at once, so the handler may change it afterwards.
+        """
         if fraction is not None and not 0 <= fraction <= 1:
             raise ValueError(f"fraction must be from 0 to 1, got {fraction}")
-        if self.on_progress is not None:
-            self.on_progress(None if fraction is None else float(fraction))
+        fraction = None if fraction is None else float(fraction)
+        content = None if checkpoint is None else _encode_value(checkpoint)
+        if content and len(content) > _MAX_CHECKPOINT_BYTES:
+            raise ValueError(
+                f"checkpoint must have at most {_MAX_CHECKPOINT_BYTES} bytes as JSON, "
+                f"got {len(content)}"
+            )
+        if isinstance(self.on_progress, _ProgressSender):
+            self.on_progress(fraction, content)
+        elif self.on_progress is not None:
+            self.on_progress(fraction)
 
     def start_heartbeat(self, timeout: float) -> None:
         """Has the node repeat each report, from now on, for up to ``timeout`` seconds.
@@ -565,10 +585,14 @@ def _encode_result(result: object) -> bytes:
         return bytes(result)
     if isinstance(result, str):
         return result.encode()
+    return _encode_value(result)
+
+
+def _encode_value(value: object) -> bytes:
     try:
-        text = _encode_json(result)
+        text = _encode_json(value)
     except TypeError:
-        text = _encode_json(_convert_keys(result))
+        text = _encode_json(_convert_keys(value))
     return (_MARKED_DECIMAL.sub(r"\1", text) if _DECIMAL_MARKER in text else text).encode()
 
 
@@ -786,6 +810,14 @@ class _RequestMessage:
     blobs: dict[str, bytes] | _SharedBlobs
     unused_params: dict[str, Any] | None
     traceparent: str | None
+    checkpoint: Any
+
+
+def _create_message(
+    line: str, header: dict[str, Any], blobs: dict[str, bytes] | _SharedBlobs
+) -> _RequestMessage:
+    params, traceparent = header.get("params"), header.get("traceparent")
+    return _RequestMessage(header["id"], line, blobs, params, traceparent, header.get("checkpoint"))
 
 
 class _SendLock:
@@ -867,8 +899,7 @@ class _Connection:
             batch_size = header.get("batch_size", 1)
             if (blobs := self._receive_blobs(header["id"], header["blobs"])) is None:
                 return []
-            params, traceparent = header.get("params"), header.get("traceparent")
-            batch.append(_RequestMessage(header["id"], text, blobs, params, traceparent))
+            batch.append(_create_message(text, header, blobs))
         # The node reads no report until it has written the whole batch.
         for message in batch:
             self._add_message(message)
@@ -904,11 +935,10 @@ class _Connection:
                     blobs = {
                         blob["sha256"]: await stream.readexactly(blob["length"]) for blob in headers
                     }
-                params, traceparent = header.get("params"), header.get("traceparent")
-                message = _RequestMessage(header["id"], text, blobs, params, traceparent)
+                message = _create_message(text, header, blobs)
                 self._add_message(message)
                 on_request(message)
-                del header, params, blobs, message
+                del header, blobs, message
         except (asyncio.IncompleteReadError, ConnectionError):
             return
         finally:
@@ -958,7 +988,7 @@ class _Connection:
         params, message.unused_params = message.unused_params, None
         if params is None:
             params = self._decode_params(message)
-        on_progress = partial(self.send_progress, message.request_id)
+        on_progress = _ProgressSender(self.send_progress, message.request_id)
         request: Request
         if isinstance(message.blobs, _SharedBlobs):
             request = _SharedRequest(params, {}, on_progress, message.traceparent)
@@ -966,6 +996,7 @@ class _Connection:
             request._shared_blobs = message.blobs
         else:
             request = Request(params, _Blobs(message.blobs), on_progress, message.traceparent)
+        request.checkpoint, message.checkpoint = message.checkpoint, None
         self._requests[message.request_id] = request
         return request
 
@@ -982,7 +1013,9 @@ class _Connection:
                     self._socket.sendall(report)
             return _parse_fraction(text)
 
-        return json.loads(message.line, parse_float=parse_fraction)["params"]
+        fields = json.loads(message.line, parse_float=parse_fraction)
+        message.checkpoint = fields.get("checkpoint")
+        return fields["params"]
 
     def release_requests(self) -> None:
         """Drops the references to the parameters of a handler that has returned."""
@@ -1020,7 +1053,9 @@ class _Connection:
             self._next_step_report_time = now + _STEP_REPORT_INTERVAL
             self.send_progress(next(iter(self._requests)))
 
-    def send_progress(self, request_id: int, fraction: float | None = None) -> None:
+    def send_progress(
+        self, request_id: int, fraction: float | None = None, checkpoint: bytes | None = None
+    ) -> None:
         if self._send_lock.is_interrupted():
             return
         with self._send_lock.acquire():
@@ -1028,7 +1063,10 @@ class _Connection:
             if request is not None and self._reply_count == self._shared_reply_count[0]:
                 message = {"type": "progress", "id": request_id, "fraction": fraction}
                 message["heartbeat_ms"] = round(request.heartbeat_timeout * 1000)
-                self._socket.sendall(_encode_line(message))
+                line = _encode_line(message)
+                if checkpoint is not None:
+                    line = b'%b,"checkpoint":%b}\n' % (line[:-2], checkpoint)
+                self._socket.sendall(line)
 
 
 class _Execution:

@@ -51,6 +51,8 @@ pub struct Execution {
     pub blobs: Vec<(Sha256Digest, SegmentedBytes)>,
     /// 1, or 2 after a crash.
     pub attempt: u8,
+    /// For attempt 2, the JSON of the latest checkpoint of attempt 1 that this node has.
+    pub checkpoint: Option<Bytes>,
     /// The execution whose worker runs this one next, and for how long this one may wait for it.
     /// After that time the driver ends it as [`ExecutionResult::NotStarted`].
     pub predecessor: Option<(u64, Duration)>,

@@ -152,6 +152,8 @@ pub(crate) struct Running {
     pub attempt: u8,
     pub execution_id: u64,
     pub run_id: RunId,
+    /// The replicas may have a checkpoint of this execution.
+    pub has_checkpoint: bool,
     /// That of the latest cancellation that this node knew when the execution started.
     pub epoch: u64,
     /// Those who have asked to cancel the execution, and wait for its end.

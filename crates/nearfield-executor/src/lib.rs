@@ -23,6 +23,7 @@ mod action;
 mod announcer;
 mod cancellations;
 mod catalog;
+mod checkpoints;
 mod executor;
 mod inputs;
 mod isolated_reruns;

@@ -10,6 +10,7 @@ use nearfield_wire::{Channel, FaceId, FunctionName, IdentityRef, Key, Outbox, Sh
 use serde::{Deserialize, Serialize};
 
 use crate::cancellations::{Cancellation, Fence};
+use crate::checkpoints::CheckpointSegment;
 use crate::queries::{JobQuery, QueryResult};
 use crate::scaler::PoolReport;
 use crate::submissions::SubmissionMessage;
@@ -137,6 +138,9 @@ pub(crate) enum PeerMessage<'a> {
         /// Some node is starting a worker, or could.
         can_grow: bool,
     },
+    Checkpoint(CheckpointSegment),
+    /// No rerun will need the identity's checkpoint.
+    DiscardCheckpoint(Key),
 }
 
 impl PeerMessage<'_> {

@@ -15,6 +15,8 @@ pub struct Statistics {
     pub submission_count: usize,
     /// Bytes of inputs and results that pending work holds.
     pub transfer_bytes: u64,
+    /// The memory of the checkpoints that the node keeps for reruns.
+    pub checkpoint_bytes: u64,
     pub counters: Counters,
     pub executions: Vec<RunningExecution>,
 }

@@ -25,6 +25,8 @@ pub const MAX_ATTACHED_BYTES: usize = 256 << 10;
 /// The same for inputs that an earlier request had too. A node caches what it pulls, and above this
 /// size another copy takes longer than the round trip of a pull.
 pub const MAX_REATTACHED_BYTES: usize = 64 << 10;
+/// The largest checkpoint of an execution, as JSON.
+pub const MAX_CHECKPOINT_BYTES: usize = 512 << 10;
 /// The most inputs that travel with one Interest.
 pub const MAX_ATTACHMENT_COUNT: usize = 64;
 /// The most [references](crate::Reference) in one request.

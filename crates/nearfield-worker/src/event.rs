@@ -8,6 +8,8 @@ use bytes::Bytes;
 pub enum Event {
     /// `fraction` is from 0 to 1, and is present once the function has reported one.
     Progress { id: u64, fraction: Option<f32> },
+    /// The JSON of a state from which a rerun could continue.
+    Checkpoint { id: u64, content: Bytes },
     /// An execution that waited for its predecessor has its worker now.
     Started { id: u64, function_index: usize },
     /// The last event of each execution. The function has stopped working on it.

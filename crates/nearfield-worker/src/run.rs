@@ -31,6 +31,8 @@ pub(crate) struct Run {
     pub params: Bytes,
     pub blobs: Vec<([u8; 32], SegmentedBytes)>,
     pub traceparent: Option<Traceparent>,
+    /// The JSON of the checkpoint from which the function continues.
+    pub checkpoint: Option<Bytes>,
     /// The worker has reported that its own state may have caused the run's transient error.
     pub has_local_fault: bool,
     context: Rc<RunnerContext>,
@@ -53,6 +55,7 @@ impl Run {
             params,
             blobs,
             traceparent,
+            checkpoint: None,
             has_local_fault: false,
             context,
             fraction: Cell::new(None),
@@ -73,6 +76,11 @@ impl Run {
             id: self.id,
             fraction: self.fraction.get(),
         });
+    }
+
+    pub fn report_checkpoint(&self, content: Bytes) {
+        let id = self.id;
+        (self.context.on_event)(Event::Checkpoint { id, content });
     }
 
     /// Returns whether a call that the function has made has advanced within the last `interval`.

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::rc::Rc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use nearfield_membership::function::{FunctionConfig, FunctionKind};
 use nearfield_transport::{Task, spawn_scoped_task, spawn_task};
 
@@ -184,11 +185,22 @@ impl Runner {
         }
     }
 
-    /// Starts a last attempt, which gets a process to itself.
-    pub fn start_rerun(&self, function_index: usize, execution: Execution) {
-        match self.functions[&function_index].rerun_pool.clone() {
-            Some(pool) => spawn_task(pool.run_execution(Run::new(execution, self.context.clone()))),
-            None => self.start(function_index, [execution]),
+    /// Starts a last attempt, which gets a process to itself. Only a worker gets `checkpoint`.
+    pub fn start_rerun(
+        &self,
+        function_index: usize,
+        execution: Execution,
+        checkpoint: Option<Bytes>,
+    ) {
+        let function = &self.functions[&function_index];
+        let Implementation::Workers(pool) = &function.implementation else {
+            return self.start(function_index, [execution]);
+        };
+        let mut run = Run::new(execution, self.context.clone());
+        run.checkpoint = checkpoint;
+        match function.rerun_pool.clone() {
+            Some(pool) => spawn_task(pool.run_execution(run)),
+            None => pool.submit_batch(vec![run]),
         }
     }
 

@@ -126,6 +126,7 @@ impl MetricWriter<'_> {
         self.write_counter("compute_busy", "Busy refusals sent to routers.", counters.busy)?;
         self.write_counter("compute_failures", "Failure notices sent to routers.", counters.failures)?;
         self.write_gauge("pending_identities", "Identities being looked up, run or saved.", compute.pending_identities)?;
+        self.write_gauge("checkpoint_bytes", "Memory of the checkpoints kept for reruns.", compute.checkpoint_bytes)?;
         self.write_gauge("store_bytes", "Size of the store on disk.", compute.store_bytes)?;
         self.write_counter("blocking_reads", "Store reads that the event loop waited for.", compute.blocking_reads)?;
         self.write_gauge("disk_available_bytes", "Space left before claims are refused.", compute.disk_available_bytes)?;

@@ -90,6 +90,9 @@ pub struct ComputeStatus {
     pub long_slots: SlotUsage,
     /// Identities that this node is looking up, queueing, running or saving.
     pub pending_identities: u64,
+    /// Memory of the checkpoints that this node keeps for reruns.
+    #[serde(default)]
+    pub checkpoint_bytes: u64,
     pub counters: ComputeCounters,
     /// Size of the store on disk.
     pub store_bytes: u64,

@@ -58,12 +58,12 @@ impl Driver {
             Action::StartExecution(execution) => {
                 begin_run(self, std::slice::from_ref(&execution));
                 let (index, predecessor) = (execution.function_index, execution.predecessor);
-                let is_rerun = execution.attempt > 1;
+                let (is_rerun, checkpoint) = (execution.attempt > 1, execution.checkpoint.clone());
                 demand_workers(self, now, index);
                 let execution = record_start(&mut self.functions, now, execution);
                 match predecessor {
                     Some((id, timeout)) => self.runner.start_after(index, execution, id, timeout),
-                    None if is_rerun => self.runner.start_rerun(index, execution),
+                    None if is_rerun => self.runner.start_rerun(index, execution, checkpoint),
                     None => self.runner.start(index, [execution]),
                 }
             }
@@ -108,7 +108,8 @@ fn record_start(
     execution: nearfield_executor::Execution,
 ) -> Execution {
     if execution.attempt > 1 {
-        tracing::warn!(identity = ?execution.identity, attempt = execution.attempt, "rerunning after a crash");
+        let checkpoint_bytes = execution.checkpoint.as_ref().map(|content| content.len());
+        tracing::warn!(identity = ?execution.identity, attempt = execution.attempt, checkpoint_bytes, "rerunning after a crash");
     }
     functions.record_request(&execution);
     functions.record_start(now, execution.id, execution.function_index);

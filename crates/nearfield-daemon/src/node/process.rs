@@ -170,6 +170,9 @@ fn handle_runner_event(reactor: &Reactor<Driver>, event: Event) {
                 executor.handle_execution_progress(now, id, fraction)
             });
         }
+        Event::Checkpoint { id, content } => update_executor(reactor, |executor, now, _| {
+            executor.handle_execution_checkpoint(now, id, content)
+        }),
         Event::Started { id, function_index } => {
             reactor.with(|driver, now, _| driver.functions.record_start(now, id, function_index))
         }

@@ -53,6 +53,7 @@ pub(crate) fn get_status(context: &NodeContext, driver: &Driver) -> NodeStatus {
             short_slots: statistics.short_slots,
             long_slots: statistics.long_slots,
             pending_identities: statistics.job_count as u64,
+            checkpoint_bytes: statistics.checkpoint_bytes,
             counters: statistics.counters,
             store_bytes: disk_usage.map_or(0, |usage| usage.used_bytes),
             blocking_reads: node

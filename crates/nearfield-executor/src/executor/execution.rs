@@ -63,6 +63,7 @@ impl<S: Storage> Executor<S> {
             mut work,
             attempt,
             cancellers,
+            has_checkpoint,
             ..
         } = *running;
         let function = self.catalog.get_installed(work.function_index);
@@ -70,6 +71,9 @@ impl<S: Storage> Executor<S> {
         let attempt_retention = function.get_attempt_retention();
         // An outcome that has won the race with a cancellation is saved.
         let is_cancelled = !cancellers.is_empty() && !result.is_outcome();
+        if has_checkpoint && (is_cancelled || !matches!(result, ExecutionResult::Crashed(_))) {
+            self.discard_checkpoint(key, out);
+        }
         for (canceller, _) in &cancellers {
             let answer = if is_cancelled {
                 Answer::Cancelled
@@ -233,6 +237,11 @@ impl<S: Storage> Executor<S> {
             self.engine.record_remote_callee(key);
         }
         let id = self.jobs.add_execution(key);
+        // No attempt follows a rerun, and a first attempt supersedes whatever an earlier one has left.
+        let checkpoint = match attempt {
+            1 => self.checkpoints.take_checkpoint(key).and(None),
+            _ => self.discard_checkpoint(key, out),
+        };
 
         let job = self.jobs.get_job_mut(key);
         (job.source, job.fraction) = (Source::Run, None);
@@ -244,6 +253,7 @@ impl<S: Storage> Executor<S> {
             params: work.inputs.params.clone(),
             blobs: work.inputs.blobs.clone(),
             attempt,
+            checkpoint,
             predecessor: None,
             lineage: job
                 .waiters
@@ -254,6 +264,7 @@ impl<S: Storage> Executor<S> {
             attempt,
             execution_id: id,
             run_id,
+            has_checkpoint: false,
             epoch: self.cancellations.get_epoch(key),
             cancellers: Vec::new(),
         };

@@ -28,10 +28,13 @@ impl<S: Storage> Executor<S> {
     }
 
     /// Must precede the engine's batch end, which sends the votes.
-    pub(super) fn send_fences_to_requesters(&mut self, out: &mut impl Outbox) {
-        while let Some((key, node)) = self.engine.poll_requester() {
+    pub(super) fn inform_requesters(&mut self, out: &mut impl Outbox) {
+        while let Some((key, node, is_rerun)) = self.engine.poll_requester() {
             if let Some(face) = self.engine.find_face(node) {
                 self.send_fence(key, face, out);
+                if is_rerun {
+                    self.send_checkpoint_to_rerun(key, node, face, out);
+                }
             }
         }
     }

@@ -137,6 +137,8 @@ impl<S: Storage> Executor<S> {
                     });
                 }
             }
+            PeerMessage::Checkpoint(segment) => self.handle_checkpoint_segment(now, face, segment),
+            PeerMessage::DiscardCheckpoint(key) => drop(self.checkpoints.take_checkpoint(key)),
             PeerMessage::Runtime { name, runtime } => {
                 if let Some(index) = self.register_version(name) {
                     self.scheduler.suggest_runtime(index, runtime);

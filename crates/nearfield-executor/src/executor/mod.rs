@@ -8,6 +8,7 @@ mod admission;
 mod batched_lookups;
 mod cancellation;
 mod cancellation_rounds;
+mod checkpoints;
 mod claims;
 mod cutoffs;
 mod execution;
@@ -42,6 +43,7 @@ use self::redundancy::PackageHandover;
 use crate::announcer::Announcer;
 use crate::cancellations::CancellationTable;
 use crate::catalog::Catalog;
+use crate::checkpoints::CheckpointTable;
 use crate::inputs::{InputStore, SharedReads};
 use crate::isolated_reruns::IsolatedReruns;
 use crate::job::Phase;
@@ -80,6 +82,7 @@ pub struct Executor<S> {
     packages: PackageDirectory,
     pub(crate) load: LoadMonitor,
     rerun_gate: RerunGate,
+    checkpoints: CheckpointTable,
     isolated_reruns: IsolatedReruns,
     claim_deadline: Time,
     last_batch_at: Time,
@@ -122,6 +125,7 @@ impl<S: Storage> Executor<S> {
             packages: PackageDirectory::default(),
             load: LoadMonitor::default(),
             rerun_gate: RerunGate::default(),
+            checkpoints: CheckpointTable::default(),
             isolated_reruns: IsolatedReruns::default(),
             claim_deadline: Time::ZERO,
             lookup_batches: LookupBatches::default(),
@@ -179,6 +183,7 @@ impl<S: Storage> Executor<S> {
             job_count: self.jobs.count_jobs(),
             submission_count: self.submissions.table.iter_jobs(&self.engine).count(),
             transfer_bytes: self.inputs.get_used_bytes() + self.replier.get_held_bytes(),
+            checkpoint_bytes: self.checkpoints.count_bytes() as u64,
             counters: self.replier.counters,
             executions: executions.collect(),
         }
@@ -215,6 +220,9 @@ impl<S: Storage> Executor<S> {
             self.queries.prolong_confirmations(now, out);
         }
         self.queries.handle_timeout(now);
+        if self.checkpoints.next_purge.is_some_and(|time| time <= now) {
+            (self.checkpoints).purge_checkpoints(now, self.engine.get_map());
+        }
         if self.next_sweep.is_some_and(|time| time <= now) {
             self.sweep_jobs(now, out);
         }
@@ -223,6 +231,7 @@ impl<S: Storage> Executor<S> {
     pub(crate) fn poll_timeout(&self) -> Time {
         [
             self.next_sweep,
+            self.checkpoints.next_purge,
             self.scheduler.poll_timeout(self.last_batch_at),
             Some(self.work_stealer.get_balancing_time()),
             self.scaler.next_check,
@@ -279,7 +288,7 @@ impl<S: Storage> Executor<S> {
         self.process_events(now, out);
         self.scale_pools(now, out);
         self.report_load(now, out);
-        self.send_fences_to_requesters(out);
+        self.inform_requesters(out);
         self.engine.handle_batch_end(now, out);
     }
 }

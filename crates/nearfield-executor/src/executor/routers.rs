@@ -36,6 +36,7 @@ impl<S: Storage> Executor<S> {
         self.engine.set_map(now, map.clone());
         if (map.get_deletions().last()).is_some_and(|deletion| deletion.number > previous_version) {
             self.discard_pending_results(now, out);
+            self.checkpoints.purge_checkpoints(now, map);
         }
         self.update_package_handover(out);
         self.submissions.retirement_leases.handle_map_change(map);
@@ -122,6 +123,7 @@ impl<S: Storage> Executor<S> {
         self.work_stealer.remove_peer(face);
         self.queries.remove_face(face, &self.engine);
         self.packages.remove_peer(face);
+        self.checkpoints.remove_face(face);
         self.engine.handle_close(face);
         self.update_package_handover(out);
         for key in self.jobs.list_keys(|job| job.phase.is_handed_to(face)) {

@@ -9,7 +9,7 @@ fn delete_results(cluster: &mut Cluster) {
     apply_deletion(cluster, Selector::new(PLAIN.parse().unwrap()));
 }
 
-fn apply_deletion(cluster: &mut Cluster, selector: Selector) {
+pub fn apply_deletion(cluster: &mut Cluster, selector: Selector) {
     let delta = MapDelta {
         version: 3,
         deletions: vec![Deletion::new(3, selector)],

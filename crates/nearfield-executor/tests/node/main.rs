@@ -2,6 +2,7 @@
 
 mod admission;
 mod attachments;
+mod checkpoints;
 mod children;
 mod cluster;
 mod cutoffs;

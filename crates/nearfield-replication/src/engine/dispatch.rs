@@ -77,7 +77,8 @@ impl<S: Storage> Engine<S> {
         if matches!(request, Request::Lookup(_) | Request::Claim { .. })
             && sender != self.shared.topology.local.node
         {
-            self.requesters.push((key, sender));
+            let is_rerun = matches!(request, Request::Claim { attempt: 2.., .. });
+            self.requesters.push((key, sender, is_rerun));
         }
         if let Some(outcome) =
             self.acceptor

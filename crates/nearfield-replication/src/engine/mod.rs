@@ -74,7 +74,7 @@ pub struct Engine<S> {
     reads: Reads,
     parking: Parking,
     /// The other nodes whose lookups and claims the acceptor has answered in this batch.
-    requesters: Vec<(Key, NodeId)>,
+    requesters: Vec<(Key, NodeId, bool)>,
     departure: Departure,
     next_maintenance: Time,
     next_deletion: Time,
@@ -228,9 +228,9 @@ impl<S: Storage> Engine<S> {
         self.shared.events.pop_front()
     }
 
-    /// Returns another node that has looked up or claimed a key in this batch. A message that is
-    /// sent to it before the batch ends precedes this replica's vote.
-    pub fn poll_requester(&mut self) -> Option<(Key, NodeId)> {
+    /// Returns another node that has looked up or claimed a key in this batch, and whether it claims a
+    /// rerun. A message that is sent to it before the batch ends precedes this replica's vote.
+    pub fn poll_requester(&mut self) -> Option<(Key, NodeId, bool)> {
         self.requesters.pop()
     }
 

@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use nearfield_membership::function::ProgressMode;
 
 use super::protocol::{MessageReader, ProtocolError};
@@ -83,6 +84,12 @@ impl PendingRequests for PendingBatch {
                 run.set_heartbeat(heartbeat);
             }
             run.report_progress(fraction.filter(|_| is_subject(*request_id)));
+        }
+    }
+
+    fn handle_checkpoint(&self, id: Option<u64>, checkpoint: Bytes) {
+        if let Ok(index) = id.map_or(Ok(0), |id| self.find_run(id)) {
+            self.runs.borrow()[index].1.report_checkpoint(checkpoint);
         }
     }
 

@@ -10,6 +10,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use nearfield_membership::function::{FunctionConfig, ProgressMode};
 use tokio::sync::Notify;
 
@@ -231,6 +232,13 @@ impl<S: RequestSource> PendingRequests for InFlightRequests<'_, S> {
         for (_, request) in requests.range(id.map_or(0..=u64::MAX, |id| id..=id)) {
             request.run.set_heartbeat(heartbeat);
             request.run.report_progress(fraction);
+        }
+    }
+
+    fn handle_checkpoint(&self, id: Option<u64>, checkpoint: Bytes) {
+        let requests = self.requests.borrow();
+        if let Some(request) = id.and_then(|id| requests.get(&id)) {
+            request.run.report_checkpoint(checkpoint);
         }
     }
 

@@ -4,12 +4,14 @@
 use std::io;
 use std::os::unix::net::UnixStream;
 use std::pin::Pin;
+use std::sync::Once;
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
 use nearfield_transport::YieldingStream;
-use nearfield_wire::limits::MAX_BLOB_BYTES;
+use nearfield_wire::limits::{MAX_BLOB_BYTES, MAX_CHECKPOINT_BYTES};
 use serde::Deserialize;
+use serde_json::value::RawValue;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, BufReader, ReadBuf};
 use tokio::net::unix::pipe;
 
@@ -32,12 +34,7 @@ pub(super) enum WorkerMessage {
         #[serde(default)]
         multiplex: bool,
     },
-    /// Without `id`, it applies to every unanswered request.
-    Progress {
-        id: Option<u64>,
-        fraction: Option<f32>,
-        heartbeat_ms: Option<u64>,
-    },
+    Progress(Progress),
     /// `length` bytes follow the line.
     Result {
         id: u64,
@@ -56,7 +53,57 @@ pub(super) enum WorkerMessage {
         retained: bool,
     },
     /// The worker no longer reads the shared memory of a request whose reply had `retained`.
-    Release { id: u64 },
+    Release {
+        id: u64,
+    },
+}
+
+/// Without `id`, it applies to every unanswered request.
+#[derive(Debug, Deserialize)]
+pub(super) struct Progress {
+    pub id: Option<u64>,
+    pub fraction: Option<f32>,
+    pub heartbeat_ms: Option<u64>,
+    /// JSON text, which [`parse_message`] sets.
+    #[serde(skip)]
+    pub checkpoint: Option<Bytes>,
+}
+
+/// A tagged enum first decodes every value, which is slow and refuses deep or unusual JSON. So a line
+/// that may have a checkpoint is read as this, which only scans that value.
+#[derive(Deserialize)]
+struct CheckpointLine<'a> {
+    r#type: &'a str,
+    id: Option<u64>,
+    fraction: Option<f32>,
+    heartbeat_ms: Option<u64>,
+    #[serde(borrow)]
+    checkpoint: Option<&'a RawValue>,
+}
+
+fn parse_message(line: &[u8]) -> serde_json::Result<WorkerMessage> {
+    if memchr::memmem::find(line, br#""checkpoint""#).is_some()
+        && let Ok(line) = serde_json::from_slice::<CheckpointLine<'_>>(line)
+        && line.r#type == "progress"
+    {
+        let checkpoint = line.checkpoint.map(RawValue::get).filter(|text| {
+            let is_allowed = text.len() <= MAX_CHECKPOINT_BYTES;
+            if !is_allowed {
+                static WARNING: Once = Once::new();
+                WARNING.call_once(|| {
+                    tracing::warn!("ignoring checkpoints above {MAX_CHECKPOINT_BYTES} bytes")
+                });
+            }
+            is_allowed
+        });
+        return Ok(WorkerMessage::Progress(Progress {
+            id: line.id,
+            fraction: line.fraction,
+            heartbeat_ms: line.heartbeat_ms,
+            checkpoint: checkpoint.map(|text| Bytes::copy_from_slice(text.as_bytes())),
+        }));
+    }
+    serde_json::from_slice(line)
 }
 
 pub(super) enum ProtocolError {
@@ -121,7 +168,7 @@ impl MessageReader {
         let mut reader = (&mut self.reader).take(MAX_LINE_BYTES);
         reader.read_until(b'\n', &mut self.line).await?;
         match self.line.last() {
-            Some(b'\n') => serde_json::from_slice(&self.line)
+            Some(b'\n') => parse_message(&self.line)
                 .map_err(|error| ProtocolError::Violation(format!("invalid message: {error}"))),
             _ if reader.limit() == 0 => Err(ProtocolError::Violation(format!(
                 "a line exceeds {MAX_LINE_BYTES} bytes"

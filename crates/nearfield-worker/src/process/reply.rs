@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use nearfield_wire::limits::MAX_BLOB_BYTES;
 
 use super::diagnostics::MAX_MESSAGE_BYTES;
@@ -13,9 +14,11 @@ use crate::ExecutionResult;
 pub(super) trait PendingRequests {
     /// Without `id`, the report is for all of them.
     fn handle_progress(&self, id: Option<u64>, fraction: Option<f32>, heartbeat: Duration);
+    /// `id` is absent only for a request that does not share its worker.
+    fn handle_checkpoint(&self, id: Option<u64>, checkpoint: Bytes);
     /// Fails unless the worker owes a reply with this `id`.
     fn check_reply_id(&self, id: u64) -> Result<(), ProtocolError>;
-    /// Returns whether killing the worker for one request's fault could end other requests.
+    /// Returns whether the worker may have been given several requests at once.
     fn share_worker(&self) -> bool;
 }
 
@@ -34,13 +37,15 @@ pub(super) async fn read_reply(
     loop {
         let (id, execution_result, has_local_fault, is_retained) =
             match reader.read_message().await? {
-                WorkerMessage::Progress {
-                    id,
-                    fraction,
-                    heartbeat_ms,
-                } => {
-                    let heartbeat = Duration::from_millis(heartbeat_ms.unwrap_or(0));
-                    requests.handle_progress(id, fraction, heartbeat);
+                WorkerMessage::Progress(progress) => {
+                    let heartbeat = Duration::from_millis(progress.heartbeat_ms.unwrap_or(0));
+                    requests.handle_progress(progress.id, progress.fraction, heartbeat);
+                    // A checkpoint must not reach another request.
+                    if let Some(checkpoint) = progress.checkpoint
+                        && (progress.id.is_some() || !requests.share_worker())
+                    {
+                        requests.handle_checkpoint(progress.id, checkpoint);
+                    }
                     continue;
                 }
                 WorkerMessage::Result {

@@ -3,6 +3,7 @@
 use std::fmt::{self, Write};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use nearfield_wire::{SegmentedBytes, Traceparent};
 
 use super::arena::{Arena, Extent};
@@ -18,6 +19,7 @@ const BLOB_ALIGNMENT: usize = 64;
 /// What a worker is told about one execution.
 pub(super) struct RequestContent {
     params_json: String,
+    checkpoint: Option<Bytes>,
     blobs: Vec<([u8; 32], SegmentedBytes)>,
     traceparent: Option<Traceparent>,
 }
@@ -26,6 +28,7 @@ impl RequestContent {
     pub fn new(run: &Run, params_json: String) -> Self {
         Self {
             params_json,
+            checkpoint: run.checkpoint.clone(),
             blobs: run.blobs.clone(),
             traceparent: run.traceparent,
         }
@@ -105,10 +108,14 @@ impl EncodedRequest {
 
     /// Lists the bytes for the socket, which are complete only after [`Self::prepare`].
     pub fn list_parts(&self) -> impl Iterator<Item = &[u8]> {
-        let line = [&self.header, &self.content.params_json, "}\n"].map(str::as_bytes);
+        // A worker may take the first `],"params":` for the header's end, so the checkpoint is last.
+        let checkpoint = (self.content.checkpoint.iter())
+            .flat_map(|checkpoint| [br#","checkpoint":"#, &checkpoint[..]]);
+        let line = [&self.header, &self.content.params_json].map(String::as_bytes);
+        let line = line.into_iter().chain(checkpoint).chain([&b"}\n"[..]]);
         let blobs = self.content.blobs.iter().filter(|_| self.extent.is_none());
         let segments = blobs.flat_map(|(_, blob)| blob.get_segments());
-        line.into_iter().chain(segments.map(|segment| &segment[..]))
+        line.chain(segments.map(|segment| &segment[..]))
     }
 }
 

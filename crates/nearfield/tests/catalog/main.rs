@@ -1,6 +1,7 @@
 //! What a function version is, and how it gets to a running cluster.
 
 mod backup;
+mod checkpoints;
 mod deployment;
 mod multiplexing;
 mod pinning;

@@ -51,6 +51,7 @@ pub fn is_process_alive(pid_path: &Path) -> bool {
 pub struct TestRunner {
     pub fractions: Vec<Option<f32>>,
     pub ids_with_progress: BTreeSet<u64>,
+    pub checkpoints: Vec<(u64, Bytes)>,
     pub status: WorkerStatus,
     /// The result of each execution that has ended, or its error after the kind of its result.
     pub results: BTreeMap<u64, Result<String, String>>,
@@ -113,6 +114,7 @@ impl TestRunner {
         Self {
             fractions: Vec::new(),
             ids_with_progress: BTreeSet::new(),
+            checkpoints: Vec::new(),
             status: WorkerStatus::default(),
             results: BTreeMap::new(),
             execution_count: 0,
@@ -200,6 +202,7 @@ impl TestRunner {
                     self.fractions.push(fraction);
                     self.ids_with_progress.insert(id);
                 }
+                Some(Event::Checkpoint { id, content }) => self.checkpoints.push((id, content)),
                 Some(Event::Workers { status, .. }) => self.status = status,
                 Some(Event::Ended {
                     id,

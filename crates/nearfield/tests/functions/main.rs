@@ -1,6 +1,7 @@
 //! Workers and programs as real processes, written as shell scripts.
 
 mod batches;
+mod checkpoints;
 mod cluster;
 mod fixture;
 mod gpus;

@@ -1,0 +1,204 @@
+//! The latest checkpoint of each identity that this node runs or replicates, in memory only.
+//!
+//! Losing one costs only time, so nothing is acknowledged or repeated. See `journal/checkpoints.md`.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use nearfield_membership::{ClusterMap, NodeId};
+use nearfield_wire::limits::MAX_CHECKPOINT_BYTES;
+use nearfield_wire::{FaceId, Identity, Key, Selector, Time};
+use serde::{Deserialize, Serialize};
+
+const MAX_TABLE_BYTES: usize = 64 << 20;
+/// Covers the identity, and bounds the number of entries.
+const ENTRY_OVERHEAD_BYTES: usize = 8 << 10;
+pub(crate) const SEGMENT_BYTES: usize = 64 << 10;
+/// The least time between two copies of one run's checkpoints.
+const COPY_INTERVAL: Duration = Duration::from_secs(1);
+const PURGE_INTERVAL: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct CheckpointHeader {
+    pub identity: Identity,
+    /// That of the executor at the report. Later deletions apply to the checkpoint.
+    pub map_version: u64,
+    /// How long the function had run.
+    pub runtime: Duration,
+    /// How long a node keeps the checkpoint unless it is discarded.
+    pub lifetime: Duration,
+}
+
+impl CheckpointHeader {
+    /// A checkpoint has neither an outcome's class nor its date, so those conditions are ignored.
+    pub fn is_deleted(&self, map: &ClusterMap) -> bool {
+        let deletions = map.get_deletions().iter().rev();
+        deletions
+            .take_while(|deletion| deletion.number > self.map_version)
+            .any(|deletion| {
+                let selector = Selector {
+                    version: deletion.selector.version.clone(),
+                    params_sha256: deletion.selector.params_sha256,
+                    ..Selector::new(deletion.selector.function.clone())
+                };
+                selector.matches(self.identity.as_ref(), Some(0))
+            })
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Checkpoint {
+    pub header: CheckpointHeader,
+    /// JSON text.
+    pub content: Bytes,
+}
+
+impl Checkpoint {
+    pub fn iter_segments(&self, is_for_rerun: bool) -> impl Iterator<Item = CheckpointSegment> {
+        (self.content.chunks(SEGMENT_BYTES).enumerate()).map(move |(index, bytes)| {
+            CheckpointSegment {
+                header: self.header.clone(),
+                is_for_rerun,
+                offset: index * SEGMENT_BYTES,
+                total_length: self.content.len(),
+                bytes: self.content.slice_ref(bytes),
+            }
+        })
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        self.content.len() + ENTRY_OVERHEAD_BYTES
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct CheckpointSegment {
+    header: CheckpointHeader,
+    /// It goes from a replica to a node that claims a last attempt, not from the executor to a replica.
+    pub is_for_rerun: bool,
+    offset: usize,
+    total_length: usize,
+    bytes: Bytes,
+}
+
+#[derive(Debug)]
+struct Entry {
+    checkpoint: Checkpoint,
+    updated_at: Time,
+    /// This node's function has reported it, and the replicas have not been sent it.
+    needs_copy: bool,
+    next_copy_time: Time,
+    /// The last node that was sent it for a rerun.
+    recipient: Option<NodeId>,
+}
+
+impl Entry {
+    fn is_expired(&self, now: Time) -> bool {
+        now - self.updated_at >= self.checkpoint.header.lifetime
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct CheckpointTable {
+    entries: BTreeMap<Key, Entry>,
+    byte_count: usize,
+    /// The segments so far of the checkpoint that each peer is sending.
+    partial_checkpoints: BTreeMap<FaceId, (CheckpointHeader, Vec<u8>)>,
+    pub next_purge: Option<Time>,
+}
+
+impl CheckpointTable {
+    /// Replaces that of `key`. The least recently updated ones give way if the table is full.
+    pub fn insert_checkpoint(&mut self, now: Time, key: Key, checkpoint: Checkpoint, is_own: bool) {
+        let previous = self.remove_entry(key);
+        self.byte_count += checkpoint.count_bytes();
+        while self.byte_count > MAX_TABLE_BYTES {
+            let oldest = (self.entries.iter()).min_by_key(|(_, entry)| entry.updated_at);
+            self.remove_entry(*oldest.expect("one checkpoint fits").0);
+        }
+        let entry = Entry {
+            checkpoint,
+            updated_at: now,
+            needs_copy: is_own,
+            next_copy_time: previous.map_or(now, |entry| entry.next_copy_time),
+            recipient: None,
+        };
+        self.entries.insert(key, entry);
+        self.next_purge.get_or_insert(now + PURGE_INTERVAL);
+    }
+
+    /// Returns whether this node has no checkpoint of `key` that is as recent as `header`.
+    pub fn is_newer(&self, key: Key, header: &CheckpointHeader) -> bool {
+        let get_order = |header: &CheckpointHeader| (header.map_version, header.runtime);
+        (self.entries.get(&key))
+            .is_none_or(|entry| get_order(header) > get_order(&entry.checkpoint.header))
+    }
+
+    /// Returns the checkpoint that `segment` completes. Segments without a predecessor are dropped.
+    pub fn add_segment(&mut self, face: FaceId, segment: CheckpointSegment) -> Option<Checkpoint> {
+        let CheckpointSegment { header, bytes, .. } = segment;
+        if segment.total_length > MAX_CHECKPOINT_BYTES {
+            return None;
+        } else if bytes.len() == segment.total_length {
+            // It may have overtaken the segments of another.
+            let content = bytes;
+            return Some(Checkpoint { header, content });
+        }
+        let mut content = match self.partial_checkpoints.remove(&face) {
+            _ if segment.offset == 0 => Vec::with_capacity(segment.total_length),
+            Some((other, content)) if other == header && content.len() == segment.offset => content,
+            _ => return None,
+        };
+        content.extend_from_slice(&bytes);
+        if content.len() < segment.total_length {
+            self.partial_checkpoints.insert(face, (header, content));
+            return None;
+        }
+        let content = content.into();
+        Some(Checkpoint { header, content })
+    }
+
+    pub fn remove_face(&mut self, face: FaceId) {
+        self.partial_checkpoints.remove(&face);
+    }
+
+    /// Returns the checkpoint to copy to its replicas next: the one that has been due longest.
+    pub fn pop_due_copy(&mut self, now: Time) -> Option<(Key, &Checkpoint)> {
+        let (key, entry) = (self.entries.iter_mut())
+            .filter(|(_, entry)| entry.needs_copy && entry.next_copy_time <= now)
+            .min_by_key(|(_, entry)| entry.next_copy_time)?;
+        (entry.needs_copy, entry.next_copy_time) = (false, now + COPY_INTERVAL);
+        Some((*key, &entry.checkpoint))
+    }
+
+    /// Returns the checkpoint of `key`, unless `node` has been sent it already.
+    pub fn find_unsent_checkpoint(&mut self, key: Key, node: NodeId) -> Option<&Checkpoint> {
+        let entry = self.entries.get_mut(&key)?;
+        (entry.recipient.replace(node) != Some(node)).then_some(&entry.checkpoint)
+    }
+
+    pub fn take_checkpoint(&mut self, key: Key) -> Option<Checkpoint> {
+        Some(self.remove_entry(key)?.checkpoint)
+    }
+
+    /// Removes the checkpoints that have expired or been deleted.
+    pub fn purge_checkpoints(&mut self, now: Time, map: &ClusterMap) {
+        self.entries.retain(|_, entry| {
+            let is_kept = !entry.is_expired(now) && !entry.checkpoint.header.is_deleted(map);
+            self.byte_count -= entry.checkpoint.count_bytes() * usize::from(!is_kept);
+            is_kept
+        });
+        self.next_purge = (!self.entries.is_empty()).then(|| now + PURGE_INTERVAL);
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        self.byte_count
+    }
+
+    fn remove_entry(&mut self, key: Key) -> Option<Entry> {
+        let entry = self.entries.remove(&key)?;
+        self.byte_count -= entry.checkpoint.count_bytes();
+        Some(entry)
+    }
+}
