@@ -7,6 +7,7 @@ const ROLE_GROUPS = [
   { label: "Edge routers", roles: ["edge"] },
   { label: "Compute nodes", roles: ["compute"] },
   { label: "Zone routers and controllers", roles: ["zone-router", "controller"] },
+  { label: "Witnesses", roles: ["witness"] },
 ];
 
 /** The node that was last tapped, since a touch screen shows no title. */

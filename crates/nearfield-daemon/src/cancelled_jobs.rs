@@ -124,7 +124,7 @@ fn iter_live_nodes<'a>(
     config: &'a ClusterConfig,
     map: &'a ClusterMap,
 ) -> impl Iterator<Item = &'a NodeConfig> {
-    let nodes = (map.get_nodes().iter()).filter(|node| node.get_live_incarnation().is_some());
+    let nodes = (map.iter_compute_nodes()).filter(|node| node.get_live_incarnation().is_some());
     nodes.filter_map(|node| config.find_node(&node.name))
 }
 

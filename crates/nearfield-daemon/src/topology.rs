@@ -24,7 +24,8 @@ pub(crate) fn list_upstreams<'a>(
         .take_while(|upstream| upstream.name != node.name)
         .filter(|upstream| {
             node.role == Role::ZoneRouter
-                || (&upstream.site, &upstream.zone) == (&node.site, &node.zone)
+                || node.role != Role::Witness
+                    && (&upstream.site, &upstream.zone) == (&node.site, &node.zone)
         })
 }
 

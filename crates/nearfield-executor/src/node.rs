@@ -191,7 +191,7 @@ impl<S: Storage> ComputeNode<S> {
                 "the node is catching up on its shards",
             ),
             (
-                !executor.announcer.has_router(),
+                !executor.announcer.has_router() && !executor.is_witness(),
                 "the node has no connection to a zone router",
             ),
         ]
@@ -294,7 +294,7 @@ impl<S: Storage> Endpoint for ComputeNode<S> {
     fn handle_open(&mut self, now: Time, face: FaceId, peer: &Peer, out: &mut impl Outbox) {
         if !matches!(
             peer.role,
-            Role::Edge | Role::ZoneRouter | Role::Compute | Role::Controller
+            Role::Edge | Role::ZoneRouter | Role::Compute | Role::Witness | Role::Controller
         ) {
             return out.close(face);
         }
@@ -321,10 +321,18 @@ impl<S: Storage> Endpoint for ComputeNode<S> {
             (Role::Edge | Role::ZoneRouter, _, Some(executor)) => {
                 executor.handle_router_packet(now, face, frame, &packet, out)
             }
-            (Role::Compute, Packet::Message(Channel::Replica, payload), Some(executor)) => {
+            (
+                Role::Compute | Role::Witness,
+                Packet::Message(Channel::Replica, payload),
+                Some(executor),
+            ) => {
                 executor.engine.handle_message(now, face, payload);
             }
-            (Role::Compute | Role::Controller, Packet::Message(Channel::Control, payload), _) => {
+            (
+                Role::Compute | Role::Witness | Role::Controller,
+                Packet::Message(Channel::Control, payload),
+                _,
+            ) => {
                 if let Ok(message) = Channel::Control.decode_message(payload) {
                     let name = self.peers.select_control_face(face);
                     self.agent.handle_message(now, name, message);

@@ -17,6 +17,7 @@ mod map;
 mod message;
 mod rules;
 mod settings;
+mod tolerance;
 
 pub use activation::{ActivationStatus, ActivationTracker, VersionReport};
 pub use agent::{AgeBounds, Agent, AgentAction, AgentConfig, ExitReason};
@@ -34,3 +35,4 @@ pub use message::*;
 #[cfg(feature = "simulation")]
 pub use rules::{REMOVED_RULE, Rule};
 pub use settings::ControlSettings;
+pub use tolerance::{FatalLoss, FaultTolerance, LossKind, Obstacle};

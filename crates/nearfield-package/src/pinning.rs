@@ -387,8 +387,7 @@ impl FunctionPlan {
                     }
                 };
             if map
-                .get_nodes()
-                .iter()
+                .iter_compute_nodes()
                 .any(|node| node.is_active() && is_placed_on(&node.name))
             {
                 self.unconfirmed_placements.push(assignment.clone());

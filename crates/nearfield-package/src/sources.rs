@@ -11,8 +11,7 @@ const MAX_HOLDERS: usize = 2;
 /// Lists the active nodes that store `package` whether or not they run it. Rendezvous hashing
 /// replaces a lost one without moving the others. `function deploy` uploads to the first.
 pub fn list_seed_nodes<'a>(map: &'a ClusterMap, package: &Sha256Digest) -> Vec<&'a Node> {
-    let nodes = map.get_nodes().iter().filter(|node| node.is_active());
-    let mut nodes = Vec::from_iter(nodes.map(AsRef::<Node>::as_ref));
+    let mut nodes = Vec::from_iter(map.iter_compute_nodes().filter(|node| node.is_active()));
     nodes.sort_by_cached_key(|node| compute_sha256(&[package, node.name.as_bytes()].concat()));
     nodes.truncate(REPLICA_COUNT);
     nodes
@@ -44,7 +43,7 @@ impl SourceTree {
                 .iter()
                 .map(|node| node.name.clone()),
         );
-        let members = (map.get_nodes().iter())
+        let members = (map.iter_compute_nodes())
             .filter(|node| {
                 node.is_active() && (seed_nodes.contains(&node.name) || runs_package(&node.name))
             })
@@ -56,7 +55,7 @@ impl SourceTree {
             own_name: own_name.into(),
             seed_nodes,
             members,
-            live_nodes: (map.get_nodes().iter())
+            live_nodes: (map.iter_compute_nodes())
                 .filter(|node| node.get_live_incarnation().is_some())
                 .map(|node| node.name.clone())
                 .collect(),
@@ -117,6 +116,7 @@ mod tests {
             name: format!("compute-{index}"),
             zone: "quay".into(),
             address: format!("compute-{index}"),
+            is_witness: false,
         });
         let map = ClusterMap::new_running(descriptors.collect(), 6).unwrap();
         let (package, chunk) = ([7; 32], [8; 32]);
@@ -139,6 +139,7 @@ mod tests {
             name: name.clone(),
             zone: "quay".into(),
             address: name.clone(),
+            is_witness: false,
         });
         let map = ClusterMap::new_running(descriptors.collect(), 6).unwrap();
         let package = [7; 32];

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nearfield_membership::{Incarnation, NodeState, Operation};
-use nearfield_wire::{Key, Role, Shard};
+use nearfield_wire::{Key, Shard};
 
 use crate::host::HostId;
 use crate::process::Process;
@@ -216,7 +216,7 @@ impl Simulation {
         );
         for (host, peer) in self.hosts.iter().zip(&self.peers) {
             require!(
-                host.process.is_some() || peer.role == Role::Compute,
+                host.process.is_some() || peer.role.is_member(),
                 "{} is down",
                 peer.name
             );

@@ -35,6 +35,7 @@ mod process;
 mod promises;
 mod report;
 pub mod request_path;
+mod rooms;
 pub mod scale;
 mod scenario;
 mod simulation;

@@ -61,7 +61,7 @@ impl Simulation {
         for host in nodes {
             if self.faults.spare_hosts.contains(&host) {
                 self.start_node(host);
-                member_count += 1;
+                member_count += usize::from(self.peers[host].role == Role::Compute);
             } else if self.peers[host].role == Role::Compute
                 && member_count > 3
                 && self.timeline.rng.random_ratio(1, 6)

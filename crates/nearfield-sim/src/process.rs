@@ -12,7 +12,8 @@ use crate::compute::ComputeProcess;
 use crate::controller::ControllerProcess;
 use crate::disk::Disk;
 use crate::host::Input;
-use crate::scenario::Topology;
+use crate::rooms::WITNESS_ZONE;
+use crate::scenario::Scenario;
 use crate::timeline::Timeline;
 
 pub enum Process {
@@ -91,9 +92,11 @@ impl Host {
 }
 
 /// Lists the identity of each host, indexed by [`HostId`].
-pub fn list_peers(topology: &Topology) -> Vec<Peer> {
+pub fn list_peers(scenario: &Scenario) -> Vec<Peer> {
+    let topology = &scenario.topology;
     let nodes = [
         (Role::Compute, topology.compute_count + topology.spare_count),
+        (Role::Witness, usize::from(scenario.has_witness)),
         (Role::Controller, topology.controller_count),
         (
             Role::ZoneRouter,
@@ -104,11 +107,12 @@ pub fn list_peers(topology: &Topology) -> Vec<Peer> {
     .into_iter()
     .flat_map(|(role, count)| (0..count).map(move |index| (role, index)))
     .map(|(role, index)| {
-        Peer::new_node(
-            format!("{role}-{index}"),
-            role,
-            format!("zone-{}", index % topology.zone_count),
-        )
+        let is_last_controller = role == Role::Controller && index + 1 == topology.controller_count;
+        let zone = match scenario.has_witness && (role == Role::Witness || is_last_controller) {
+            true => WITNESS_ZONE.into(),
+            false => format!("zone-{}", index % topology.zone_count),
+        };
+        Peer::new_node(format!("{role}-{index}"), role, zone)
     });
     nodes
         .chain((0..topology.device_count).map(|index| Peer {

@@ -11,7 +11,7 @@ use crate::coverage::Coverage;
 use crate::mutation::{Mutation, with_removed_rule};
 use crate::scenario::Scenario;
 use crate::simulation::{Simulation, retention};
-use crate::{outages, overload, planned, submissions};
+use crate::{outages, overload, planned, rooms, submissions};
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct Report {
@@ -52,6 +52,10 @@ pub enum Suite {
     Outages,
     /// Two or three sites, with cuts between them, losses of one, and failovers
     Sites,
+    /// The suites with random faults or planned operations, in two rooms with a witness
+    Rooms,
+    /// Each of two rooms and their witness is lost in turn, and the rest must serve within 15 s
+    RoomLosses,
     /// More load than the workers can run, checked for goodput and fairness
     Overload,
 }
@@ -74,8 +78,14 @@ pub fn run_mutated_seed(
     is_tracing: bool,
 ) -> Report {
     let mut rng = SmallRng::seed_from_u64(seed);
+    let has_rooms = matches!(suite, Suite::Rooms);
+    let suite = match has_rooms {
+        true => rooms::BASE_SUITES[seed as usize % rooms::BASE_SUITES.len()],
+        false => suite,
+    };
     let mut scenario = match suite {
-        Suite::Faults | Suite::Versions => Scenario::generate_random(&mut rng),
+        Suite::RoomLosses => rooms::generate_loss_scenario(&mut rng),
+        Suite::Faults | Suite::Versions | Suite::Rooms => Scenario::generate_random(&mut rng),
         Suite::Attempts => Scenario::generate_with_grantor_losses(&mut rng),
         Suite::Uploads => Scenario::generate_with_contended_uploads(&mut rng),
         Suite::Interleavings => Scenario::generate_with_interleavings(&mut rng),
@@ -95,11 +105,15 @@ pub fn run_mutated_seed(
             ..Scenario::generate_random(&mut rng)
         },
     };
+    if has_rooms {
+        rooms::convert_to_rooms(&mut scenario, &mut rng);
+    }
     scenario.drops_replies = mutation == Some(Mutation::DropReplies);
     scenario.drops_sites = mutation == Some(Mutation::DropSites);
     let mut simulation = Simulation::new(scenario, rng, is_tracing);
     let run_suite = || match suite {
         Suite::Faults
+        | Suite::Rooms
         | Suite::JobFaults
         | Suite::Attempts
         | Suite::Uploads
@@ -108,6 +122,7 @@ pub fn run_mutated_seed(
             simulation.schedule_fault_step(Duration::ZERO, Simulation::run_activation_step);
             simulation.run_scenario();
         }
+        Suite::RoomLosses => simulation.run_room_losses(),
         Suite::Jobs => simulation.run_submitted_jobs(),
         Suite::Cancellations => simulation.run_cancellations(),
         Suite::Retention => simulation.run_with_retentions(),

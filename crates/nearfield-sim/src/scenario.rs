@@ -40,6 +40,8 @@ pub struct Scenario {
     pub has_site_functions: bool,
     /// The history lacks their sites, which the run must detect.
     pub drops_sites: bool,
+    /// A witness node and the last controller are in a zone of their own.
+    pub has_witness: bool,
     pub network: NetworkModel,
     pub max_sync_seconds: f64,
     /// Added to each commit of the controllers' log, which then batches more changes.
@@ -96,6 +98,7 @@ impl Scenario {
             site_count: 1,
             has_site_functions: false,
             drops_sites: false,
+            has_witness: false,
             network: NetworkModel::default(),
             max_sync_seconds: 0.002,
             extra_commit_delay: Duration::ZERO,

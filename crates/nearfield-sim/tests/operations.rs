@@ -126,3 +126,15 @@ fn submissions_keep_the_promises_under_overlapping_faults() {
     let coverage = run_seeds(Suite::JobFaults, 60);
     assert!(coverage.get_count("status", "pending") >= 60, "{coverage}");
 }
+
+#[test]
+fn two_rooms_with_a_witness_keep_the_promises_under_every_fault_suite() {
+    let coverage = run_seeds(Suite::Rooms, 160);
+    assert!(coverage.get_count("disk", "replaced") >= 10, "{coverage}");
+}
+
+#[test]
+fn either_room_serves_every_request_15_s_after_the_loss_of_the_other() {
+    let coverage = run_seeds(Suite::RoomLosses, 12);
+    assert_eq!(coverage.get_count("outage", "room or witness"), 36);
+}

@@ -24,6 +24,8 @@ pub enum Role {
     Compute,
     Controller,
     Admin,
+    /// Counts in the quorums of compute nodes, but holds no shard and runs no function.
+    Witness,
 }
 
 impl Role {
@@ -35,7 +37,13 @@ impl Role {
             Self::Compute => "compute",
             Self::Controller => "controller",
             Self::Admin => "admin",
+            Self::Witness => "witness",
         }
+    }
+
+    /// Returns whether nodes of this role are in the cluster map.
+    pub fn is_member(self) -> bool {
+        matches!(self, Self::Compute | Self::Witness)
     }
 }
 

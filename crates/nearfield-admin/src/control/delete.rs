@@ -255,7 +255,7 @@ impl ControllerClient {
     /// Lists the latest incarnation of each compute node that is known not to run.
     pub(super) async fn list_stopped_incarnations(&self) -> anyhow::Result<Vec<Incarnation>> {
         let map = self.read_map().await?;
-        let checks = map.get_nodes().iter().map(async |node| {
+        let checks = map.iter_compute_nodes().map(async |node| {
             let is_stopped = match self.config.find_node(&node.name) {
                 _ if self.offline_nodes.contains(&node.name) => true,
                 Some(config) => is_removed(&map, config) || is_stopped(config).await,
@@ -269,8 +269,7 @@ impl ControllerClient {
     /// Asks each tier after the one that could refill its caches.
     async fn list_unconfirmed_nodes(&self, function: &str, map: &ClusterMap) -> Vec<String> {
         let unlisted_nodes = map
-            .get_nodes()
-            .iter()
+            .iter_compute_nodes()
             .filter(|node| self.config.find_node(&node.name).is_none() && !node.records.is_empty());
         let mut names = Vec::from_iter(unlisted_nodes.map(|node| node.name.clone()));
         let checks = self.config.list_nodes(Role::Compute).map(async |node| {

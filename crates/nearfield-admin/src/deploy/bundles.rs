@@ -122,6 +122,7 @@ fn format_targets(config: &ClusterConfig) -> String {
 fn format_dependencies(node: &NodeConfig, config: &ClusterConfig) -> String {
     let roles: &[Role] = match node.role {
         Role::Compute => &[Role::Controller, Role::ZoneRouter],
+        Role::Witness => &[Role::Controller],
         Role::Edge => &[Role::ZoneRouter],
         _ => &[],
     };
@@ -144,7 +145,7 @@ fn format_unit(node: &NodeConfig, config: &ClusterConfig) -> String {
                 .max();
             ("compute", max_runtime.unwrap_or_default().as_secs() + 600)
         }
-        Role::Controller => ("controller", 30),
+        Role::Controller | Role::Witness => (node.role.as_str(), 30),
         _ => ("router", config.router.drain_timeout.as_secs() + 60),
     };
     format!(
@@ -152,11 +153,7 @@ fn format_unit(node: &NodeConfig, config: &ClusterConfig) -> String {
         name = node.name,
         command = command,
         stop_timeout = stop_timeout,
-        notify_access = if node.role == Role::Compute {
-            "all"
-        } else {
-            "none"
-        },
+        notify_access = if node.role.is_member() { "all" } else { "none" },
         gpu_setup = if node.gpus.is_empty() { "" } else { GPU_SETUP },
         dependencies = format_dependencies(node, config),
         data_directory = config.data_directory.to_string_lossy().replace('%', "%%"),

@@ -10,11 +10,12 @@ use nearfield_wire::config::{DEFAULT_SITE, is_valid_label};
 
 use crate::deploy::rows::split_rows;
 
-pub(crate) const NODE_ROLES: [Role; 4] = [
+pub(crate) const NODE_ROLES: [Role; 5] = [
     Role::Controller,
     Role::ZoneRouter,
     Role::Compute,
     Role::Edge,
+    Role::Witness,
 ];
 const MAX_NODES_PER_ROLE: usize = 500;
 /// A node's name includes its site, and has at most 63 characters.
@@ -29,6 +30,12 @@ pub(crate) struct Host {
     pub has_site_prefix: bool,
     pub zone: String,
     pub node_counts: BTreeMap<Role, usize>,
+}
+
+impl Host {
+    pub fn is_witness(&self) -> bool {
+        self.node_counts.contains_key(&Role::Witness)
+    }
 }
 
 pub(crate) fn read_hosts(path: &Path) -> anyhow::Result<Vec<Host>> {
@@ -70,7 +77,7 @@ fn parse_host(fields: &[&str], earlier_hosts: &[Host]) -> anyhow::Result<Host> {
         "host: {address} is listed twice; put all its roles on one line"
     );
     ensure!(
-        parse_role(zone).is_err(),
+        parse_role(zone).is_err() || zone == Role::Witness.as_str() && !roles.is_empty(),
         "zone: {zone:?} is a role, so the host or the zone is missing"
     );
     ensure!(
@@ -88,13 +95,32 @@ fn parse_host(fields: &[&str], earlier_hosts: &[Host]) -> anyhow::Result<Host> {
     if node_counts.is_empty() {
         node_counts.extend([(Role::Edge, 1), (Role::Compute, 1)]);
     }
-    Ok(Host {
+    let host = Host {
         address,
         site: site.into(),
         has_site_prefix,
         zone: zone.into(),
         node_counts,
-    })
+    };
+    check_witness_zone(&host, earlier_hosts)?;
+    Ok(host)
+}
+
+/// A witness that fails together with compute nodes breaks no tie.
+fn check_witness_zone(host: &Host, earlier_hosts: &[Host]) -> anyhow::Result<()> {
+    let zone_hosts = (earlier_hosts.iter().chain([host]))
+        .filter(|other| other.site == host.site && other.zone == host.zone);
+    let has_role = |role| (zone_hosts.clone()).any(|host| host.node_counts.contains_key(&role));
+    let serving_role = [Role::Compute, Role::Edge, Role::ZoneRouter]
+        .into_iter()
+        .find(|role| has_role(*role));
+    if let Some(role) = serving_role.filter(|_| has_role(Role::Witness)) {
+        bail!(
+            "roles: zone {:?} has both witness and {role} nodes; a witness needs a zone of its own, at a third location",
+            host.zone
+        );
+    }
+    Ok(())
 }
 
 fn parse_address(field: &str) -> anyhow::Result<String> {
@@ -125,7 +151,7 @@ fn parse_role(field: &str) -> anyhow::Result<(Role, usize)> {
         .ok()
         .filter(|count| (min_count..=MAX_NODES_PER_ROLE).contains(count));
     role.zip(count).with_context(|| {
-        format!("roles: {field:?} must be edge, zone-router, compute or controller, optionally with a count from *1 to *{MAX_NODES_PER_ROLE}")
+        format!("roles: {field:?} must be edge, zone-router, compute, controller or witness, optionally with a count from *1 to *{MAX_NODES_PER_ROLE}")
     })
 }
 
@@ -175,6 +201,15 @@ mod tests {
             ("10.0.0.256 quay", "1: host: \"10.0.0.256\""),
             ("../a quay", "1: host: \"../a\""),
             ("a quay router", "1: roles: \"router\""),
+            ("a witness", "1: zone: \"witness\" is a role"),
+            (
+                "a quay\nb quay witness",
+                "2: roles: zone \"quay\" has both witness and compute",
+            ),
+            (
+                "a gate witness edge",
+                "1: roles: zone \"gate\" has both witness and edge",
+            ),
             ("a quay edge*0", "1: roles: \"edge*0\""),
             (
                 "host,zone,services\na,quay,edge",

@@ -35,6 +35,10 @@ pub(crate) fn assign_site_nodes(
             );
         }
     }
+    ensure!(
+        !hosts.iter().all(Host::is_witness),
+        "the hosts file lists only witnesses"
+    );
     let has_listed_controllers =
         (hosts.iter()).any(|host| host.node_counts.contains_key(&Role::Controller));
     let controller_count = match count_controllers(previous_nodes) {
@@ -42,15 +46,29 @@ pub(crate) fn assign_site_nodes(
         0 => 3,
         previous_count => previous_count,
     };
+    let mut witness_controller_count = 0;
+    for host in hosts.iter_mut().filter(|host| host.is_witness()) {
+        witness_controller_count += *host.node_counts.entry(Role::Controller).or_insert(1);
+    }
     if !has_listed_controllers {
+        let count = controller_count.saturating_sub(witness_controller_count);
         add_default_role(
-            hosts.iter_mut().collect(),
+            hosts.iter_mut().filter(|host| !host.is_witness()).collect(),
             Role::Controller,
-            controller_count,
+            count,
             previous_nodes,
         );
+        if witness_controller_count > 0 {
+            release_controllers(&mut hosts, count);
+        }
     }
-    for zone in BTreeSet::from_iter(hosts.iter().map(|host| host.zone.clone())) {
+    let mut routed_zones = BTreeSet::from_iter(hosts.iter().map(|host| host.zone.clone()));
+    routed_zones.retain(|zone| {
+        !hosts
+            .iter()
+            .any(|host| host.zone == *zone && host.is_witness())
+    });
+    for zone in routed_zones {
         let zone_hosts = hosts.iter_mut().filter(|host| host.zone == zone).collect();
         add_default_role(
             zone_hosts,
@@ -104,8 +122,13 @@ pub(crate) fn assign_site_nodes(
     }
     ensure!(
         previous_nodes.is_empty() || count_controllers(&nodes) == controller_count,
-        "the cluster has {controller_count} controllers and the hosts file lists {}; the number cannot change",
-        count_controllers(&nodes)
+        "the cluster has {controller_count} controllers and the hosts file lists {}; the number cannot change{}",
+        count_controllers(&nodes),
+        if witness_controller_count > 0 {
+            ", and a witness host runs one of them"
+        } else {
+            ""
+        }
     );
     // A later run cannot spread them again: the old process would keep running under the same name.
     if !has_listed_controllers
@@ -232,6 +255,24 @@ fn add_default_role(
     }
 }
 
+/// Leaves `count` controllers outside the witness hosts, which take over the other names. The zone with
+/// the most gives one up.
+fn release_controllers(hosts: &mut [Host], count: usize) {
+    let mut hosts = Vec::from_iter(hosts.iter_mut().filter(|host| !host.is_witness()));
+    let get_count = |host: &Host| host.node_counts[&Role::Controller];
+    for _ in count..hosts.iter().map(|host| get_count(host)).sum() {
+        let mut zone_counts = HashMap::<String, usize>::new();
+        for host in &hosts {
+            *zone_counts.entry(host.zone.clone()).or_default() += get_count(host);
+        }
+        let host = (hosts.iter_mut())
+            .max_by_key(|host| (zone_counts[&host.zone], get_count(host)))
+            .expect("a host has a controller");
+        host.node_counts
+            .insert(Role::Controller, get_count(host) - 1);
+    }
+}
+
 pub(crate) fn get_host_address(node: &NodeConfig) -> &str {
     split_address(&node.ndn_address)
         .expect("the cluster file is validated")
@@ -260,6 +301,7 @@ fn get_first_ndn_port(role: Role) -> u16 {
     match role {
         Role::ZoneRouter => 7400,
         Role::Compute => 7500,
+        Role::Witness => 7600,
         Role::Controller => 7700,
         // The port registered for NDN.
         _ => 6363,
@@ -280,6 +322,8 @@ fn allocate_address(host: &str, first_port: u16, used_addresses: &mut HashSet<St
 
 #[cfg(test)]
 mod tests {
+    use nearfield_membership::{FaultTolerance, LossKind};
+
     use super::*;
     use crate::deploy::hosts::parse_hosts;
     use crate::deploy::sites::assign_nodes;
@@ -307,6 +351,46 @@ mod tests {
         assert_eq!(list_hosts(&nodes, Role::Controller), "abdef");
         assert_eq!(list_hosts(&nodes, Role::ZoneRouter), "abdefg");
         assert_eq!(list_hosts(&nodes, Role::Compute), "abcdefg");
+    }
+
+    const ROOMS: &str = "a east\nb east\nc east\nd west\ne west\nf west\n";
+
+    fn survives_any_zone(nodes: &[NodeConfig]) -> bool {
+        let tolerance = FaultTolerance::evaluate_nodes(nodes).unwrap();
+        tolerance.fatal_losses[&LossKind::Zone].is_none()
+    }
+
+    #[test]
+    fn a_witness_host_has_one_controller_and_no_router() {
+        for text in [
+            format!("{ROOMS}w office witness"),
+            format!("w witness witness\n{ROOMS}"),
+        ] {
+            let nodes = assign_from_text(&text, &[]).unwrap();
+            let own_nodes = nodes.iter().filter(|node| get_host_address(node) == "w");
+            let roles = Vec::from_iter(own_nodes.map(|node| node.role));
+            assert_eq!(roles, [Role::Controller, Role::Witness]);
+            assert!(survives_any_zone(&nodes));
+            assert_eq!(assign_from_text(&text, &nodes).unwrap(), nodes);
+        }
+    }
+
+    #[test]
+    fn a_witness_that_joins_two_rooms_takes_a_controller_from_the_room_with_more() {
+        let before = assign_from_text(ROOMS, &[]).unwrap();
+        assert!(
+            FaultTolerance::evaluate_nodes(&before)
+                .unwrap()
+                .lacks_witness
+        );
+        assert!(!survives_any_zone(&before));
+        let after = assign_from_text(&format!("{ROOMS}w office witness"), &before).unwrap();
+        assert!(survives_any_zone(&after));
+        let dropped = before.iter().filter(|node| !after.contains(node));
+        assert_eq!(
+            Vec::from_iter(dropped.map(|node| node.role)),
+            [Role::Controller]
+        );
     }
 
     #[test]

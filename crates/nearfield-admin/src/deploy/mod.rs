@@ -14,8 +14,9 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anstream::println;
+use anstream::{print, println};
 use nearfield_daemon::config::ClusterConfig;
+use nearfield_membership::FaultTolerance;
 use nearfield_transport::security::parse_edge_name;
 use nearfield_wire::Role;
 use nearfield_wire::config::{CLUSTER_FILE_NAME, NodeConfig};
@@ -70,7 +71,7 @@ impl Command {
             print_layout(&site);
         }
         print_changes(&config, &previous_nodes);
-        for node in config.list_nodes(Role::Compute) {
+        for node in config.nodes.iter().filter(|node| node.role.is_member()) {
             if dropped.contains(node) && !previous_nodes.contains(node) {
                 println!(
                     "{} has its earlier name. If it was removed, erase its data directory before it starts.",
@@ -112,16 +113,17 @@ fn print_layout(config: &ClusterConfig) {
         println!("Site {}", config.get_site());
     }
     for zone in BTreeSet::from_iter(config.nodes.iter().map(|node| &node.zone)) {
-        let counts = NODE_ROLES.map(|role| {
-            format!(
-                "{} {role}",
-                config
-                    .list_nodes(role)
-                    .filter(|node| node.zone == *zone)
-                    .count()
-            )
+        let counts = NODE_ROLES.into_iter().filter_map(|role| {
+            let count = config
+                .list_nodes(role)
+                .filter(|node| node.zone == *zone)
+                .count();
+            (count > 0 || role != Role::Witness).then(|| format!("{count} {role}"))
         });
-        println!("Zone {zone}: {}", counts.join(", "));
+        println!("Zone {zone}: {}", Vec::from_iter(counts).join(", "));
+    }
+    if let Some(tolerance) = FaultTolerance::evaluate_nodes(&config.nodes) {
+        print!("{tolerance}");
     }
     if let Some(address) = layout::find_controller_majority_host(&config.nodes) {
         println!("Most controllers run on {address}, so the cluster does not tolerate its loss.");
@@ -138,6 +140,19 @@ fn print_changes(config: &ClusterConfig, previous_nodes: &[NodeConfig]) {
     ] {
         for node in nodes.iter().filter(|node| !other_nodes.contains(node)) {
             println!("{verb} {} at {}", node.name, node.ndn_address);
+        }
+    }
+    for previous in previous_nodes
+        .iter()
+        .filter(|node| !config.nodes.contains(node))
+    {
+        let host = layout::get_host_address(previous);
+        let is_host_kept = (config.nodes.iter()).any(|node| layout::get_host_address(node) == host);
+        if previous.role == Role::Controller && is_host_kept {
+            let name = &previous.name;
+            println!(
+                "{name} has moved. First run `systemctl disable --now nearfield-{name}` on {host}."
+            );
         }
     }
 }

@@ -11,6 +11,7 @@ use nearfield_daemon::monitor::poll_nodes;
 use nearfield_daemon::monitor::status::STATUS_PATH;
 use nearfield_daemon::monitor::versions::VersionSummary;
 use nearfield_daemon::topology::find_unused_zone_router;
+use nearfield_membership::FaultTolerance;
 use nearfield_transport::AdminClient;
 
 use super::{CommonArguments, format_table};
@@ -60,7 +61,7 @@ async fn create_report(
     } = arguments;
     let (mut start, mut notice_time) = (Instant::now(), Instant::now() + NOTICE_INTERVAL);
     let mut copied_bytes = BTreeMap::new();
-    let (responses, overview) = loop {
+    let (responses, mut overview) = loop {
         let responses = poll_nodes(client, &config.nodes, STATUS_PATH).await;
         let mut overview = Overview::new(&responses);
         overview
@@ -98,6 +99,7 @@ async fn create_report(
             format_overview(&overview, all).trim_end()
         );
     }
+    overview.fault_tolerance = FaultTolerance::evaluate_nodes(&config.nodes);
     common.format_report(&overview, |overview| format_overview(overview, all))
 }
 
@@ -129,6 +131,7 @@ fn format_overview(overview: &Overview, list_all: bool) -> String {
         sections.push(format_versions(&overview.versions));
     }
     sections.push(format_totals(overview));
+    sections.extend(overview.fault_tolerance.iter().map(ToString::to_string));
     if !overview.repairs.is_empty() {
         let lines = overview
             .repairs

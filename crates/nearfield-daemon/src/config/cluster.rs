@@ -213,7 +213,8 @@ impl ClusterConfig {
                 )?;
             }
             require(
-                node.role == Role::Controller || routed_zones.contains(&(&node.site, &node.zone)),
+                matches!(node.role, Role::Controller | Role::Witness)
+                    || routed_zones.contains(&(&node.site, &node.zone)),
                 format_args!("node[{index}].zone"),
                 format_args!(
                     "zone {:?} has no zone-router in site {:?}",

@@ -13,7 +13,7 @@ use nearfield_membership::{
 };
 use nearfield_transport::http::{self, Request, Response};
 use nearfield_transport::read_clock;
-use nearfield_wire::{ErrorCode, Failure, Role};
+use nearfield_wire::{ErrorCode, Failure};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant, ReadPolicy};
 use serde::{Deserialize, Serialize};
@@ -334,14 +334,10 @@ fn create_initial_map(
     cluster_id: ClusterId,
     config: &ClusterConfig,
 ) -> Result<ClusterMap, Failure> {
-    let descriptors = config.list_nodes(Role::Compute).map(|node| NodeDescriptor {
-        name: node.name.clone(),
-        zone: node.zone.clone(),
-        address: node.ndn_address.clone(),
-    });
+    let members = config.nodes.iter().filter(|node| node.role.is_member());
     ClusterMap::new(
         cluster_id,
-        descriptors.collect(),
+        members.map(NodeDescriptor::from).collect(),
         config.control.0.copyset_width,
     )
     .map_err(|error| Failure::new(ErrorCode::InvalidParams, error.to_string()))

@@ -42,7 +42,10 @@ pub(crate) fn create_gateway(context: &NodeContext) -> anyhow::Result<Rc<Gateway
         credentials: None,
     };
     let paths = (context.config.credentials.as_ref()).zip(find_gateway_authority_file(context));
-    let Some((credentials_path, authority_path)) = paths else {
+    // A witness runs no function, and has no token for calls.
+    let Some((credentials_path, authority_path)) =
+        paths.filter(|_| context.node.role == Role::Compute)
+    else {
         return Ok(Gateway::new(edges, None));
     };
     let directory = CredentialsDirectory::new(credentials_path);

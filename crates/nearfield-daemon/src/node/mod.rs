@@ -37,17 +37,21 @@ use crate::process::run_node;
 pub enum Command {
     /// Run a compute node, and restart it when it crashes. SIGTERM drains it
     Compute(NodeArguments),
+    /// Run a witness, which breaks the tie between two zones, and restart it when it crashes
+    Witness(NodeArguments),
 }
 
 impl Command {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        let Self::Compute(arguments) = self;
+        let (Self::Compute(arguments) | Self::Witness(arguments)) = self;
         let Some((launch, dead_host_locks)) = supervisor::get_launch()? else {
             return supervisor::run(&arguments);
         };
-        run_node(&arguments, &[Role::Compute], async |context| {
-            process::run_process(context, launch, dead_host_locks).await
-        })
+        run_node(
+            &arguments,
+            &[Role::Compute, Role::Witness],
+            async |context| process::run_process(context, launch, dead_host_locks).await,
+        )
         .or_else(|error| {
             // The caller reports a revoked certificate in the same way for every role.
             if let Some(SecurityError::RevokedCertificate(_)) = error.downcast_ref() {

@@ -139,11 +139,7 @@ fn create_config(
 ) -> ComputeConfig {
     let (node, cluster) = (&context.node, &context.config);
     ComputeConfig {
-        descriptor: NodeDescriptor {
-            name: node.name.clone(),
-            zone: node.zone.clone(),
-            address: node.ndn_address.clone(),
-        },
+        descriptor: NodeDescriptor::from(node),
         site: node.site.clone(),
         controllers: cluster
             .list_nodes(Role::Controller)

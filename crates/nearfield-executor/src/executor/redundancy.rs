@@ -17,12 +17,16 @@ pub(super) struct PackageHandover {
 }
 
 impl<S: Storage> Executor<S> {
+    pub(crate) fn is_witness(&self) -> bool {
+        self.engine.get_map()[self.engine.get_incarnation().node].is_witness
+    }
+
     /// Follows each new map, and each opened or closed face.
     pub(super) fn update_package_handover(&mut self, out: &mut impl Outbox) {
         let node = &self.engine.get_map()[self.engine.get_incarnation().node];
         let (liveness, handover) = (node.get_liveness(), &mut self.package_handover);
-        handover.moves_shards |=
-            node.state != NodeState::Member || liveness == Some(Liveness::Draining);
+        handover.moves_shards |= !node.is_witness
+            && (node.state != NodeState::Member || liveness == Some(Liveness::Draining));
         handover.has_moved_shards = handover.moves_shards && liveness == Some(Liveness::Drained);
         if handover.has_moved_shards && self.has_under_replicated_package() {
             for (node, _) in self.iter_active_nodes().filter(|(_, face)| face.is_none()) {
@@ -46,9 +50,8 @@ impl<S: Storage> Executor<S> {
     }
 
     fn iter_active_nodes(&self) -> impl Iterator<Item = (&Node, Option<FaceId>)> {
-        let nodes = self.engine.get_map().get_nodes().iter();
-        (nodes.filter(|node| node.is_active()))
-            .map(|node| (&**node, self.engine.find_face(node.id)))
+        let nodes = self.engine.get_map().iter_compute_nodes();
+        (nodes.filter(|node| node.is_active())).map(|node| (node, self.engine.find_face(node.id)))
     }
 
     /// Tells the other compute nodes whether this one has synced the package `digest`.

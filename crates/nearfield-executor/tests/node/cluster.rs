@@ -217,6 +217,7 @@ impl Cluster {
             zone: name.clone(),
             address: name.clone(),
             name,
+            is_witness: false,
         }));
         let map = Arc::new(create_map(descriptors.clone()));
         let now = Time::from_millis(100_000);

@@ -132,6 +132,7 @@ impl Cluster {
             zone: name.clone(),
             address: name.clone(),
             name,
+            is_witness: false,
         };
         let network = &mut self.network;
         self.hosts[index] = Host::new(self.now, index, descriptor, &map, settings, disk, network);

@@ -16,9 +16,10 @@ const QUORUM_WAIT_TIMEOUT: Duration = Duration::from_secs(30);
 pub(super) const URGENT_REPAIR_DELAY: Duration = Duration::from_secs(15);
 
 impl Context<'_> {
-    /// Returns whether `node` is active and has not begun to drain by itself.
+    /// Returns whether `node` is an active compute node, and has not begun to drain by itself.
     pub fn is_serving(&self, node: &Node) -> bool {
-        node.is_active()
+        !node.is_witness
+            && node.is_active()
             && self.observations.get_intent(node.get_latest_incarnation()) == crate::Intent::Serve
     }
 }

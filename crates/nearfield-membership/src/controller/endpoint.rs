@@ -84,7 +84,7 @@ impl<L: ReplicatedLog> Endpoint for ControllerEndpoint<L> {
                 }
                 self.controller.handle_controller_up(now);
             }
-            Role::Compute => {
+            Role::Compute | Role::Witness => {
                 // Deltas sent on an older face may be lost.
                 self.controller.handle_peer_down(now, &peer.name);
                 self.controller.handle_peer_up(now, &peer.name);

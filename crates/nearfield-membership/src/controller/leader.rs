@@ -161,7 +161,9 @@ impl Leader {
                 }
                 self.handle_heartbeat(now, &heartbeat, map);
             }
-            ControlMessage::Proposals(proposals) if map.find_node(from).is_some() => {
+            ControlMessage::Proposals(proposals)
+                if map.find_node(from).is_some_and(|node| !node.is_witness) =>
+            {
                 let have_changed = self.proposals.record_proposals(now, from, proposals);
                 if have_changed {
                     self.schedule_plan(now);

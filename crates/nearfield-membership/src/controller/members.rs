@@ -84,8 +84,7 @@ pub(super) fn choose_members(
         );
     } else if let Some(index) = removed_index
         && map
-            .get_nodes()
-            .iter()
+            .iter_compute_nodes()
             .filter(|node| node.state == NodeState::Member)
             .count()
             < REPLICA_COUNT

@@ -27,7 +27,7 @@ mod recovery;
 mod registrations;
 mod rollouts;
 mod verification;
-mod witnesses;
+pub(crate) mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;

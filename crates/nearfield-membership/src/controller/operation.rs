@@ -94,11 +94,10 @@ impl Operation {
         let is_remaining = |other: &Node| {
             other.id != node.id
                 && other.state == NodeState::Member
-                && (other.is_active() || !node.is_active())
+                && (other.is_active() || !node.is_active() || node.is_witness)
         };
         match map
-            .get_nodes()
-            .iter()
+            .iter_compute_nodes()
             .filter(|other| is_remaining(other))
             .count()
         {

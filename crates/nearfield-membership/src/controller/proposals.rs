@@ -61,7 +61,7 @@ impl Proposals {
     pub fn plan_versions(&mut self, now: Time, draft: &mut Draft) {
         self.0
             .retain(|_, entry| now < entry.received_at + PROPOSAL_LIFETIME);
-        let nodes = draft.get_nodes().iter();
+        let nodes = draft.iter_compute_nodes();
         let member_count = nodes.filter(|node| node.state == NodeState::Member).count();
         let proposal_counts = self.count_proposals();
         for proposal_count in &proposal_counts {

@@ -309,8 +309,7 @@ fn start_reconfiguration(
 /// new nodes can take an even share. Returns whether it split any.
 fn split_copysets<'a>(healthy: impl Iterator<Item = &'a Arc<Copyset>>, draft: &mut Draft) -> bool {
     let active_count = draft
-        .get_nodes()
-        .iter()
+        .iter_compute_nodes()
         .filter(|node| node.is_active())
         .count();
     let initial_count = draft.get_copysets().len();

@@ -113,7 +113,9 @@ enum RegistrationStatus {
 
 fn check_registration(registration: &Registration, map: &ClusterMap) -> RegistrationStatus {
     let Registration {
-        descriptor: NodeDescriptor { name, .. },
+        descriptor: NodeDescriptor {
+            name, is_witness, ..
+        },
         launch,
         disk_label,
         ..
@@ -128,6 +130,11 @@ fn check_registration(registration: &Registration, map: &ClusterMap) -> Registra
             return RegistrationStatus::Superseded;
         }
         _ => {}
+    }
+    if node.is_some_and(|node| node.is_witness != *is_witness) {
+        return RegistrationStatus::Refused(format!(
+            "the role of {name} has changed between compute and witness; remove the node, and add it under another name"
+        ));
     }
     let is_abandoned = !registration.has_empty_disk()
         && node.is_some_and(|node| node.state == NodeState::ForceRemoved);

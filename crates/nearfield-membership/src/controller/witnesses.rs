@@ -15,17 +15,7 @@ use crate::map::*;
 const GROUP_SIZE: usize = 15;
 
 pub(super) fn assign_witnesses(grantor: &Grantor, draft: &mut Draft) {
-    // Nodes that are down keep their index, so that a failure changes only their own group.
-    let mut zones: BTreeMap<&str, Vec<Option<Incarnation>>> = BTreeMap::new();
-    for node in draft.get_nodes() {
-        if node.state == NodeState::Member || node.get_live_incarnation().is_some() {
-            zones
-                .entry(&node.zone)
-                .or_default()
-                .push(node.get_live_incarnation());
-        }
-    }
-    for members in create_groups(zones.into_values().collect()) {
+    for members in list_witness_groups(draft) {
         for &holder in &members {
             let Some(record) = draft.get_record(holder) else {
                 continue;
@@ -38,6 +28,20 @@ pub(super) fn assign_witnesses(grantor: &Grantor, draft: &mut Draft) {
             }
         }
     }
+}
+
+pub(crate) fn list_witness_groups(map: &ClusterMap) -> Vec<Members> {
+    // Nodes that are down keep their index, so that a failure changes only their own group.
+    let mut zones: BTreeMap<&str, Vec<Option<Incarnation>>> = BTreeMap::new();
+    for node in map.get_nodes() {
+        if node.state == NodeState::Member || node.get_live_incarnation().is_some() {
+            zones
+                .entry(&node.zone)
+                .or_default()
+                .push(node.get_live_incarnation());
+        }
+    }
+    create_groups(zones.into_values().collect())
 }
 
 /// Distributes each zone's nodes round-robin, so that every group has the proportions of the cluster.

@@ -294,7 +294,8 @@ impl FunctionConfig {
 
     /// Returns whether `node` satisfies `nodes`, `labels` and `gpus`.
     pub fn is_placed_on(&self, node: &NodeConfig) -> bool {
-        self.runs_on_node(&node.name)
+        node.role != nearfield_wire::Role::Witness
+            && self.runs_on_node(&node.name)
             && self.labels.iter().all(|label| node.labels.contains(label))
             && self.gpus as usize <= node.gpus.len()
     }

@@ -101,6 +101,7 @@ impl State {
             name: format!("{index}"),
             zone: String::new(),
             address: String::new(),
+            is_witness: false,
         };
         let map = SharedMap(Arc::new(
             ClusterMap::new_running((0..=WITNESS_COUNT).map(describe_node).collect(), 2).unwrap(),

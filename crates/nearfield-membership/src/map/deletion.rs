@@ -105,6 +105,7 @@ mod tests {
             name: name.into(),
             zone: name.into(),
             address: name.into(),
+            is_witness: false,
         });
         ClusterMap {
             deletions: (0..deletion_count).map(create_deletion).collect(),

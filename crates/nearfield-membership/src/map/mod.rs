@@ -168,14 +168,16 @@ impl ClusterMap {
         descriptors: Vec<NodeDescriptor>,
         copyset_width: usize,
     ) -> Result<Self, MapError> {
-        if !(QUORUM..=usize::from(u16::MAX)).contains(&descriptors.len()) {
-            return Err(MapError::InvalidNodeCount(descriptors.len()));
+        let compute_count = descriptors.iter().filter(|node| !node.is_witness).count();
+        if compute_count < QUORUM || descriptors.len() > usize::from(u16::MAX) {
+            return Err(MapError::InvalidNodeCount(compute_count));
         }
         let nodes: Vec<_> = (0..u16::MAX)
             .zip(descriptors)
             .map(|(index, descriptor)| Arc::new(Node::new(NodeId(index), descriptor)))
             .collect();
-        let copysets = placement::create_copysets(&nodes, copyset_width);
+        let holders = Vec::from_iter(nodes.iter().filter(|node| !node.is_witness).cloned());
+        let copysets = placement::create_copysets(&holders, copyset_width);
         let mut map = Self {
             cluster_id,
             version: 1,
@@ -278,6 +280,11 @@ impl ClusterMap {
     /// Returns every node that ever joined, indexed by `NodeId`.
     pub fn get_nodes(&self) -> &[Arc<Node>] {
         &self.nodes
+    }
+
+    /// Iterates over the nodes that may hold shards and run functions, which witness nodes do not.
+    pub fn iter_compute_nodes(&self) -> impl Iterator<Item = &Node> + Clone {
+        (self.nodes.iter().map(Arc::as_ref)).filter(|node| !node.is_witness)
     }
 
     pub fn get_node(&self, id: NodeId) -> Option<&Node> {

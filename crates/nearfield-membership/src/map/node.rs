@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
+use nearfield_wire::Role;
+use nearfield_wire::config::NodeConfig;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -58,13 +60,25 @@ impl fmt::Debug for Incarnation {
 /// Up to three incarnations of distinct nodes.
 pub type Members = SmallVec<[Incarnation; 3]>;
 
-/// What the cluster file says about a compute node.
+/// What the cluster file says about a compute node or a witness node.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct NodeDescriptor {
     pub name: String,
     pub zone: String,
     /// The `host:port` that peers dial.
     pub address: String,
+    pub is_witness: bool,
+}
+
+impl From<&NodeConfig> for NodeDescriptor {
+    fn from(node: &NodeConfig) -> Self {
+        Self {
+            name: node.name.clone(),
+            zone: node.zone.clone(),
+            address: node.ndn_address.clone(),
+            is_witness: node.role == Role::Witness,
+        }
+    }
 }
 
 /// Identifies an exclusive kernel lock that a node's processes hold until the last of them exits.
@@ -123,7 +137,7 @@ pub enum NodeState {
     ForceRemoved,
 }
 
-/// A compute node.
+/// A compute node or a witness node.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Node {
     pub id: NodeId,
@@ -131,6 +145,10 @@ pub struct Node {
     pub zone: String,
     /// The `host:port` that peers dial.
     pub address: String,
+    /// The node counts in majorities, renews leases and records gaps, but holds no shard or package and
+    /// runs no function. It never changes.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_witness: bool,
     pub state: NodeState,
     /// The generation of the latest incarnation.
     pub generation: u32,
@@ -155,6 +173,7 @@ impl Node {
             name: descriptor.name,
             zone: descriptor.zone,
             address: descriptor.address,
+            is_witness: descriptor.is_witness,
             state: NodeState::Member,
             generation: 0,
             disk_generations: Vec::new(),
@@ -203,7 +222,7 @@ impl Node {
         }
     }
 
-    /// Returns whether the node may receive shards.
+    /// Returns whether the node runs and is not draining.
     pub fn is_active(&self) -> bool {
         self.get_liveness() == Some(Liveness::Active)
     }

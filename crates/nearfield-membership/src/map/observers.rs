@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterMap, NodeId, QUORUM};
+use super::{ClusterMap, NodeId, NodeState, QUORUM};
 
 /// Three in each of three zones, or four in each of two and a witness node.
 pub const MAX_OBSERVER_COUNT: usize = 9;
@@ -44,15 +44,17 @@ fn compute_write_quorum(observer_count: usize) -> usize {
 }
 
 impl ClusterMap {
-    /// Returns, by zone, the nodes that have shards, alive or not. Both sides of a partition therefore
-    /// agree on them until a node joins or the shards of one move.
+    /// Returns, by zone, the nodes that have shards and the witness nodes, alive or not. Both sides of a
+    /// partition therefore agree on them until a node joins or is removed, or the shards of one move.
     pub fn list_observer_candidates(&self) -> BTreeMap<&str, Vec<NodeId>> {
-        let mut is_holder = vec![false; self.nodes.len()];
+        let mut is_candidate = Vec::from_iter(
+            (self.nodes.iter()).map(|node| node.is_witness && node.state == NodeState::Member),
+        );
         for member in (self.copysets.iter()).flat_map(|copyset| &copyset.current.members) {
-            is_holder[member.node.to_index()] = true;
+            is_candidate[member.node.to_index()] = true;
         }
         let mut zones = BTreeMap::<_, Vec<_>>::new();
-        for node in (self.nodes.iter()).filter(|node| is_holder[node.id.to_index()]) {
+        for node in (self.nodes.iter()).filter(|node| is_candidate[node.id.to_index()]) {
             zones.entry(node.zone.as_str()).or_default().push(node.id);
         }
         zones
@@ -124,6 +126,7 @@ mod tests {
                 name: format!("compute-{zone}-{index}"),
                 zone: format!("zone-{zone}"),
                 address: String::new(),
+                is_witness: false,
             })
         });
         ClusterMap::new_running(descriptors.collect(), 10).unwrap()

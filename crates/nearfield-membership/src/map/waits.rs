@@ -93,7 +93,7 @@ impl ClusterMap {
         members
             .iter()
             .find(|member| self[member.node].state != NodeState::Member)?;
-        let remaining = (self.nodes.iter()).filter(|node| node.state == NodeState::Member);
+        let remaining = (self.iter_compute_nodes()).filter(|node| node.state == NodeState::Member);
         let (active, inactive): (Vec<_>, Vec<_>) =
             (remaining.map(|node| node.id)).partition(|id| self[*id].is_active());
         (active.len() < REPLICA_COUNT && active.len() + inactive.len() >= REPLICA_COUNT)
@@ -159,6 +159,7 @@ fn removal_names_the_stopped_member_that_its_shards_wait_for() {
         name: format!("compute-{index}"),
         zone: "quay".into(),
         address: format!("compute-{index}:1"),
+        is_witness: false,
     });
     let mut map = ClusterMap::new_running(descriptors.collect(), 2).unwrap();
     Arc::make_mut(&mut map.nodes[0]).state = NodeState::Removed;

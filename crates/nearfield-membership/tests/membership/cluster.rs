@@ -47,6 +47,7 @@ pub fn describe_node(index: usize, zone: usize) -> NodeDescriptor {
         name: index.to_string(),
         zone: format!("zone-{zone}"),
         address: format!("host-{index}:6363"),
+        is_witness: false,
     }
 }
 

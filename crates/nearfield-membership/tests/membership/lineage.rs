@@ -461,6 +461,7 @@ fn a_leader_without_a_recent_quorum_advises_no_recovery() {
             name: node.name.clone(),
             zone: node.zone.clone(),
             address: node.address.clone(),
+            is_witness: false,
         },
         launch: Launch::default(),
         dead_host_locks: Vec::new(),

@@ -164,6 +164,7 @@ fn plan_installed_version(
         name: name.into(),
         zone: "a".into(),
         address: "127.0.0.1:1".into(),
+        is_witness: false,
     });
     let mut map = json!(ClusterMap::new_running(descriptors.into(), 3).unwrap());
     map["functions"] = json!({"/f": Function { versions, ..Function::default() }});

@@ -33,6 +33,7 @@ fn awaits_confirmation(confirmed: &str, known_nodes: &[&str]) -> bool {
         name: name.into(),
         zone: "a".into(),
         address: "127.0.0.1:1".into(),
+        is_witness: false,
     });
     let mut version = FunctionVersion {
         version: "1".into(),

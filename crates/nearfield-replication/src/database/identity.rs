@@ -178,6 +178,7 @@ mod tests {
                 name: name.into(),
                 zone: name.into(),
                 address: name.into(),
+                is_witness: false,
             });
             ClusterMap::new_running(descriptors.into(), 2).unwrap()
         };

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use nearfield_membership::{ClusterMap, NodeId};
-use nearfield_wire::{FaceId, Outbox, Peer, Role, Time};
+use nearfield_wire::{FaceId, Outbox, Peer, Time};
 
 use super::Engine;
 use crate::Storage;
@@ -26,9 +26,9 @@ impl<S: Storage> Engine<S> {
         }
     }
 
-    /// Reports an open face. A peer other than a compute node is ignored.
+    /// Reports an open face. A peer other than a compute node or a witness node is ignored.
     pub fn handle_open(&mut self, now: Time, face: FaceId, peer: &Peer) {
-        if peer.role == Role::Compute {
+        if peer.role.is_member() {
             self.shared.links.add_face(face, &peer.name);
             self.process_input(now, Self::resolve_faces);
         }

@@ -46,6 +46,7 @@ pub fn create_initial_map() -> Arc<ClusterMap> {
         name: node.to_string(),
         zone: String::new(),
         address: String::new(),
+        is_witness: false,
     });
     let map = ClusterMap::new_running(descriptors.collect(), 2).unwrap();
     let mut copyset = get_copyset(&map).clone();

@@ -15,6 +15,7 @@ pub fn create_descriptor(index: usize) -> NodeDescriptor {
         name: index.to_string(),
         zone: format!("zone-{}", index % 3),
         address: format!("host-{index}:1"),
+        is_witness: false,
     }
 }
 

@@ -150,7 +150,7 @@ impl Network {
                 (
                     Interface {
                         is_device: peer.role == Role::Device,
-                        is_compute: peer.role == Role::Compute,
+                        is_compute: peer.role.is_member(),
                         ..Default::default()
                     },
                     (peer.name.clone(), host),

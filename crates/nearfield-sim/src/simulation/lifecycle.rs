@@ -27,6 +27,7 @@ pub fn to_descriptor(peer: &Peer) -> NodeDescriptor {
         name: peer.name.clone(),
         zone: peer.zone.clone(),
         address: peer.name.clone(),
+        is_witness: peer.role == Role::Witness,
     }
 }
 
@@ -35,7 +36,7 @@ fn is_dialed(local: &Peer, remote: &Peer, is_same_site: bool) -> bool {
     match (local.role, remote.role) {
         (Role::Edge | Role::Compute, Role::ZoneRouter) => local.zone == remote.zone,
         (Role::ZoneRouter, Role::ZoneRouter) => local.name < remote.name,
-        (Role::Compute, Role::Controller) => is_same_site,
+        (Role::Compute | Role::Witness, Role::Controller) => is_same_site,
         _ => false,
     }
 }
@@ -46,6 +47,13 @@ impl Simulation {
         trace!(self, "{:?}", self.scenario);
         let mut members = Vec::from_iter(self.list_hosts(Role::Compute));
         self.faults.spare_hosts = members.split_off(self.scenario.topology.compute_count);
+        // Some clusters with spare nodes gain their witness later.
+        for witness in self.list_hosts(Role::Witness) {
+            match !self.faults.spare_hosts.is_empty() && self.timeline.rng.random_ratio(1, 4) {
+                true => self.faults.spare_hosts.insert(0, witness),
+                false => members.push(witness),
+            }
+        }
         for &host in &self.faults.spare_hosts {
             self.hosts[host].outage_count = 1;
         }
@@ -89,7 +97,7 @@ impl Simulation {
         let peer = self.peers[id].clone();
         trace!(self, "process {} starts", peer.name);
         let mut process = match peer.role {
-            Role::Compute => self.create_compute_node(id),
+            Role::Compute | Role::Witness => self.create_compute_node(id),
             Role::Controller => Process::Controller(
                 ControllerProcess::new(
                     self.scenario.control.clone(),
@@ -142,7 +150,7 @@ impl Simulation {
             return;
         }
         trace!(self, "process {} ends: {reason}", self.peers[id].name);
-        if self.peers[id].role == Role::Compute {
+        if self.peers[id].role.is_member() {
             let exit = ProcessExit {
                 process: self.get_process_id(id),
                 last_alive_us: self.timeline.get_microseconds(),
@@ -247,7 +255,10 @@ impl Simulation {
             },
             dead_host_locks: dead_host_locks.to_vec(),
             settings: self.scenario.compute.clone(),
-            functions,
+            functions: match self.peers[id].role {
+                Role::Witness => Vec::new(),
+                _ => functions,
+            },
             seed: self.timeline.rng.random(),
         };
         let now = host.clock.to_local_time(self.timeline.now);
@@ -255,7 +266,7 @@ impl Simulation {
         if self.scenario.has_cold_reads {
             host.disk.evict_cache();
         }
-        if self.scenario.has_batches {
+        if self.scenario.has_batches && self.peers[id].role == Role::Compute {
             process
                 .node
                 .set_ready_workers(OTHER_FUNCTION_INDEX.into(), 1, true);

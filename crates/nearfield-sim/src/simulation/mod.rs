@@ -74,7 +74,7 @@ pub struct Simulation {
 impl Simulation {
     pub fn new(scenario: Scenario, rng: SmallRng, is_tracing: bool) -> Self {
         let mut timeline = Timeline::new(rng);
-        let peers = list_peers(&scenario.topology);
+        let peers = list_peers(&scenario);
         let mut simulation = Self {
             network: Network::new(scenario.network.clone(), peers.iter()),
             hosts: peers
@@ -117,6 +117,11 @@ impl Simulation {
                 .partition_point(|peer| get_role_rank(peer.role) < rank)
         };
         count_hosts(get_role_rank(role))..count_hosts(get_role_rank(role) + 1)
+    }
+
+    /// Lists the compute nodes and the witness.
+    pub fn list_member_hosts(&self) -> Range<HostId> {
+        0..self.list_hosts(Role::Witness).end
     }
 
     pub fn run_for(&mut self, duration: Duration) {
@@ -385,10 +390,11 @@ impl Simulation {
 fn get_role_rank(role: Role) -> u8 {
     match role {
         Role::Compute => 0,
-        Role::Controller => 1,
-        Role::ZoneRouter => 2,
-        Role::Edge => 3,
-        Role::Device | Role::Admin => 4,
+        Role::Witness => 1,
+        Role::Controller => 2,
+        Role::ZoneRouter => 3,
+        Role::Edge => 4,
+        Role::Device | Role::Admin => 5,
     }
 }
 

@@ -18,10 +18,11 @@ use crate::local::readiness::find_node;
 use crate::local::{AddedRole, FaultAction, Inventory, LocalNode, UpArguments, topology};
 
 /// Listeners start before the nodes that dial them.
-const START_ORDER: [Role; 4] = [
+const START_ORDER: [Role; 5] = [
     Role::Controller,
     Role::ZoneRouter,
     Role::Compute,
+    Role::Witness,
     Role::Edge,
 ];
 

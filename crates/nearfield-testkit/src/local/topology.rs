@@ -18,6 +18,8 @@ use crate::local::overrides::Override;
 use crate::local::ports::PortAllocator;
 
 const DEFAULT_ZONE_COUNT: usize = 3;
+const DEFAULT_ZONE_COUNT_WITH_WITNESS: usize = 2;
+const WITNESS_ZONE: &str = "witness";
 const DEFAULT_ZONE_ROUTERS_PER_ZONE: usize = 2;
 const DEFAULT_COMPUTE_NODE_COUNT: usize = 6;
 const CONTROLLER_COUNT: usize = 3;
@@ -43,6 +45,9 @@ pub struct UpArguments {
     /// Number of zones [default: 3]
     #[arg(long, value_name = "N", value_parser = parse_count(1, 100))]
     zones: Option<usize>,
+    /// Add a witness and move one controller to a further zone, and default to two zones
+    #[arg(long)]
+    witness: bool,
     /// Number of edge routers [default: one per zone]
     #[arg(long, value_name = "N", value_parser = parse_count(1, MAX_NODES_PER_ROLE))]
     edge_routers: Option<usize>,
@@ -103,7 +108,10 @@ impl UpArguments {
     }
 
     fn create_config(&self, ports: &mut PortAllocator) -> Result<ClusterConfig> {
-        let zone_count = self.zones.unwrap_or(DEFAULT_ZONE_COUNT);
+        let zone_count = self.zones.unwrap_or(match self.witness {
+            true => DEFAULT_ZONE_COUNT_WITH_WITNESS,
+            false => DEFAULT_ZONE_COUNT,
+        });
         let mut config = ClusterConfig {
             stand_ins: Some(Default::default()),
             ..Default::default()
@@ -118,7 +126,10 @@ impl UpArguments {
                 Role::Compute,
                 self.compute_nodes.unwrap_or(DEFAULT_COMPUTE_NODE_COUNT),
             ),
-            (Role::Controller, CONTROLLER_COUNT),
+            (
+                Role::Controller,
+                CONTROLLER_COUNT - usize::from(self.witness),
+            ),
         ];
         let sites = match self.sites {
             None | Some(1) => vec![DEFAULT_SITE.into()],
@@ -129,6 +140,11 @@ impl UpArguments {
                 for index in 0..node_count {
                     let zone = format!("zone-{}", index * zone_count / node_count);
                     append_node(&mut config, role, (site, &zone), ports)?;
+                }
+            }
+            if self.witness {
+                for role in [Role::Controller, Role::Witness] {
+                    append_node(&mut config, role, (site, WITNESS_ZONE), ports)?;
                 }
             }
         }
@@ -147,6 +163,10 @@ impl UpArguments {
         let sites = config.split_sites();
         let config = &sites[0];
         let count_nodes = |role| config.list_nodes(role).count();
+        ensure!(
+            !self.witness || count_nodes(Role::Witness) > 0,
+            "the cluster in {directory} has no witness; omit --witness to resume it, or use another --data-dir"
+        );
         let zone_count = list_zones(config).len();
         for (option, requested, existing) in [
             ("--sites", self.sites, sites.len()),

@@ -218,11 +218,15 @@ fn print_summary(cluster: &RunningCluster, state: &str, elapsed: Duration) -> st
     )?;
     writeln!(
         output,
-        "  nodes        {} edge, {} zone-router, {} compute, {} controller",
+        "  nodes        {} edge, {} zone-router, {} compute, {} controller{}",
         count_nodes(Role::Edge),
         count_nodes(Role::ZoneRouter),
         count_nodes(Role::Compute),
         count_nodes(Role::Controller),
+        match count_nodes(Role::Witness) {
+            0 => String::new(),
+            count => format!(", {count} witness"),
+        },
     )?;
     if config.has_several_sites() {
         writeln!(output, "  sites        {}", config.list_sites().join(", "))?;

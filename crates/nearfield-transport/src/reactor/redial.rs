@@ -24,8 +24,7 @@ impl RedialBackoff {
             delay: MIN_REDIAL_DELAY,
             dial_start: Instant::now(),
             logged_error: None,
-            prompt_until: (role == Role::Compute)
-                .then(|| Instant::now() + FIRST_PROMPT_REDIAL_PERIOD),
+            prompt_until: (role.is_member()).then(|| Instant::now() + FIRST_PROMPT_REDIAL_PERIOD),
         }
     }
 

@@ -140,7 +140,7 @@ impl NodeConfig {
         require(
             !matches!(self.role, Role::Device | Role::Admin),
             "role",
-            "must be edge, zone-router, compute or controller",
+            "must be edge, zone-router, compute, controller or witness",
         )?;
         for (key, address) in [
             ("ndn_address", &self.ndn_address),

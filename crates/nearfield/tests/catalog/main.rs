@@ -13,3 +13,4 @@ mod settings;
 mod sites;
 mod standby;
 mod support;
+mod witness;

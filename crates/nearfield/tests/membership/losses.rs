@@ -41,7 +41,7 @@ fn list_failed_sources(map: &ClusterMap) -> BTreeSet<&str> {
         .collect()
 }
 
-fn has_failed_check(map: &ClusterMap) -> bool {
+pub fn has_failed_check(map: &ClusterMap) -> bool {
     !list_failed_sources(map).is_empty()
 }
 
@@ -61,7 +61,7 @@ fn check_gaps_are_open(cluster: &LocalCluster) -> Result<()> {
 
 /// Repeats `test` until it breaks. A replica that is slow just when the others stop has an open gap,
 /// and its shards must then wait. `test` continues after it has checked that case.
-fn repeat_until_no_gap_is_open(test: impl Fn() -> Result<ControlFlow<()>>) -> Result<()> {
+pub fn repeat_until_no_gap_is_open(test: impl Fn() -> Result<ControlFlow<()>>) -> Result<()> {
     for _ in 0..MAX_TRY_COUNT {
         if test()?.is_break() {
             return Ok(());
@@ -71,7 +71,7 @@ fn repeat_until_no_gap_is_open(test: impl Fn() -> Result<ControlFlow<()>>) -> Re
 }
 
 /// Ends the wait of shards whose check has failed, and checks that no result was lost.
-fn return_lost_nodes(
+pub fn return_lost_nodes(
     cluster: &LocalCluster,
     names: &[&str],
     history: LoadHistory,

@@ -12,3 +12,4 @@ mod resizing;
 mod supervisor;
 mod support;
 mod versions;
+mod witness;

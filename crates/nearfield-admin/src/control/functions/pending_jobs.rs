@@ -145,7 +145,7 @@ impl ControllerClient {
         map: &ClusterMap,
         lease: &RetirementLease,
     ) -> anyhow::Result<BTreeSet<String>> {
-        let nodes = (map.get_nodes().iter()).filter(|node| node.get_live_incarnation().is_some());
+        let nodes = (map.iter_compute_nodes()).filter(|node| node.get_live_incarnation().is_some());
         let requests = stream::iter(nodes).map(async |node| {
             let config = (self.config.find_node(&node.name))
                 .with_context(|| format!("the cluster file lacks {}", node.name))?;
@@ -195,6 +195,7 @@ fn jobs_cannot_be_counted_while_a_shard_continues_without_two_disks() {
         name: format!("compute-{index}"),
         zone: "quay".into(),
         address: format!("compute-{index}:1"),
+        is_witness: false,
     });
     let mut map = ClusterMap::new_running(descriptors.collect(), 2).unwrap();
     check_job_holders(&map).unwrap();

@@ -138,6 +138,7 @@ mod tests {
             name: name.into(),
             zone: name.into(),
             address: name.into(),
+            is_witness: false,
         });
         let mut map = json!(ClusterMap::new_running(descriptors.into(), 1).unwrap());
         map["functions"] = json!({"/f": function});

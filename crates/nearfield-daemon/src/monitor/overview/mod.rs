@@ -6,7 +6,7 @@ mod repairs;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use nearfield_membership::{HEARTBEAT_INTERVAL, QUORUM, REPLICA_COUNT};
+use nearfield_membership::{FaultTolerance, HEARTBEAT_INTERVAL, QUORUM, REPLICA_COUNT};
 use nearfield_transport::AdminError;
 use nearfield_wire::config::NodeConfig;
 use nearfield_wire::{NO_ROUTE_REASON, Role};
@@ -45,7 +45,7 @@ pub struct Overview {
     unreachable_shards: u64,
     /// Each cause for which shards wait, with the command that ends the wait.
     pub shard_waits: Vec<String>,
-    /// Describes the packages that lack synced copies.
+    /// Describes the packages that lack synced copies, and the shards that lack one in a second zone.
     pub copy_waits: Vec<String>,
     /// The bulk copies of a repair, a join or a removal, by receiver.
     pub repairs: Vec<Repair>,
@@ -55,6 +55,9 @@ pub struct Overview {
     pub map_problem: Option<String>,
     /// From the cluster map, or from routers for a function that was never activated explicitly.
     pub function_versions: BTreeMap<String, String>,
+    /// That of the cluster file's layout, with every node running. Only `nearfield status` sets it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub fault_tolerance: Option<FaultTolerance>,
     pub totals: Totals,
     pub nodes: Vec<NodeSummary>,
     pub versions: Vec<VersionSummary>,
@@ -162,6 +165,7 @@ fn limit_per_function(records: &mut Vec<RequestRecord>, max_count: usize) {
 /// Returns whether compute nodes answer, and none of them has `function`.
 fn is_uninstalled(function: &str, responses: &[StatusResponse<'_>]) -> bool {
     let mut nodes = (responses.iter())
+        .filter(|(node, _)| node.role == Role::Compute)
         .filter_map(|(_, response)| match &response.as_ref().ok()?.detail {
             RoleStatus::Compute(compute) => Some(&compute.functions.versions),
             _ => None,
@@ -171,7 +175,9 @@ fn is_uninstalled(function: &str, responses: &[StatusResponse<'_>]) -> bool {
 }
 
 fn list_copy_waits(responses: &[StatusResponse<'_>], controller: &ControllerStatus) -> Vec<String> {
-    let statuses = (responses.iter()).filter_map(|(_, response)| response.as_ref().ok());
+    let statuses = (responses.iter())
+        .filter(|(node, _)| node.role == Role::Compute)
+        .filter_map(|(_, response)| response.as_ref().ok());
     let mut waits =
         RedundancyReports::new(statuses.clone()).describe_map_waits(controller.map_version);
     let active = statuses.filter(|status| !controller.inactive_nodes.contains_key(&status.name));
@@ -179,7 +185,29 @@ fn list_copy_waits(responses: &[StatusResponse<'_>], controller: &ControllerStat
     waits.extend(reports.iter_packages().filter_map(|(digest, version)| {
         reports.describe_package_wait(digest, version, REPLICA_COUNT)
     }));
+    waits.extend(describe_single_zone_shards(responses, controller));
     waits
+}
+
+/// After a zone's return, every shard has three replicas long before it can lose the other zone again.
+fn describe_single_zone_shards(
+    responses: &[StatusResponse<'_>],
+    controller: &ControllerStatus,
+) -> Option<String> {
+    let active_nodes = (responses.iter().map(|(node, _)| node)).filter(|node| {
+        node.role == Role::Compute && !controller.inactive_nodes.contains_key(&node.name)
+    });
+    let zones = BTreeMap::from_iter(active_nodes.map(|node| (&node.name, &node.zone)));
+    let shard_count: u64 = (controller.live_replicas.iter())
+        .filter(|(names, _)| {
+            let replica_zones = BTreeSet::from_iter(names.iter().map(|name| zones.get(name)));
+            names.len() == REPLICA_COUNT && replica_zones.len() == 1
+        })
+        .map(|(_, shard_count)| shard_count)
+        .sum();
+    (shard_count > 0 && BTreeSet::from_iter(zones.values()).len() > 1).then(|| {
+        format!("{shard_count} shards have all their replicas in one zone until they have moved.")
+    })
 }
 
 impl Overview {
@@ -309,7 +337,9 @@ impl Overview {
                     );
                     summary.pending_entries = compute.pending_identities;
                     summary.used_slots = compute.short_slots.used + compute.long_slots.used;
-                    summary.total_slots = compute.short_slots.total + compute.long_slots.total;
+                    if node.role == Role::Compute {
+                        summary.total_slots = compute.short_slots.total + compute.long_slots.total;
+                    }
                     self.executions
                         .extend(compute.executions.iter().map(|detail| Execution {
                             node: node.name.clone(),

@@ -61,7 +61,8 @@ pub fn get_launch() -> anyhow::Result<Option<(Launch, Vec<HostLockId>)>> {
 /// Runs this program again, with the same arguments, until it drains or fails fatally. The process
 /// must not have started another thread.
 pub fn run(arguments: &NodeArguments) -> anyhow::Result<ExitCode> {
-    let host_lock = HostLock::acquire(&*NodeContext::load(arguments, &[Role::Compute])?)?;
+    let roles = [Role::Compute, Role::Witness];
+    let host_lock = HostLock::acquire(&*NodeContext::load(arguments, &roles)?)?;
     // The path is read once, since it gains a suffix when an upgrade replaces the file.
     let mut command = Command::new(std::env::current_exe()?);
     command.args(std::env::args_os().skip(1));

@@ -58,7 +58,7 @@ impl ReadinessReports {
         let started_at = *self.phase_starts.get(&phase).unwrap_or(&now);
         let shortens_retention = plan.deployments.iter().any(Deployment::shortens_retention);
         let (mut active_reports, mut awaited_count, mut silent_names) = (Vec::new(), 0, Vec::new());
-        for node in map.get_nodes() {
+        for node in map.iter_compute_nodes() {
             let latest = (self.reports.get(&node.id))
                 .filter(|(sender, ..)| Some(*sender) == node.get_live_incarnation());
             let silence = now - latest.map_or(started_at, |(_, time, _)| started_at.max(*time));

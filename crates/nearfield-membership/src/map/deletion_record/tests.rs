@@ -25,6 +25,7 @@ fn create_map(cluster_id: u64) -> ClusterMap {
         name: name.into(),
         zone: name.into(),
         address: name.into(),
+        is_witness: false,
     });
     ClusterMap::new(ClusterId(cluster_id), descriptors.into(), 2).unwrap()
 }

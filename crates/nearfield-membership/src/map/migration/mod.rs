@@ -316,6 +316,7 @@ impl From<released::Node> for Node {
             name: old.name,
             zone: old.zone,
             address: old.address,
+            is_witness: false,
         };
         let mut node = Self {
             state: match old.state {

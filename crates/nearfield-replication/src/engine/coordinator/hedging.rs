@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use nearfield_membership::{NodeId, REPLICA_COUNT};
+use nearfield_membership::{ClusterMap, Incarnation, NodeId, NodeState, REPLICA_COUNT};
 use nearfield_wire::{Key, Time};
 use rand::seq::IteratorRandom;
 
@@ -42,6 +42,21 @@ impl HedgeQueue {
     }
 }
 
+/// Returns whether `member` is the only one of `members` that would outlast the other room, in a cluster
+/// with a witness. An open gap would then make the shard wait, so it is bypassed only while it is silent.
+/// See `journal/two-rooms.md`.
+fn is_sole_replica_of_room(map: &ClusterMap, members: &[Incarnation], member: Incarnation) -> bool {
+    let get_zone = |member: &Incarnation| map.get_node(member.node).map(|node| &node.zone);
+    let mut other_zones = members
+        .iter()
+        .filter(|other| **other != member)
+        .map(get_zone);
+    let other_zone = other_zones.next().flatten();
+    other_zone != get_zone(&member)
+        && other_zones.all(|zone| zone == other_zone)
+        && (map.get_nodes().iter()).any(|node| node.is_witness && node.state == NodeState::Member)
+}
+
 impl Coordinator {
     /// Returns whether a replica of `key` is slow, after asking for the right to bypass it. That
     /// arrives during the run, so neither round waits for the replica.
@@ -49,8 +64,9 @@ impl Coordinator {
         let shard = key.get_shard();
         let members = &shared.topology.get_configuration(shard).members;
         let slow_member = self.latencies.find_slow_member(shared.now, members);
-        if let Some(member) =
-            slow_member.filter(|member| !shared.topology.is_excluded_from_recovery(shard, *member))
+        if let Some(member) = slow_member
+            && !shared.topology.is_excluded_from_recovery(shard, member)
+            && !is_sole_replica_of_room(&shared.topology.map, members, member)
         {
             self.permits.report_gap(
                 shared.now,

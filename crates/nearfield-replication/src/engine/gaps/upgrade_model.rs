@@ -37,6 +37,7 @@ fn create_map(node_count: usize, zone_count: usize) -> ClusterMap {
         name: index.to_string(),
         zone: (index % zone_count).to_string(),
         address: String::new(),
+        is_witness: false,
     });
     ClusterMap::new_running(descriptors.collect(), DEFAULT_COPYSET_WIDTH).unwrap()
 }

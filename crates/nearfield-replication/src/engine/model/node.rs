@@ -12,14 +12,6 @@ use crate::message::Gap;
 use crate::topology::Topology;
 use crate::{MemoryStorage, Storage, SyncId, read_disk_label};
 
-pub fn create_descriptor(index: usize) -> NodeDescriptor {
-    NodeDescriptor {
-        name: index.to_string(),
-        zone: (index % REPLICA_COUNT).to_string(),
-        address: String::new(),
-    }
-}
-
 #[derive(Clone)]
 pub struct Process {
     pub topology: Topology,
@@ -76,9 +68,9 @@ pub enum Input {
 }
 
 impl Node {
-    pub fn create_registration(&self, index: usize) -> Registration {
+    pub fn create_registration(&self, descriptor: NodeDescriptor) -> Registration {
         Registration {
-            descriptor: create_descriptor(index),
+            descriptor,
             launch: Launch::default(),
             dead_host_locks: Vec::new(),
             disk_label: read_disk_label(&self.disk).unwrap(),

@@ -102,7 +102,8 @@ impl System {
         let mut registrations = Vec::new();
         for &index in &indexes {
             self.update_node(state, index, Input::Stop);
-            registrations.push(self.get_node(state, index).create_registration(index));
+            let descriptor = self.scenario.create_descriptor(index);
+            registrations.push(self.get_node(state, index).create_registration(descriptor));
         }
         self.update_planner(state, PlannerInput::Register(registrations));
         for index in indexes {

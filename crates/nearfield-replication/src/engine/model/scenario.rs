@@ -1,5 +1,7 @@
 //! The bounds of one search.
 
+use nearfield_membership::{NodeDescriptor, REPLICA_COUNT};
+
 pub const MAX_NODE_COUNT: usize = 6;
 
 #[derive(Clone, Copy, Debug)]
@@ -10,6 +12,8 @@ pub struct Scenario {
     pub running_count: usize,
     /// The members, and the nodes that join once they are connected.
     pub node_count: usize,
+    /// The last node is a witness node, and the others are in two zones instead of three.
+    pub has_witness: bool,
     /// The partitions, which begin in this order at any time.
     pub partitions: &'static [Partition],
     /// Leaves out the final faults in which the controllers keep their map, which saves most states.
@@ -24,10 +28,29 @@ pub struct Scenario {
     pub disk_step_count: u8,
 }
 
+impl Scenario {
+    pub fn create_descriptor(&self, index: usize) -> NodeDescriptor {
+        let is_witness = self.has_witness && index + 1 == self.node_count;
+        let zone_count = REPLICA_COUNT - usize::from(self.has_witness);
+        let zone_index = if is_witness {
+            zone_count
+        } else {
+            index % zone_count
+        };
+        NodeDescriptor {
+            name: index.to_string(),
+            zone: zone_index.to_string(),
+            address: String::new(),
+            is_witness,
+        }
+    }
+}
+
 /// The nodes that a partition may leave connected. Indexes are into the shard's first members.
 #[derive(Clone, Copy, Debug)]
 pub enum Partition {
     Any,
+    AnyZones,
     Only(&'static [usize]),
     Without(&'static [usize]),
 }

@@ -15,7 +15,7 @@ use nearfield_membership::{
 use nearfield_wire::{Shard, Time};
 
 use super::disks::{DiskStep, Holder};
-use super::node::{Input, Node, Process, create_descriptor};
+use super::node::{Input, Node, Process};
 use super::scenario::{MAX_NODE_COUNT, NodeSet, Partition, Scenario};
 use crate::message::Gap;
 
@@ -109,7 +109,9 @@ pub struct System {
 
 impl System {
     pub fn new(scenario: Scenario) -> Self {
-        let descriptors = (0..scenario.member_count).map(create_descriptor).collect();
+        let descriptors = (0..scenario.member_count)
+            .map(|index| scenario.create_descriptor(index))
+            .collect();
         let map = Arc::new(ClusterMap::new(ClusterId(1), descriptors, 2).unwrap());
         let mut state = State {
             connected_nodes: (0..scenario.running_count).collect(),
@@ -285,6 +287,20 @@ impl System {
         let node_count = self.scenario.node_count;
         match partition {
             Partition::Any => NodeSet::iter_subsets(node_count).collect(),
+            Partition::AnyZones => {
+                let zones = Vec::from_iter(
+                    (0..node_count).map(|index| self.scenario.create_descriptor(index).zone),
+                );
+                let has_whole_zones = |nodes: &NodeSet| {
+                    (0..node_count).all(|index| {
+                        nodes.contains(index)
+                            || nodes.iter().all(|other| zones[other] != zones[index])
+                    })
+                };
+                NodeSet::iter_subsets(node_count)
+                    .filter(has_whole_zones)
+                    .collect()
+            }
             Partition::Only(indexes) => vec![select_members(indexes)],
             Partition::Without(indexes) => {
                 vec![

@@ -2,7 +2,7 @@
 
 use nearfield_membership::{REMOVED_RULE as REMOVED_CONTROL_RULE, Rule as ControlRule};
 
-use super::scenario::Partition::{self, Any, Only, Without};
+use super::scenario::Partition::{self, Any, AnyZones, Only, Without};
 use super::scenario::Scenario;
 use crate::rule::{REMOVED_RULE, Rule};
 
@@ -11,6 +11,7 @@ fn start_cluster(node_count: usize, partitions: &'static [Partition]) -> Scenari
         member_count: node_count,
         running_count: node_count,
         node_count,
+        has_witness: false,
         partitions,
         requires_stale_map: false,
         full_member: None,
@@ -156,4 +157,46 @@ fn two_holders_that_return_with_other_disks_or_are_given_up() {
     scenario
         .check()
         .check_without(&REMOVED_CONTROL_RULE, &[ControlRule::AwaitReplacedDisks]);
+}
+
+fn start_two_rooms(node_count: usize, partitions: &'static [Partition]) -> Scenario {
+    Scenario {
+        has_witness: true,
+        ..start_cluster(node_count, partitions)
+    }
+}
+
+#[test]
+fn two_nodes_and_a_witness() {
+    start_two_rooms(3, &[Any, Any]).check();
+}
+
+#[test]
+#[ignore = "about 100,000 states"]
+fn three_nodes_and_a_witness() {
+    start_two_rooms(4, &[Any])
+        .check()
+        .check_without(&REMOVED_RULE, &[Rule::SyncGapReports]);
+}
+
+#[test]
+#[ignore = "over 100,000 states"]
+fn two_rooms_of_two_nodes_and_a_witness() {
+    start_two_rooms(5, &[AnyZones])
+        .check()
+        .check_without(&REMOVED_RULE, &[Rule::DiscountRestartedObserver]);
+}
+
+/// The join changes the observers although no shard moves, and a coordinator may miss it.
+#[test]
+#[ignore = "over 100,000 states"]
+fn witness_joins_three_nodes() {
+    let scenario = Scenario {
+        member_count: 3,
+        running_count: 3,
+        ..start_two_rooms(4, &[Without(&[0]), Without(&[0])])
+    };
+    scenario
+        .check()
+        .check_without(&REMOVED_RULE, &[Rule::RequireObserversMap]);
 }

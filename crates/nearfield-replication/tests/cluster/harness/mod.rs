@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use nearfield_membership::{
     Agent, AgentConfig, ClusterId, ClusterMap, CodeSource, Command, ControlSettings, Controller,
-    Copyset, DEFAULT_COPYSET_WIDTH, FunctionVersion, HostLockId, Launch, MapDelta, Operation,
-    OperationError, VersionState,
+    Copyset, DEFAULT_COPYSET_WIDTH, FunctionVersion, HostLockId, Launch, MapDelta, NodeDescriptor,
+    Operation, OperationError, VersionState,
 };
 use nearfield_replication::{
     Engine, Event, FailureReason, MemoryStorage, Outcome, Settings, read_age_report,
@@ -46,30 +46,42 @@ pub struct Cluster {
     pub controller: Controller,
     /// The results that bulk copies have transferred.
     pub imported_count: u64,
+    /// By node index. A node beyond them is a compute node in one of three zones.
+    pub descriptors: Vec<NodeDescriptor>,
 }
 
 impl Cluster {
     pub fn start(node_count: usize) -> Self {
-        Self::start_with_settings(
-            node_count,
-            Settings {
-                hedge_delay: Duration::from_millis(4),
-            },
-            0,
-        )
+        Self::start_nodes((0..node_count).map(create_descriptor).collect())
+    }
+
+    pub fn start_nodes(descriptors: Vec<NodeDescriptor>) -> Self {
+        let hedge_delay = Duration::from_millis(4);
+        Self::bootstrap_nodes(descriptors, Settings { hedge_delay }, 0).start_members()
     }
 
     pub fn start_with_settings(node_count: usize, settings: Settings, seed: u64) -> Self {
-        let mut cluster = Self::bootstrap(node_count, settings, seed);
-        (0..node_count).for_each(|index| cluster.start_node(index));
-        cluster.wait_until_replicated();
-        cluster
+        Self::bootstrap(node_count, settings, seed).start_members()
+    }
+
+    fn start_members(mut self) -> Self {
+        (0..self.descriptors.len()).for_each(|index| self.start_node(index));
+        self.wait_until_replicated();
+        self
     }
 
     /// Creates a cluster in which no node has started.
     pub fn bootstrap(node_count: usize, settings: Settings, seed: u64) -> Self {
-        let descriptors = (0..node_count).map(create_descriptor).collect();
-        let map = ClusterMap::new(ClusterId(7), descriptors, DEFAULT_COPYSET_WIDTH).unwrap();
+        Self::bootstrap_nodes(
+            (0..node_count).map(create_descriptor).collect(),
+            settings,
+            seed,
+        )
+    }
+
+    fn bootstrap_nodes(descriptors: Vec<NodeDescriptor>, settings: Settings, seed: u64) -> Self {
+        let map =
+            ClusterMap::new(ClusterId(7), descriptors.clone(), DEFAULT_COPYSET_WIDTH).unwrap();
         let mut controller = Controller::new(ControlSettings::default(), seed);
         controller.record_bootstrap(map.get_cluster_id());
         controller.handle_commit(Time::ZERO, &Command::Bootstrap(Arc::new(map)));
@@ -87,6 +99,7 @@ impl Cluster {
             events: BTreeMap::new(),
             controller,
             imported_count: 0,
+            descriptors,
         }
     }
 
@@ -135,7 +148,8 @@ impl Cluster {
         }
         node.launch_count += 1;
         let config = AgentConfig {
-            descriptor: create_descriptor(index),
+            descriptor: (self.descriptors.get(index).cloned())
+                .unwrap_or_else(|| create_descriptor(index)),
             controllers: vec![CONTROLLER_NAME.into()],
             launch: Launch {
                 host_lock: HostLockId([index as u8; 16]),

@@ -130,7 +130,7 @@ impl Simulation {
                 let duration = duration.min(Duration::from_secs(10));
                 self.schedule_fault_step(duration, move |_| disk.set_syncs_failing(false));
             }
-            (FaultKind::EmptyDisk, Role::Compute) => {
+            (FaultKind::EmptyDisk, Role::Compute | Role::Witness) => {
                 self.replace_disk(host, MemoryStorage::new(), duration);
             }
             (FaultKind::DamagedResults, Role::Compute) if self.begin_disk_fault(host) => {
@@ -142,7 +142,7 @@ impl Simulation {
                     }
                 }
             }
-            (FaultKind::OldDisk, Role::Compute) => {
+            (FaultKind::OldDisk, Role::Compute | Role::Witness) => {
                 let mut age = Duration::ZERO;
                 if self.timeline.rng.random_ratio(1, 3) {
                     disk.take_backup();
@@ -153,7 +153,7 @@ impl Simulation {
                     simulation.replace_disk(host, backup, duration);
                 });
             }
-            (FaultKind::ForcedRemoval, Role::Compute) => {
+            (FaultKind::ForcedRemoval, Role::Compute | Role::Witness) => {
                 let is_lost = self.replace_disk(host, MemoryStorage::new(), duration);
                 if is_lost {
                     let delay = self.timeline.rng.random_range(Duration::ZERO..duration);
@@ -172,7 +172,7 @@ impl Simulation {
                     }
                 }
             }
-            (FaultKind::Remove, Role::Compute) => self.remove_node(host, false),
+            (FaultKind::Remove, Role::Compute | Role::Witness) => self.remove_node(host, false),
             _ => {}
         }
     }

@@ -170,7 +170,7 @@ impl Simulation {
     }
 
     fn back_up_disks(&self) {
-        for host in &self.hosts[self.list_hosts(Role::Compute)] {
+        for host in &self.hosts[self.list_member_hosts()] {
             host.disk.take_backup();
         }
     }
@@ -203,7 +203,7 @@ impl Simulation {
             5..9 => Vec::from_iter(
                 executor.or(latest_executor.map(|execution| execution.process.node as HostId)),
             ),
-            9..11 => self.list_hosts(Role::Compute).collect(),
+            9..11 => self.list_member_hosts().collect(),
             11 => self.list_hosts(Role::Controller).collect(),
             12 => self.list_hosts(Role::ZoneRouter).collect(),
             13 => self.list_hosts(Role::Edge).collect(),

@@ -1,0 +1,113 @@
+//! Two rooms with a witness at a third location.
+
+use std::time::Duration;
+
+use nearfield_wire::Role;
+use rand::Rng;
+use rand::rngs::SmallRng;
+
+use crate::fault_kind::FaultKind;
+use crate::host::HostId;
+use crate::report::Suite;
+use crate::scenario::{Scenario, Topology, choose_value};
+use crate::simulation::Simulation;
+use crate::test_request::Call;
+
+pub const WITNESS_ZONE: &str = "witness";
+/// The suites that consecutive seeds of [`Suite::Rooms`] take in turn.
+pub const BASE_SUITES: [Suite; 8] = [
+    Suite::Faults,
+    Suite::Attempts,
+    Suite::Faults,
+    Suite::Interleavings,
+    Suite::Retention,
+    Suite::Versions,
+    Suite::JobFaults,
+    Suite::Planned,
+];
+
+const RECOVERY_TIME: Duration = Duration::from_secs(15);
+const CALL_INTERVAL: Duration = Duration::from_millis(50);
+const CALLS_PER_PHASE: usize = 40;
+
+/// Moves the nodes of `scenario` into two rooms, and adds the witness.
+pub fn convert_to_rooms(scenario: &mut Scenario, rng: &mut SmallRng) {
+    scenario.topology.zone_count = 2;
+    scenario.topology.compute_count = choose_value(rng, &[3, 4, 4, 5, 6, 6, 8, 10]);
+    scenario.has_witness = true;
+}
+
+pub fn generate_loss_scenario(rng: &mut SmallRng) -> Scenario {
+    let mut scenario = Scenario::new(Topology {
+        zone_count: 2,
+        zone_routers_per_zone: 2,
+        edge_count: 4,
+        compute_count: choose_value(rng, &[4, 6, 7, 16]),
+        spare_count: 0,
+        controller_count: 5,
+        device_count: 4,
+    });
+    scenario.has_witness = true;
+    scenario.network.max_latency_seconds = choose_value(rng, &[0.000_2, 0.002]);
+    scenario.router_limits.content_store_bytes = 0;
+    scenario.fault_count = 3;
+    scenario
+}
+
+impl Simulation {
+    /// Loses each of the three locations in turn, under load, and lets it return.
+    pub fn run_room_losses(&mut self) {
+        self.start_cluster_before_devices();
+        // A replica that is only slow must have no open gap when the other room is lost.
+        for host in self.list_hosts(Role::Compute).take(2) {
+            let delay_ms = choose_value(&mut self.timeline.rng, &[0, 20]);
+            (self.hosts[host].disk).set_extra_sync_delay(Duration::from_millis(delay_ms));
+        }
+        let mut zones = ["zone-0", WITNESS_ZONE, "zone-1"];
+        zones.rotate_left(self.timeline.rng.random_range(0..3));
+        for zone in zones {
+            let nodes = 0..self.list_hosts(Role::Device).start;
+            let lost_hosts: Vec<HostId> = nodes
+                .filter(|host| self.peers[*host].zone == zone)
+                .collect();
+            let kind = choose_value(
+                &mut self.timeline.rng,
+                &[FaultKind::PowerLoss, FaultKind::Partition],
+            );
+            let duration = Duration::from_secs(choose_value(&mut self.timeline.rng, &[25, 80]));
+            self.call_short_requests();
+            self.apply_fault(kind, lost_hosts, duration);
+            let recovery_time = self.timeline.now + RECOVERY_TIME;
+            self.call_short_requests();
+            self.run_for(recovery_time - self.timeline.now);
+
+            let first_call = self.call_short_requests();
+            self.run_for(Duration::from_secs(3));
+            for request in &self.recorder.history.requests[first_call..] {
+                assert!(
+                    request.get_result().is_some(),
+                    "without {zone}: {request:?}"
+                );
+            }
+            self.recorder
+                .coverage
+                .increment("outage", "room or witness");
+            self.wait_for_recovery();
+            self.run_for(Duration::from_secs(5));
+            self.wait_until("the shards have moved back", Self::check_membership);
+        }
+        self.verify_final_state();
+    }
+
+    /// Calls new identities, and returns the ID of the first call.
+    fn call_short_requests(&mut self) -> usize {
+        let first_call = self.workload.calls.len();
+        for _ in 0..CALLS_PER_PHASE {
+            let runtime = self.timeline.draw_duration(0.001..=0.3);
+            let call = Call::new(self.add_timed_request(false, runtime));
+            self.schedule_call(call, Duration::ZERO);
+            self.run_for(CALL_INTERVAL);
+        }
+        first_call
+    }
+}
