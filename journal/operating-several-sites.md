@@ -12,7 +12,7 @@ to be typed three times, and nothing kept a revocation, a version's name or a fu
 There is one cluster file, and each node has a `site`. Code that needs one map gets a *view* of the file with one site's nodes, so no
 command and no node changed its protocol. One function runs a command on all views at once and names the sites that failed.
 
-Only the chosen options were built, and nothing here was timed.
+Only the chosen options were built.
 
 | Question | Option | Why, or why not |
 |---|---|---|
@@ -34,6 +34,23 @@ An operator who adds `south` would like to call the existing cluster `north`. Th
 in site-scoped identities, and a node reads its own only at its start. During a rolling restart, renamed nodes would take the others for
 another site: they would cache nothing and confirm no version. An alias that only the commands know would disagree with `Nearfield-Site`.
 So a cluster without names is the site `main`, `init` refuses to rename it, and a rename takes a restart of that site.
+
+## With a site cut off
+
+Two sites of three hosts, one network namespace each, on a busy machine. All packets to one site were dropped. Single runs:
+
+| Command | Exit code | Time | Repeated after the repair |
+|---|---|---|---|
+| `function deploy`, and `activate` of a site-scoped version | 1 | 18 s | 0.6 s |
+| `function activate` of a version whose home answers | 0 | 0.2 s | |
+| `delete` | 1 | 22 s | 0.3 s |
+| `delete --site` | 0 | 3.5 s | |
+| `reset` | 1 | 3.3 s | 0.2 s |
+| `credentials revoke` | 1 | 10 s | 0.1 s |
+
+`delete --site` and `reset` first took 18 s. They end the merging into pending entries in every site's routers, and did that in common
+rounds, each of which waited for the silent site. Now each other site has its own rounds, under one timeout as long as such an entry can last.
+The tests with killed processes had not shown it, since a refused connection takes no time.
 
 ## Mistakes found by rereading
 

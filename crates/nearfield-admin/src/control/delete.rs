@@ -108,9 +108,7 @@ impl Arguments {
             } = deletion;
             let callers = CallGraph::new(&client.read_map().await?).describe_callers(selector);
             client.delete_outcomes(selector).await?;
-            if client.config.has_several_sites() {
-                client.invalidate_pending_replies(selector).await?;
-            }
+            client.invalidate_remote_replies(selector).await?;
             Ok(format!("deleted {summary}{callers}"))
         });
         match (count_outcome, outcome.await) {
@@ -302,8 +300,7 @@ impl ControllerClient {
     }
 
     /// Ends the merging into the routers' pending entries of `function`, and unless `keeps_results`
-    /// clears their caches. Returns the running routers that have not confirmed. Other sites' routers
-    /// have such entries too, but cache no result of this site.
+    /// clears their caches. Returns the running routers that have not confirmed.
     ///
     /// Zone routers are asked twice. One that has been cleared can still merge a request into an
     /// older entry of one that has not, and then cache the deleted result. After the first round
@@ -311,13 +308,8 @@ impl ControllerClient {
     pub(super) async fn clear_routers(&self, function: &str, keeps_results: bool) -> Vec<String> {
         let mut names = Vec::new();
         let body = serde_json::json!({"function": function, "keeps_results": keeps_results});
-        let nodes = match keeps_results {
-            true => self.config.list_file_nodes(),
-            false => &self.config.nodes,
-        };
         for role in [Role::ZoneRouter, Role::ZoneRouter, Role::Edge] {
-            let routers = nodes.iter().filter(|node| node.role == role);
-            let checks = routers.map(async |node| {
+            let checks = self.config.list_nodes(role).map(async |node| {
                 // An unsynchronized router has had no link to a serving node, so its cache is empty.
                 let has_confirmed = (self.admin.post_json(node, CLEAR_CACHE_PATH, &body).await)
                     .unwrap_or_else(|error| error.is_unsynchronized());

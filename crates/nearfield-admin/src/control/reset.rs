@@ -12,11 +12,12 @@ use nearfield_transport::AdminError;
 use nearfield_wire::config::NodeConfig;
 use nearfield_wire::limits::{PROGRESS_INTERVAL, PROGRESS_TIMEOUT};
 use nearfield_wire::{ErrorCode, Failure, Role, Selector};
+use tokio::time::timeout;
 
-use super::ControllerClient;
 use super::client::Progress::{Done, Waiting};
 use super::delete::{check_selector_names, is_removed};
 use super::functions::pending_jobs::check_job_holders;
+use super::{ControllerClient, create_clients};
 use crate::monitor::parse_time;
 use crate::sites::{AbsentError, run_in_sites};
 
@@ -113,10 +114,7 @@ impl Arguments {
 impl ControllerClient {
     /// Keeps later calls from merging into an entry whose reply is a cleared failure in transit. The
     /// entries of a router that is cut off end within [`PROGRESS_TIMEOUT`].
-    pub(super) async fn invalidate_pending_replies(
-        &self,
-        selector: &Selector,
-    ) -> anyhow::Result<()> {
+    async fn invalidate_pending_replies(&self, selector: &Selector) -> anyhow::Result<()> {
         let function = selector.function.to_string();
         self.wait_until(async |elapsed| {
             let is_done = self.clear_routers(&function, true).await.is_empty()
@@ -127,7 +125,22 @@ impl ControllerClient {
                 Waiting(String::new())
             })
         })
-        .await
+        .await?;
+        self.invalidate_remote_replies(selector).await
+    }
+
+    /// Does the same in the other sites, whose routers have such entries but cache no outcome of this
+    /// one. A site that does not answer delays it by no more than those entries can last.
+    pub(super) async fn invalidate_remote_replies(
+        &self,
+        selector: &Selector,
+    ) -> anyhow::Result<()> {
+        let mut sites = self.config.split_sites();
+        sites.retain(|site| site.get_site() != self.config.get_site());
+        let (clients, function) = (create_clients(sites, &[])?, selector.function.to_string());
+        let requests = (clients.iter()).map(|client| client.clear_routers(&function, true));
+        _ = timeout(PROGRESS_TIMEOUT + PROGRESS_INTERVAL, join_all(requests)).await;
+        Ok(())
     }
 
     /// Clears the saved failure or the exhausted attempts of `request` under `version`, or else the
