@@ -37,6 +37,9 @@ began, so an abandoned call now simply counts as unobservable.
 A blocked event loop makes the oldest request time out first, and that one is probably innocent. The node can see that its `cancel` line is still in the socket, and then saves no timeout. The same
 count shows which requests the worker never read, and those use no attempt. If the loop was blocked only for a while, the worker measures that and marks the timeout as transient.
 
+A mixed run at 600 requests/s on three nodes then showed a gap. While one loop was blocked, its node kept sending it requests, and 499 took over 1 s although two other workers were idle. With the default `max_runtime` they
+would have waited for two minutes. Replacing such a worker would never let a handler finish that loads a model on its first call. So it only counts as not ready until it reads again.
+
 ## What this does not fix
 
 A batch is one call of the handler, so [one hung member](hung-batch-member.md) is still indistinguishable from the others. The gateway attributes a call to its process, so `calls` is refused.

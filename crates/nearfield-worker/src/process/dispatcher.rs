@@ -10,6 +10,7 @@ struct WorkerLoad {
     request_count: Cell<usize>,
     /// The worker's task is in [`Dispatcher::wait_for_turn`].
     is_waiting: Cell<bool>,
+    is_stalled: Cell<bool>,
     wakeup: Notify,
 }
 
@@ -59,6 +60,13 @@ impl Dispatcher {
         self.wake_selected_worker();
     }
 
+    /// A stalled worker gets no turn. Returns whether this has changed its state.
+    pub fn set_stalled(&self, index: usize, is_stalled: bool) -> bool {
+        let has_changed = self.workers[index].is_stalled.replace(is_stalled) != is_stalled;
+        self.wake_selected_worker();
+        has_changed
+    }
+
     pub fn end_request(&self, index: usize) {
         self.workers[index].request_count.update(|count| count - 1);
         self.wake_selected_worker();
@@ -77,7 +85,7 @@ impl Dispatcher {
         let request_count: usize = self.workers.iter().map(get_load).sum();
         let needed_count = (request_count + 1).div_ceil(self.max_request_count);
         (self.workers.iter().enumerate())
-            .filter(|(_, worker)| worker.is_waiting.get())
+            .filter(|(_, worker)| worker.is_waiting.get() && !worker.is_stalled.get())
             .take(needed_count.max(self.min_worker_count))
             .min_by_key(|(_, worker)| get_load(worker))
             .filter(|(_, worker)| get_load(worker) < self.max_request_count)

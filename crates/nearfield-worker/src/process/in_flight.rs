@@ -27,6 +27,9 @@ use crate::run::Run;
 /// How long a worker has to reply to a `cancel` line.
 const STOP_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// A worker that leaves a request unread for this long gets no other until it has read that one.
+const STALL_TIMEOUT: Duration = Duration::from_millis(400);
+
 /// A multiplexed worker's view of its pool.
 pub(super) trait RequestSource {
     /// Waits for a run, and never returns one after [`Self::retire_worker`]. It may be cancelled.
@@ -34,6 +37,8 @@ pub(super) trait RequestSource {
     /// Ends a run that [`Self::take_run`] has returned.
     fn end_run(&self, run: Run, execution_result: ExecutionResult);
     fn retire_worker(&self, reason: &'static str);
+    /// While the worker is stalled, [`Self::take_run`] returns nothing.
+    fn set_stalled(&self, is_stalled: bool);
 }
 
 struct Request {
@@ -284,6 +289,11 @@ impl<S: RequestSource> Assignment for InFlightRequests<'_, S> {
                 request.run.report_progress(None);
             }
         }
+        let read_bytes = self.writer.count_read_bytes();
+        let is_stalled = self.requests.borrow().values().any(|request| {
+            request.stream_offset >= Some(read_bytes) && request.runtime >= Some(STALL_TIMEOUT)
+        });
+        self.source.set_stalled(is_stalled);
         let has_overdue_stop = |request: &Request| request.find_overdue_stop().is_some();
         if self.requests.borrow().values().any(has_overdue_stop) {
             (self.source).retire_worker("it did not stop a request within 1 s");

@@ -33,6 +33,9 @@ async def handle_request(request: worker.Request) -> object:
         case "block":
             time.sleep(params.get("seconds", 3600))
             await asyncio.sleep(3600)
+        case "block_until_released":
+            while not (DIRECTORY / "released").exists():
+                time.sleep(0.02)
         case "ignore_cancellation":
             while True:
                 with contextlib.suppress(asyncio.CancelledError):

@@ -163,6 +163,25 @@ fn a_blocked_event_loop_saves_no_timeout_and_uses_no_attempt_of_unread_requests(
 }
 
 #[test]
+fn a_worker_gets_no_new_request_while_its_event_loop_is_blocked() {
+    let mut runner = start_workers(|function| function.concurrency = Some(2));
+    start_request(&mut runner, json!({"action": "block_until_released"}));
+    let blocked_pid = wait_for_runs(&mut runner, 1).remove(0);
+    // These alternate between the workers.
+    for _ in 0..4 {
+        start_request(&mut runner, json!({"action": "hang"}));
+    }
+    runner.wait_until(|runner| runner.status.ready == 1);
+    let ids = [(); 6].map(|()| start_request(&mut runner, json!({"action": "get_pid"})));
+    for id in ids {
+        assert_ne!(runner.wait_for_result(id).unwrap(), blocked_pid);
+    }
+    release_requests(&runner);
+    runner.wait_until(|runner| runner.status.ready == 2);
+    assert_eq!(runner.runner.get_counters(0).worker_restarts, 0);
+}
+
+#[test]
 fn a_worker_finishes_its_requests_before_max_requests_per_worker_replaces_it() {
     let mut runner = start_workers(|function| function.max_requests_per_worker = Some(2));
     let ids = [0, 1, 2].map(|n| start_request(&mut runner, json!({"n": n, "file": "released"})));

@@ -36,6 +36,7 @@ impl<'a> MultiplexedService<'a> {
     pub async fn serve(&self, worker: &mut Worker, is_quick_to_start: bool) -> Option<String> {
         let (pool, index) = (self.pool, self.index);
         self.remaining_count.set(worker.request_limit);
+        self.dispatcher.set_stalled(index, false);
         pool.set_state(index, WorkerState::Idle);
         loop {
             worker.update_arena(&pool.shared_memory);
@@ -68,6 +69,7 @@ impl<'a> MultiplexedService<'a> {
                 worker.retire().await;
                 return Some(reason.into());
             }
+            self.set_stalled(false);
             pool.states.borrow_mut()[index] = WorkerState::Idle;
         }
     }
@@ -104,6 +106,19 @@ impl RequestSource for MultiplexedService<'_> {
         }
         self.dispatcher.end_request(index);
         run.end(execution_result);
+    }
+
+    /// The node then counts the worker as not ready, so that routers prefer other nodes.
+    fn set_stalled(&self, is_stalled: bool) {
+        if self.retirement_reason.get().is_none()
+            && self.dispatcher.set_stalled(self.index, is_stalled)
+        {
+            let state = match is_stalled {
+                true => WorkerState::Starting,
+                false => WorkerState::Busy,
+            };
+            self.pool.set_state(self.index, state);
+        }
     }
 
     /// Its requests may take up to `max_runtime`, so the node must not wait for its replacement.
