@@ -37,6 +37,11 @@ def format_comparison(comparison: Report) -> str:
     )
 
 
+def format_violations(report: Report) -> str:
+    counts = [f"{kind}:{count}" for kind, count in report["violations"].items() if count]
+    return ",".join(counts) or "0"
+
+
 def format_summary(report: Report, threads: list[ThreadTimes]) -> str:
     """Returns a few lines. CPU times are microseconds per first-seen request."""
     first_seen_count = count_first_seen(report)
@@ -46,7 +51,7 @@ def format_summary(report: Report, threads: list[ThreadTimes]) -> str:
     lines = [
         f"requests/s={report['requests'] / report['duration_s']:.0f} "
         f"results={100 * report['results'] / report['requests']:.3f}% busy={report['busy']} "
-        f"failures={report['failures']} violations={sum(report['violations'].values())} "
+        f"failures={report['failures']} violations={format_violations(report)} "
         f"lag_p99={format_number(report['send_lag_ms']['p99'])}"
     ]
     for kind, images in report["images"].items():
