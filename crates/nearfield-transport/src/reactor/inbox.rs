@@ -13,8 +13,10 @@ use crate::lock_mutex;
 
 /// No face is read while the inbox holds this much. TCP then holds the senders back.
 const MAX_TOTAL_BYTES: usize = 16 << 20;
-/// The share of one face, which bounds how long it can make the others wait.
-const MAX_FACE_BYTES: usize = 1 << 20;
+/// The share of one face. A link at 4 Gbit/s is still read through 16 ms of other work.
+const MAX_FACE_BYTES: usize = MAX_TOTAL_BYTES / 2;
+/// Bounds how long one face can make the others wait.
+const MAX_FACE_INPUTS: usize = 512;
 /// No face is read either while this much is being hashed on its way to the inbox.
 const MAX_RESERVED_BYTES: usize = 32 << 20;
 /// Each input counts as at least this, since a small one takes as long to handle as a large one.
@@ -49,6 +51,7 @@ struct State {
 pub(super) struct InboxShare {
     generation: u64,
     byte_count: usize,
+    input_count: usize,
     is_waiting: bool,
 }
 
@@ -84,6 +87,7 @@ impl Inbox {
         if state.byte_count < MAX_TOTAL_BYTES
             && state.reserved_bytes < MAX_RESERVED_BYTES
             && share.byte_count < MAX_FACE_BYTES
+            && share.input_count < MAX_FACE_INPUTS
         {
             return Poll::Ready(());
         }
@@ -94,9 +98,10 @@ impl Inbox {
     }
 
     pub fn push_input(&self, face: FaceId, batch: InputBatch, share: &mut InboxShare) {
-        let byte_count = count_bytes(&batch);
+        let (byte_count, input_count) = (count_bytes(&batch), batch.inputs.len());
         share.update_generation(self.push_event(InboxEvent::Input(face, batch), byte_count));
         share.byte_count += byte_count;
+        share.input_count += input_count;
     }
 
     /// Counts a frame of `length` that [`push_reserved_input`](Self::push_reserved_input) will deliver.
