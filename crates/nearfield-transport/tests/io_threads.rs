@@ -8,7 +8,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use nearfield_transport::{Dialer, IoThreads, Reactor, connect_device, create_runtime, spawn_task};
 use nearfield_wire::link::{LinkMessage, Segment, TransferMessage};
-use nearfield_wire::{Endpoint, FaceId, Frame, Outbox, Packet, Peer, Time, compute_sha256, tlv};
+use nearfield_wire::{
+    Attachments, Endpoint, FaceId, Frame, IdentityRef, InterestFlags, InterestOptions, Outbox,
+    OutgoingInterest, Packet, Peer, Time, compute_sha256, tlv,
+};
 use sha2::Digest;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -288,5 +291,97 @@ fn interleaved_transfers_keep_their_order_and_hashes_until_the_close() {
         let wait = wait_until(&reactor, |checker| checker.is_closed);
         tokio::time::timeout(TEST_TIMEOUT, wait).await.unwrap();
         assert_eq!(reactor.inspect(|checker| checker.complete_count), 280);
+    });
+}
+
+/// Records each frame's number, and what its hash says about its first attachment.
+#[derive(Default)]
+struct PacketRecorder {
+    packets: Vec<(u64, Option<bool>)>,
+    is_closed: bool,
+}
+
+impl Endpoint for PacketRecorder {
+    const VERIFIES_INPUTS: bool = true;
+
+    fn handle_open(&mut self, _: Time, _: FaceId, _: &Peer, _: &mut impl Outbox) {}
+
+    fn handle_frame(&mut self, _: Time, _: FaceId, frame: &Frame, _: &mut impl Outbox) {
+        let number = match Packet::parse(frame).unwrap() {
+            Packet::Interest(interest) => {
+                let params = interest.get_identity().unwrap().params;
+                u64::from_be_bytes(params.try_into().unwrap())
+            }
+            Packet::Message(_, payload) => match LinkMessage::decode(payload).unwrap() {
+                LinkMessage::Probe(number) => number,
+                message => panic!("unexpected {message:?}"),
+            },
+            packet => panic!("unexpected {packet:?}"),
+        };
+        self.packets.push((number, frame.is_attachment_valid(0)));
+    }
+
+    fn handle_close(&mut self, _: Time, _: FaceId, _: &mut impl Outbox) {
+        self.is_closed = true;
+    }
+
+    fn handle_timeout(&mut self, _: Time, _: &mut impl Outbox) {}
+
+    fn poll_timeout(&self) -> Option<Time> {
+        None
+    }
+}
+
+/// Encodes in turn an Interest with a valid attachment, one with a corrupt attachment, and a probe.
+fn encode_packet(number: u64, content: &Bytes, frames: &mut Vec<u8>) {
+    let digest = match number % 3 {
+        0 => compute_sha256(content),
+        1 => [0; 32],
+        _ => return LinkMessage::Probe(number).encode(frames),
+    };
+    let inputs = [(digest, content.clone())];
+    let interest = OutgoingInterest {
+        token: &[1],
+        flags: InterestFlags::NATIVE,
+        options: InterestOptions {
+            attachments: Attachments::new(&inputs).unwrap(),
+            ..InterestOptions::default()
+        },
+        identity: IdentityRef {
+            function: b"\x08\x01f",
+            version: b"1",
+            params: &number.to_be_bytes(),
+        },
+        digest: &[0; 32],
+        lifetime_ms: None,
+    };
+    interest.encode(frames);
+}
+
+#[test]
+fn packets_keep_their_order_while_other_threads_hash_their_attachments() {
+    const BURST_LENGTH: u64 = 60;
+    const PACKET_COUNT: u64 = 40 * BURST_LENGTH;
+    create_runtime().unwrap().block_on(async {
+        let (reactor, mut peer) = connect_reactor(PacketRecorder::default()).await;
+        std::thread::spawn(move || {
+            let content = Bytes::from(vec![7; 60_000]);
+            for first_number in (0..PACKET_COUNT).step_by(BURST_LENGTH as usize) {
+                let mut frames = Vec::new();
+                for number in first_number..first_number + BURST_LENGTH {
+                    encode_packet(number, &content, &mut frames);
+                }
+                std::thread::sleep(Duration::from_millis(10));
+                peer.write_all(&frames).unwrap();
+            }
+        });
+        let wait = wait_until(&reactor, |recorder| recorder.is_closed);
+        tokio::time::timeout(TEST_TIMEOUT, wait).await.unwrap();
+        let packets = reactor.inspect(|recorder| recorder.packets.clone());
+        assert!((packets.iter().map(|(number, _)| *number)).eq(0..PACKET_COUNT));
+        assert!(packets.iter().any(|(_, is_valid)| is_valid.is_some()));
+        for (number, is_valid) in packets {
+            assert!(is_valid.is_none_or(|is_valid| is_valid == (number % 3 == 0)));
+        }
     });
 }

@@ -81,7 +81,7 @@ impl FrameReader {
         batch.arrival = self.get_arrival();
         let outcome = outcome.map(|has_more| has_more.unwrap_or(false));
         if let Some(hasher) = &mut self.hasher {
-            hasher.has_backlog = outcome.is_ready();
+            hasher.end_turn(outcome.is_ready());
         }
         // TLS returns nothing of an incomplete record.
         let is_inside_record =

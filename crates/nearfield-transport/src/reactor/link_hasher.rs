@@ -1,8 +1,10 @@
 //! Hashes the inputs that arrive on one link.
 //!
 //! SHA-256 takes twice as long as reading and decrypting. If a link's thread hashed a burst of
-//! segments, the packets behind them would wait in the socket. So while the socket has a backlog, other
-//! threads hash the segments, and those packets overtake them, as they may in the sender's queue.
+//! inputs, the packets behind them would wait in the socket. So while the socket has a backlog, other
+//! threads hash them. Each transfer's segments stay in order, and so do all other packets. Those may
+//! overtake a segment, as in the sender's queue. A segment may overtake them too, since it answers a
+//! request that the endpoint has already made.
 
 use std::sync::{Arc, Mutex};
 
@@ -18,29 +20,35 @@ use crate::lock_mutex;
 
 /// This many transfers of one link can be hashed at once. It is prime, so that transfer numbers with a
 /// common stride still use every lane.
-const LANE_COUNT: usize = 5;
-/// A lane gives up its thread after this many segments, in case another lane waits for one.
-const SEGMENTS_PER_TURN: usize = 32;
+const SEGMENT_LANE_COUNT: usize = 5;
+/// A lane gives up its thread after this many frames, in case another lane waits for one.
+const FRAMES_PER_TURN: usize = 32;
+/// Hashing a shorter frame takes less time than waking another thread.
+const MIN_BACKGROUND_BYTES: usize = 16 << 10;
 
 #[derive(Default)]
 pub(super) struct LinkHasher {
-    lanes: [Arc<Mutex<Lane>>; LANE_COUNT],
+    segment_lanes: [Arc<Mutex<Lane>>; SEGMENT_LANE_COUNT],
+    /// For every frame that is not a segment.
+    packet_lane: Arc<Mutex<Lane>>,
     /// Set while an I/O thread serves the link.
     background: Option<Background>,
-    /// The last read has left input in the socket.
-    pub has_backlog: bool,
+    /// It is constant during a turn. A frame in a lane could otherwise overtake an earlier one of the
+    /// same turn, which reaches the inbox only at the turn's end.
+    may_start_lanes: bool,
+    has_large_frame: bool,
 }
 
-/// The segments of some transfers, which stay in order.
+/// Frames that stay in order.
 #[derive(Default)]
 struct Lane {
     hasher: InputHasher,
     /// A hashing thread has taken `hasher`, or is about to.
     is_running: bool,
-    queue: Vec<QueuedSegment>,
+    queue: Vec<QueuedFrame>,
 }
 
-struct QueuedSegment {
+struct QueuedFrame {
     bytes: Bytes,
     start: Time,
     arrival: Time,
@@ -55,7 +63,7 @@ struct Background {
 }
 
 impl LinkHasher {
-    /// Lets the blocking pool of `threads` hash segments, and deliver them to `inbox`.
+    /// Lets the blocking pool of `threads` hash frames, and deliver them to `inbox`.
     pub fn start_background(&mut self, face: FaceId, inbox: Arc<Inbox>, threads: Handle) {
         self.background = Some(Background {
             face,
@@ -65,7 +73,7 @@ impl LinkHasher {
         });
     }
 
-    /// Returns once every segment is in the inbox.
+    /// Returns once every frame is in the inbox.
     pub async fn stop_background(&mut self) {
         if let Some(Background { tasks, .. }) = self.background.take() {
             tasks.close();
@@ -73,24 +81,28 @@ impl LinkHasher {
         }
     }
 
-    /// Returns `None` for a segment that another thread will deliver.
+    /// `has_backlog` is set if the turn has left input in the socket.
+    pub fn end_turn(&mut self, has_backlog: bool) {
+        self.may_start_lanes = std::mem::take(&mut self.has_large_frame) && has_backlog;
+    }
+
+    /// Returns `None` for a frame that another thread will deliver.
     pub fn hash_frame(&mut self, bytes: Bytes, start: Time, arrival: Time) -> Option<Frame> {
-        let Some(transfer) = find_segment_transfer(&bytes) else {
+        let shared_lane = match find_segment_transfer(&bytes) {
+            Some(transfer) => &self.segment_lanes[(transfer % SEGMENT_LANE_COUNT as u64) as usize],
             // The protocol thread leaves attachments to the endpoint, which needs none of a duplicate.
-            return Some(match self.background {
-                Some(_) => InputHasher::default().hash_frame(bytes),
-                None => Frame::new(bytes),
-            });
+            None if self.background.is_none() => return Some(Frame::new(bytes)),
+            None => &self.packet_lane,
         };
-        let shared_lane = &self.lanes[(transfer % LANE_COUNT as u64) as usize];
         let mut lane = lock_mutex(shared_lane);
+        self.has_large_frame |= bytes.len() >= MIN_BACKGROUND_BYTES;
         let Some(background) =
-            (self.background.as_ref()).filter(|_| self.has_backlog || lane.is_running)
+            (self.background.as_ref()).filter(|_| self.may_start_lanes || lane.is_running)
         else {
             return Some(lane.hasher.hash_frame(bytes));
         };
         background.inbox.reserve_bytes(bytes.len());
-        lane.queue.push(QueuedSegment {
+        lane.queue.push(QueuedFrame {
             bytes,
             start,
             arrival,
@@ -121,27 +133,27 @@ impl Background {
     }
 
     fn run_lane(&self, shared_lane: Arc<Mutex<Lane>>) {
-        let mut segment_count = 0;
-        while segment_count < SEGMENTS_PER_TURN {
+        let mut frame_count = 0;
+        while frame_count < FRAMES_PER_TURN {
             let mut lane = lock_mutex(&shared_lane);
             if lane.queue.is_empty() {
                 lane.is_running = false;
                 return;
             }
-            let (mut hasher, segments) = (
+            let (mut hasher, frames) = (
                 std::mem::take(&mut lane.hasher),
                 std::mem::take(&mut lane.queue),
             );
             drop(lane);
-            segment_count += segments.len();
-            // Two segments at a time, as from a read, keep the transfer's window moving.
-            for segments in segments.chunks(2) {
-                let hash_segment = |segment: &QueuedSegment| {
-                    Input::Frame(hasher.hash_frame(segment.bytes.clone()), segment.start)
+            frame_count += frames.len();
+            // Two frames at a time, as from a read, keep a transfer's window moving.
+            for frames in frames.chunks(2) {
+                let hash_frame = |frame: &QueuedFrame| {
+                    Input::Frame(hasher.hash_frame(frame.bytes.clone()), frame.start)
                 };
                 let batch = InputBatch {
-                    inputs: segments.iter().map(hash_segment).collect(),
-                    arrival: segments[segments.len() - 1].arrival,
+                    inputs: frames.iter().map(hash_frame).collect(),
+                    arrival: frames[frames.len() - 1].arrival,
                 };
                 self.inbox.push_reserved_input(self.face, batch);
             }
