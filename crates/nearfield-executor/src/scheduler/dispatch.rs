@@ -30,26 +30,26 @@ impl Scheduler {
     /// the fewest slots and has had the least worker time.
     pub fn select_job_to_claim(&self, now: Time) -> Option<Key> {
         let lead = self.get_claim_lead();
-        let candidates = self
-            .iter_functions_if_waiting()
-            .filter_map(|(_, function)| {
-                let (ticket, key) = function.queue.get_head()?;
-                let (precedence, rank) = (ticket.get_precedence(), ticket.flow.rank);
-                let own_count = function.predict_used_slots(now, precedence, lead);
-                let claimed_count = function.count_claimed_jobs(precedence);
-                // The job then needs no slot but the one that its batch is counted for.
-                let joins_batch = !claimed_count.is_multiple_of(function.batch_size);
-                // Callers compete only within a function.
-                let count_used = |other: &FunctionState| match std::ptr::eq(other, function) {
-                    true => own_count.saturating_sub(joins_batch.into()),
-                    false => other.predict_used_slots(now, Precedence::get_lowest(rank), lead),
-                };
-                let share = self.get_share(now, function);
-                (share.count_available_slots(rank, count_used) > 0).then(|| {
-                    let load = (function.estimator.get_load(now) * 1e6) as u64;
-                    ((Reverse(rank), own_count, load), *key)
-                })
-            });
+        let candidates =
+            self.iter_functions_if_any(self.queued_count)
+                .filter_map(|(_, function)| {
+                    let (ticket, key) = function.queue.get_head()?;
+                    let (precedence, rank) = (ticket.get_precedence(), ticket.flow.rank);
+                    let own_count = function.predict_used_slots(now, precedence, lead);
+                    let claimed_count = function.count_claimed_jobs(precedence);
+                    // The job then needs no slot but the one that its batch is counted for.
+                    let joins_batch = !claimed_count.is_multiple_of(function.batch_size);
+                    // Callers compete only within a function.
+                    let count_used = |other: &FunctionState| match std::ptr::eq(other, function) {
+                        true => own_count.saturating_sub(joins_batch.into()),
+                        false => other.predict_used_slots(now, Precedence::get_lowest(rank), lead),
+                    };
+                    let share = self.get_share(now, function);
+                    (share.count_available_slots(rank, count_used) > 0).then(|| {
+                        let load = (function.estimator.get_load(now) * 1e6) as u64;
+                        ((Reverse(rank), own_count, load), *key)
+                    })
+                });
         candidates.min().map(|(_, key)| key)
     }
 
@@ -101,7 +101,7 @@ impl Scheduler {
             },
             batch_binding: batch_binding.map(Into::into),
         };
-        self.waiting_count += 1;
+        self.granted_count += 1;
         self.get_function_mut(index).grants.push_back(grant);
     }
 
@@ -111,7 +111,7 @@ impl Scheduler {
     }
 
     pub fn remove_grant(&mut self, index: usize, key: Key) {
-        self.waiting_count -= 1;
+        self.granted_count -= 1;
         let grants = &mut self.get_function_mut(index).grants;
         let position = grants.iter().position(|grant| grant.key == key);
         grants.remove(position.expect("the job has a grant"));
@@ -119,7 +119,7 @@ impl Scheduler {
 
     pub fn find_expired_grant(&self, now: Time) -> Option<Key> {
         let mut grants = self
-            .iter_functions_if_waiting()
+            .iter_functions_if_any(self.granted_count)
             .flat_map(|(_, state)| &state.grants);
         Some(grants.find(|grant| grant.expires_at <= now)?.key)
     }
@@ -127,24 +127,24 @@ impl Scheduler {
     /// Takes a slot for granted jobs if one is free. The caller removes the members' grants.
     pub fn start_run(&mut self, now: Time) -> Option<(RunId, SmallVec<[Key; 1]>)> {
         let lead = self.get_claim_lead();
-        let candidates = self
-            .iter_functions_if_waiting()
-            .filter_map(|(index, function)| {
-                let start_time = function.get_batch_start_time(lead)?;
-                let rank = function
-                    .grants
-                    .iter()
-                    .map(|grant| grant.precedence.rank)
-                    .max()?;
-                let count_used = |other: &FunctionState| {
-                    let holds = (other.slot_holds.iter())
-                        .filter(|hold| hold.rank > rank && now < hold.expires_at);
-                    other.runs.len() + holds.count().div_ceil(other.batch_size)
-                };
-                let share = self.get_share(now, function);
-                (start_time <= now && share.count_available_slots(rank, count_used) > 0)
-                    .then_some((Reverse(rank), start_time, *index))
-            });
+        let candidates =
+            self.iter_functions_if_any(self.granted_count)
+                .filter_map(|(index, function)| {
+                    let start_time = function.get_batch_start_time(lead)?;
+                    let rank = function
+                        .grants
+                        .iter()
+                        .map(|grant| grant.precedence.rank)
+                        .max()?;
+                    let count_used = |other: &FunctionState| {
+                        let holds = (other.slot_holds.iter())
+                            .filter(|hold| hold.rank > rank && now < hold.expires_at);
+                        other.runs.len() + holds.count().div_ceil(other.batch_size)
+                    };
+                    let share = self.get_share(now, function);
+                    (start_time <= now && share.count_available_slots(rank, count_used) > 0)
+                        .then_some((Reverse(rank), start_time, *index))
+                });
         let (_, _, index) = candidates.min()?;
         self.last_run_id += 1;
         let id = RunId(self.last_run_id);
@@ -198,19 +198,22 @@ impl Scheduler {
     /// Returns the first time after `now` at which a job may claim, start or lose its grant.
     pub fn poll_timeout(&self, now: Time) -> Option<Time> {
         let lead = self.get_claim_lead();
-        let times = self.iter_functions_if_waiting().flat_map(|(_, function)| {
-            let stall_time = self.pools[function.pool_index].last_changed_at + STALL_TIMEOUT;
-            let has_queue = function.queue.count_jobs() > 0;
-            [
-                has_queue
-                    .then(|| function.find_next_claim_time(now, lead))
-                    .flatten(),
-                (has_queue && function.runs.is_empty()).then_some(stall_time),
-                function.get_batch_start_time(lead),
-                function.grants.iter().map(|grant| grant.expires_at).min(),
-                (function.slot_holds.iter().map(|hold| hold.expires_at)).find(|time| *time > now),
-            ]
-        });
+        let times = self
+            .iter_functions_if_any(self.queued_count + self.granted_count)
+            .flat_map(|(_, function)| {
+                let stall_time = self.pools[function.pool_index].last_changed_at + STALL_TIMEOUT;
+                let has_queue = function.queue.count_jobs() > 0;
+                [
+                    has_queue
+                        .then(|| function.find_next_claim_time(now, lead))
+                        .flatten(),
+                    (has_queue && function.runs.is_empty()).then_some(stall_time),
+                    function.get_batch_start_time(lead),
+                    function.grants.iter().map(|grant| grant.expires_at).min(),
+                    (function.slot_holds.iter().map(|hold| hold.expires_at))
+                        .find(|time| *time > now),
+                ]
+            });
         times.flatten().filter(|time| *time > now).min()
     }
 }

@@ -221,6 +221,12 @@ impl FunctionState {
                 .div_ceil(self.batch_size)
     }
 
+    /// Bounds the runs and the waiting jobs together, in constant time. Each run
+    /// may have a successor.
+    pub fn count_max_used_slots(&self) -> usize {
+        2 * self.runs.len() + self.queue.count_jobs() + self.claims.len() + self.grants.len()
+    }
+
     pub fn is_active(&self) -> bool {
         self.count_waiting_jobs() + self.runs.len() > 0
     }

@@ -79,8 +79,8 @@ pub(crate) struct Scheduler {
     /// The moving average of the time from a claim to its grant.
     claim_latency: Duration,
     last_run_id: u64,
-    /// The number of queued and granted jobs.
-    waiting_count: usize,
+    queued_count: usize,
+    granted_count: usize,
 }
 
 impl Scheduler {
@@ -102,7 +102,8 @@ impl Scheduler {
             functions: BTreeMap::new(),
             claim_latency: Duration::ZERO,
             last_run_id: 0,
-            waiting_count: 0,
+            queued_count: 0,
+            granted_count: 0,
         }
     }
 
@@ -230,7 +231,7 @@ impl Scheduler {
         options: &SchedulingOptions,
         ticket: Option<Ticket>,
     ) -> Ticket {
-        self.waiting_count += 1;
+        self.queued_count += 1;
         let ticket = ticket.filter(|ticket| ticket.flow.rank.covers(options.flow.rank));
         let ticket = ticket.unwrap_or_else(|| {
             let max_overtaken_count = match self.count_idle_capacity(now, index) {
@@ -248,7 +249,7 @@ impl Scheduler {
     }
 
     pub fn remove_queued_job(&mut self, index: usize, ticket: &Ticket) {
-        self.waiting_count -= 1;
+        self.queued_count -= 1;
         self.get_function_mut(index).queue.remove_job(ticket);
     }
 
@@ -259,7 +260,7 @@ impl Scheduler {
 
     /// Lists the functions that have queued jobs.
     pub fn iter_backlogs(&self) -> impl Iterator<Item = usize> {
-        let functions = self.iter_functions_if_waiting();
+        let functions = self.iter_functions_if_any(self.queued_count);
         functions.filter_map(|(index, state)| state.queue.get_head().map(|_| *index))
     }
 
@@ -295,9 +296,12 @@ impl Scheduler {
         usage
     }
 
-    /// Lists every function unless no job waits, which is the case after most events.
-    fn iter_functions_if_waiting(&self) -> impl Iterator<Item = (&usize, &FunctionState)> {
-        (self.waiting_count > 0)
+    /// Lists every function unless `job_count` is zero, which is the case after most events.
+    fn iter_functions_if_any(
+        &self,
+        job_count: usize,
+    ) -> impl Iterator<Item = (&usize, &FunctionState)> {
+        (job_count > 0)
             .then_some(&self.functions)
             .into_iter()
             .flatten()

@@ -50,8 +50,28 @@ impl<'a> Share<'a> {
     ) -> usize {
         match (self.function.get_slot_limit()).saturating_sub(count_used(self.function)) {
             0 => 0,
+            free_worker_count if self.has_slots_for_all_workers() => free_worker_count,
             free_worker_count => free_worker_count.min(self.count_pool_slots(rank, count_used)),
         }
+    }
+
+    /// Returns true only if the pool cannot limit the function, however the others' slots are counted.
+    /// With many functions this bound is several times cheaper than the exact count.
+    fn has_slots_for_all_workers(&self) -> bool {
+        let compute_bound = |other: &FunctionState| {
+            let max_reserve = other.get_slot_limit() * usize::from(self.is_slower_than(other));
+            other.count_max_used_slots().max(max_reserve)
+        };
+        let other_count: usize = self.iter_other_functions().map(compute_bound).sum();
+        self.function.get_slot_limit() + other_count <= self.get_pool().size
+    }
+
+    /// A function that has not been measured counts as slower than every measured one.
+    fn is_slower_than(&self, other: &FunctionState) -> bool {
+        other.estimator.get_runtime().is_some_and(|other| {
+            (self.function.estimator.get_runtime())
+                .is_none_or(|own| own.mean >= other.median * SLOW_RUNTIME_RATIO)
+        })
     }
 
     /// Like [`Self::count_available_slots`], if the function had any number of workers.
@@ -116,13 +136,11 @@ impl<'a> Share<'a> {
     /// Returns how many slots this function must leave to `other`. Runs cannot be preempted, so a
     /// slot that is lent to slower work returns too late.
     fn compute_reserve(&self, other: &FunctionState) -> usize {
-        let (Some(requested_at), Some(other_runtime)) =
-            (other.last_requested_at, other.estimator.get_runtime())
+        let Some(requested_at) = (other.last_requested_at).filter(|_| self.is_slower_than(other))
         else {
             return 0;
         };
         let period = match self.function.estimator.get_runtime() {
-            Some(own) if own.mean < other_runtime.median * SLOW_RUNTIME_RATIO => return 0,
             Some(own) => (own.mean * RESERVE_PERIOD_IN_RUNTIMES)
                 .clamp(MIN_RESERVE_PERIOD, MAX_RESERVE_PERIOD),
             None => DEFAULT_RESERVE_PERIOD,

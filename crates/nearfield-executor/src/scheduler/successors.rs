@@ -26,7 +26,7 @@ impl Scheduler {
     /// Selects a successor, once [`Self::start_run`] has found no free slot.
     pub fn add_successor(&mut self, now: Time) -> Option<Succession> {
         let (index, run_index, grant) =
-            self.iter_functions_if_waiting()
+            self.iter_functions_if_any(self.granted_count)
                 .find_map(|(index, function)| {
                     let (run_index, grant) = self.select_successor(now, function)?;
                     Some((*index, run_index, grant))
