@@ -7,6 +7,7 @@ mod balancer;
 mod cpu_meter;
 #[cfg(feature = "server")]
 mod movable_stream;
+mod pacer;
 mod thread;
 
 use std::sync::atomic::Ordering::Relaxed;
@@ -22,6 +23,7 @@ use self::balancer::{Balancer, ConnectionLoad};
 use self::cpu_meter::CpuMeter;
 #[cfg(feature = "server")]
 pub(crate) use self::movable_stream::MovableStream;
+use self::pacer::Pacer;
 pub(crate) use self::thread::IoThread;
 use crate::{lock_mutex, read_clock};
 
@@ -57,6 +59,7 @@ struct Interval {
     start: Time,
     protocol_thread: CpuMeter,
     balancer: Balancer,
+    pacer: Pacer,
 }
 
 impl IoThreads {
@@ -86,6 +89,7 @@ impl IoThreads {
                 start: read_clock(),
                 protocol_thread: CpuMeter::for_current_thread(),
                 balancer: Balancer::default(),
+                pacer: Pacer::default(),
             }),
         })
     }
@@ -118,6 +122,7 @@ impl IoThreads {
         }
         let protocol_load = (interval.protocol_thread.take_cpu_time()).div_duration_f32(elapsed);
         interval.start = now;
+        interval.pacer.record_load(protocol_load);
         let placements = std::mem::take(&mut *lock_mutex(&self.active_placements));
         let mut connections = Vec::from_iter(placements.iter().map(|state| ConnectionLoad {
             thread_index: state.get_thread_index(),
@@ -162,6 +167,11 @@ impl IoThreads {
 
     pub(crate) fn is_in_use(&self) -> bool {
         self.is_in_use.load(Relaxed)
+    }
+
+    /// Returns the least time between the ends of two batches while the threads are in use.
+    pub(crate) fn compute_batch_interval(&self) -> Duration {
+        lock_mutex(&self.interval).pacer.compute_interval()
     }
 
     /// Assigns every connection to the protocol thread, permanently.

@@ -27,7 +27,7 @@ use crate::{
     BoxedStream, IoThreads, LastArrival, Stream, Task, read_clock, spawn_scoped_task, spawn_task,
 };
 
-/// A busy thread ends its batches this far apart, since each costs several system calls and wake-ups.
+/// A busy thread extends a batch to this while input keeps arriving, since its end costs several wake-ups.
 const BUSY_BATCH_INTERVAL: Duration = Duration::from_micros(500);
 /// The inbox's events are handled for this long before the local faces are read.
 const INBOX_TURN: Duration = Duration::from_micros(250);
@@ -234,13 +234,32 @@ impl<E: Endpoint + 'static> Reactor<E> {
                 }
             })
             .await;
-            // The batch continues only as long as each poll brings more events.
-            while self.0.io_threads.is_in_use()
-                && read_clock() < now + BUSY_BATCH_INTERVAL
-                && self.0.has_new_event.take()
-            {
-                yield_now().await;
+            if self.0.io_threads.is_in_use() {
+                self.extend_batch(now).await;
             }
+        }
+    }
+
+    /// Continues a busy thread's batch, which began at `start`.
+    async fn extend_batch(&self, start: Time) {
+        // A router's reply takes microseconds, and its callers may wait for each before they send the next.
+        let min_duration = match &self.0.dialer {
+            Dialer::Node(context) if context.node.role == Role::Compute => {
+                self.0.io_threads.compute_batch_interval()
+            }
+            _ => Duration::ZERO,
+        };
+        let end = start + min_duration.max(BUSY_BATCH_INTERVAL);
+        while read_clock() < end && self.0.has_new_event.take() {
+            yield_now().await;
+        }
+        let pause = start + min_duration - read_clock();
+        if !pause.is_zero() {
+            // Unlike a wait for the sockets, no arriving input ends this sleep.
+            std::thread::sleep(pause);
+            // The first poll runs the tasks that have input, and the second those that they wake.
+            yield_now().await;
+            yield_now().await;
         }
     }
 }
