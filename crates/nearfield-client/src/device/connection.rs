@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nearfield_wire::link::LinkMessage;
-use nearfield_wire::transfer::{ActivityLimiter, round_upload_window};
+use nearfield_wire::transfer::{ActivityLimiter, MAX_UPLOAD_WINDOW_BYTES, round_upload_window};
 use nearfield_wire::{FaceId, Outbox, SilenceDetector, SilenceEvent, Time};
 
 use super::slow_link::BacklogProbe;
@@ -11,7 +11,7 @@ use super::slow_link::BacklogProbe;
 /// An Interest with more attached bytes is sent at low priority.
 pub(super) const MAX_URGENT_BYTES: usize = 8 << 10;
 
-/// An upload's window is the link's round trip at this rate, 10 Gbit/s. TCP finds the real rate, and
+/// A large upload's window is the link's round trip at this rate, 10 Gbit/s. TCP finds the real rate, and
 /// bytes that it cannot carry yet wait on the device.
 const MAX_UPLOAD_BYTES_PER_SECOND: f64 = 1.25e9;
 
@@ -168,12 +168,16 @@ impl Connection {
             || (self.last_sample).is_none_or(|(_, round_trip)| round_trip >= LONG_ROUND_TRIP)
     }
 
-    /// Returns the window for inputs of up to `input_length`, or zero if the default suffices. A link that
-    /// has not been measured counts as long.
+    /// Returns the window for inputs of up to `input_length`, or zero if the default suffices. One that
+    /// fits is pulled whole, since on a busy cluster each refill queues again. A larger one would keep its
+    /// window full ahead of small requests, so it gets what the link needs. An unmeasured link counts as long.
     pub fn compute_upload_window(&self, input_length: usize) -> u32 {
         let round_trip = self.silence.get_min_round_trip();
-        let link_bytes = round_trip.as_secs_f64() * MAX_UPLOAD_BYTES_PER_SECOND;
-        round_upload_window((link_bytes as u32).min(input_length as u32)).unwrap_or(0)
+        let byte_count = match input_length as u32 {
+            length @ ..=MAX_UPLOAD_WINDOW_BYTES => length,
+            _ => (round_trip.as_secs_f64() * MAX_UPLOAD_BYTES_PER_SECOND) as u32,
+        };
+        round_upload_window(byte_count).unwrap_or(0)
     }
 
     /// Returns the time until which a slow transfer explains the silence.

@@ -447,7 +447,8 @@ fn upload_continues_if_the_driver_reports_no_drain() {
 #[test]
 fn upload_window_covers_the_largest_input_or_else_the_round_trip() {
     for (round_trip_ms, length, expected_range) in [
-        (0, 2 << 20, 0..1),
+        (0, 2 << 20, 2 << 20..2_400_000),
+        (0, 8 << 20, 0..1),
         (1, 8 << 20, 1_250_000..1_500_000),
         (20, 300 << 10, 0..1),
         (20, 2 << 20, 2 << 20..2_400_000),
