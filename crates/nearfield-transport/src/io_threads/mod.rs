@@ -16,7 +16,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use nearfield_wire::Time;
+use nearfield_wire::{Role, Time};
 use tokio::runtime::{Builder, Handle};
 
 use self::balancer::{Balancer, ConnectionLoad};
@@ -122,13 +122,15 @@ impl IoThreads {
         }
         let protocol_load = (interval.protocol_thread.take_cpu_time()).div_duration_f32(elapsed);
         interval.start = now;
-        interval.pacer.record_load(protocol_load);
         let placements = std::mem::take(&mut *lock_mutex(&self.active_placements));
         let mut connections = Vec::from_iter(placements.iter().map(|state| ConnectionLoad {
             thread_index: state.get_thread_index(),
             load: Duration::from_nanos(state.busy_nanos.swap(0, Relaxed)).div_duration_f32(elapsed),
         }));
         self.limit_to_cpu_time(&mut connections, elapsed);
+        let io_loads = (connections.iter())
+            .filter_map(|connection| connection.thread_index.map(|_| connection.load));
+        interval.pacer.record_loads(protocol_load, io_loads.sum());
         let thread_count = self.threads.len();
         let is_in_use = if self.is_random {
             for connection in &mut connections {
@@ -170,8 +172,8 @@ impl IoThreads {
     }
 
     /// Returns the least time between the ends of two batches while the threads are in use.
-    pub(crate) fn compute_batch_interval(&self) -> Duration {
-        lock_mutex(&self.interval).pacer.compute_interval()
+    pub(crate) fn compute_batch_interval(&self, role: Role) -> Duration {
+        lock_mutex(&self.interval).pacer.compute_interval(role)
     }
 
     /// Assigns every connection to the protocol thread, permanently.

@@ -4,29 +4,39 @@
 //! starts another batch. An event loop thus spends its spare time on wake-ups, its own and its peers', and has
 //! none left for a burst. The interval grows with its load, which lowers that load.
 
+use std::ops::Range;
 use std::time::Duration;
 
-/// Up to this load, as a fraction of one core, a batch ends as soon as no input is ready.
-const MIN_LOAD: f32 = 0.45;
-/// At this load the interval reaches `MAX_INTERVAL`.
-const MAX_LOAD: f32 = 0.85;
-const MAX_INTERVAL: Duration = Duration::from_millis(1);
-/// The weight of one sample in the average load. A much higher one would make the interval oscillate.
+use nearfield_wire::Role;
+
+/// A compute node's interval grows to its maximum over these loads of its protocol thread, in cores.
+const COMPUTE_LOADS: Range<f32> = 0.45..0.85;
+const MAX_COMPUTE_INTERVAL: Duration = Duration::from_millis(1);
+/// A router's wake-ups cost its I/O threads most, so its interval follows their total load.
+const ROUTER_LOADS: Range<f32> = 0.6..1.0;
+const MAX_ROUTER_INTERVAL: Duration = Duration::from_micros(500);
+/// The weight of one sample in the average loads. A much higher one would make the interval oscillate.
 const SAMPLE_WEIGHT: f32 = 0.25;
 
 #[derive(Default)]
 pub(super) struct Pacer {
-    average_load: f32,
+    protocol_load: f32,
+    io_load: f32,
 }
 
 impl Pacer {
-    pub fn record_load(&mut self, load: f32) {
-        self.average_load += SAMPLE_WEIGHT * (load - self.average_load);
+    pub fn record_loads(&mut self, protocol_load: f32, io_load: f32) {
+        self.protocol_load += SAMPLE_WEIGHT * (protocol_load - self.protocol_load);
+        self.io_load += SAMPLE_WEIGHT * (io_load - self.io_load);
     }
 
-    pub fn compute_interval(&self) -> Duration {
-        let fraction = (self.average_load - MIN_LOAD) / (MAX_LOAD - MIN_LOAD);
-        MAX_INTERVAL.mul_f32(fraction.clamp(0.0, 1.0))
+    pub fn compute_interval(&self, role: Role) -> Duration {
+        let (load, loads, max_interval) = match role {
+            Role::Compute => (self.protocol_load, COMPUTE_LOADS, MAX_COMPUTE_INTERVAL),
+            _ => (self.io_load, ROUTER_LOADS, MAX_ROUTER_INTERVAL),
+        };
+        let fraction = (load - loads.start) / (loads.end - loads.start);
+        max_interval.mul_f64(fraction.clamp(0.0, 1.0).into())
     }
 }
 
@@ -34,13 +44,13 @@ impl Pacer {
 mod tests {
     use super::*;
 
-    /// Returns the last intervals of a thread that spends `work_load` on its input, and 200 µs on each batch.
-    fn simulate_thread(pacer: &mut Pacer, work_load: f32) -> [Duration; 2] {
+    /// Returns the last intervals of a compute node that spends `work_load` on its input, and 200 µs on each batch.
+    fn simulate_node(pacer: &mut Pacer, work_load: f32) -> [Duration; 2] {
         let mut intervals = [Duration::ZERO; 2];
         for _ in 0..100 {
-            let interval = pacer.compute_interval();
+            let interval = pacer.compute_interval(Role::Compute);
             let batch_load = Duration::from_micros(200).div_duration_f32(interval);
-            pacer.record_load((work_load + batch_load.min(0.4)).min(1.0));
+            pacer.record_loads((work_load + batch_load.min(0.4)).min(1.0), 2.0);
             intervals = [intervals[1], interval];
         }
         intervals
@@ -49,11 +59,22 @@ mod tests {
     #[test]
     fn interval_settles_between_its_bounds_and_ends_with_the_load() {
         let pacer = &mut Pacer::default();
-        let [previous, interval] = simulate_thread(pacer, 0.35);
-        assert!(Duration::ZERO < interval && interval < MAX_INTERVAL);
+        let [previous, interval] = simulate_node(pacer, 0.35);
+        assert!(Duration::ZERO < interval && interval < MAX_COMPUTE_INTERVAL);
         assert!(previous.abs_diff(interval) < Duration::from_micros(1));
-        let [_, interval] = simulate_thread(pacer, 1.0);
-        assert!(interval.abs_diff(MAX_INTERVAL) < Duration::from_micros(1));
-        assert_eq!(simulate_thread(pacer, 0.0), [Duration::ZERO; 2]);
+        assert_eq!(simulate_node(pacer, 1.0), [MAX_COMPUTE_INTERVAL; 2]);
+        assert_eq!(simulate_node(pacer, 0.0), [Duration::ZERO; 2]);
+    }
+
+    #[test]
+    fn router_is_paced_only_for_busy_io_threads() {
+        for (loads, expected) in [
+            ((1.0, 0.5), Duration::ZERO),
+            ((0.2, 3.0), MAX_ROUTER_INTERVAL),
+        ] {
+            let mut pacer = Pacer::default();
+            (0..100).for_each(|_| pacer.record_loads(loads.0, loads.1));
+            assert_eq!(pacer.compute_interval(Role::Edge), expected);
+        }
     }
 }

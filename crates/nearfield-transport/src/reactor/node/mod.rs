@@ -242,12 +242,9 @@ impl<E: Endpoint + 'static> Reactor<E> {
 
     /// Continues a busy thread's batch, which began at `start`.
     async fn extend_batch(&self, start: Time) {
-        // A router's reply takes microseconds, and its callers may wait for each before they send the next.
         let min_duration = match &self.0.dialer {
-            Dialer::Node(context) if context.node.role == Role::Compute => {
-                self.0.io_threads.compute_batch_interval()
-            }
-            _ => Duration::ZERO,
+            Dialer::Node(context) => self.0.io_threads.compute_batch_interval(context.node.role),
+            Dialer::Device(_) => Duration::ZERO,
         };
         let end = start + min_duration.max(BUSY_BATCH_INTERVAL);
         while read_clock() < end && self.0.has_new_event.take() {
