@@ -262,6 +262,12 @@ impl Fib {
         function: &[u8],
         request: SiteRequest<'_>,
     ) -> Result<Option<Rc<Target>>, Failure> {
+        if !self.has_sites()
+            && request.pattern.or(request.device_site).is_none()
+            && let Some(entry) = self.find_function(None, function)
+        {
+            return Ok(Some(entry.active.clone()));
+        }
         let entries = self.iter_entries(function).filter(|entry| entry.is_listed);
         let Some(entry) = self.sites.select_entry(entries, request)? else {
             return self.check_absence(function).map(|()| None);
@@ -281,7 +287,9 @@ impl Fib {
     fn check_absence(&self, function: &[u8]) -> Result<(), Failure> {
         self.check_dispute(function)?;
         let sites = self.list_unknown_sites(false);
-        if sites.is_empty() || !self.has_functions() || self.is_listed(function) {
+        // Without any route, a request waits for the first ones.
+        let awaits_routes = !self.has_functions() && sites.contains(&self.sites.own);
+        if sites.is_empty() || awaits_routes || self.is_listed(function) {
             return Ok(());
         }
         let message = format!(
@@ -518,13 +526,17 @@ impl Fib {
             route.costs.resize(hops.len(), None);
         }
         let mut lacks_deletion = vec![false; hops.len()];
-        let mut unserved_votes = vec![None; self.functions.len()];
+        // For each function, whether a responsive next hop lists it, and the zone routers' verdict.
+        let mut unserved_votes = vec![(false, None); self.functions.len()];
         for (hop, description, function_index) in merged {
             let entry = &self.functions[function_index];
-            if (hops[hop.0 as usize].as_ref())
-                .is_some_and(|hop| hop.locality == Locality::Parent && !hop.silence.is_suspected())
-            {
-                *unserved_votes[function_index].get_or_insert(true) &= description.is_unserved;
+            let next_hop = hops[hop.0 as usize].as_ref();
+            if let Some(next_hop) = next_hop.filter(|hop| !hop.silence.is_suspected()) {
+                let (has_responsive_hop, vote) = &mut unserved_votes[function_index];
+                *has_responsive_hop = true;
+                if next_hop.locality == Locality::Parent {
+                    *vote.get_or_insert(true) &= description.is_unserved;
+                }
             }
             lacks_deletion[hop.0 as usize] |= !entry.is_remote()
                 && description.deletion_number < entry.description.deletion_number;
@@ -533,8 +545,8 @@ impl Fib {
                 route.costs[hop.0 as usize] = find_cost(description, &route.target.version);
             }
         }
-        for (entry, vote) in self.functions.iter_mut().zip(unserved_votes) {
-            entry.is_unserved = vote == Some(true);
+        for (entry, (has_responsive_hop, vote)) in self.functions.iter_mut().zip(unserved_votes) {
+            entry.is_unserved = vote.unwrap_or(!has_responsive_hop);
         }
         self.hops = hops;
         for (index, hop) in self.iter_hops_mut() {

@@ -284,3 +284,38 @@ fn two_homes_of_one_version_give_unavailable() {
         );
     }
 }
+
+#[test]
+fn call_fails_over_while_only_a_silent_direct_link_lists_the_function() {
+    let (mut network, [north, south]) = create_sites(VersionScope::Failover);
+    let router_face = network.list_faces(south.computes[0])[0];
+    network.connect_nodes(south.computes[0], south.edges[0]);
+    let announcement = create_routes("south", VersionScope::Failover, "1", 1);
+    network.send_announcement(south.computes[0], announcement);
+    // The first round trip confirms the versions, which lets the next call use the direct link.
+    complete_call(&mut network, &south, &Call::new(0), &south, "1,site@south");
+    network.set_paused(south.computes[0], true);
+    network.send_call(south.devices[0], &Call::new(1));
+    network.advance_ms(4000);
+    network.take_replies(south.devices[0]);
+    network.take_jobs(&north.computes);
+    network.close_link(router_face);
+    complete_call(&mut network, &south, &Call::new(2), &north, "1,site@north");
+}
+
+#[test]
+fn site_without_functions_is_ready_and_refuses_at_once_without_the_home() {
+    let (mut network, [north, south]) = create_sites(VersionScope::Site);
+    network.send_announcement(south.computes[0], Announcement::default());
+    complete_call(&mut network, &south, &Call::new_long(1), &north, "1");
+    let not_ready_reason =
+        (network.get_forwarder(south.edges[0])).find_not_ready_reason(network.now);
+    assert_eq!(not_ready_reason, None);
+    network.disconnect_node(north.routers[0]);
+    assert_refused(
+        &mut network,
+        &south,
+        &Call::new_long(2),
+        ErrorCode::Unavailable,
+    );
+}
