@@ -126,6 +126,8 @@ pub const SYNC_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A recorded gap report allows bypassing the replica for this long after it was first sent.
 pub const GAP_REPORT_VALIDITY: Duration = Duration::from_millis(750);
+/// A witness node records a gap for the other room once the replica has ignored it for this long.
+pub const WITNESS_PROBE_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// The nodes in an upload election repeat their statuses to each other this often.
 pub const UPLOAD_STATUS_INTERVAL: Duration = Duration::from_millis(100);
@@ -146,6 +148,7 @@ const _: () = assert!(
 );
 const _: () = assert!(2 * PROGRESS_INTERVAL.as_millis() <= HOLDER_TIMEOUT.as_millis());
 const _: () = assert!(2 * RETRANSMIT_INTERVAL.as_millis() < GAP_REPORT_VALIDITY.as_millis());
+const _: () = assert!(WITNESS_PROBE_TIMEOUT.as_millis() < RETRANSMIT_INTERVAL.as_millis());
 const _: () = assert!(4 * UPLOAD_STATUS_INTERVAL.as_millis() < UPLOAD_PEER_TIMEOUT.as_millis());
 const _: () = assert!(
     UPLOAD_STALL_TIMEOUT.as_millis() + 4 * UPLOAD_STATUS_INTERVAL.as_millis()

@@ -143,6 +143,10 @@ pub(crate) enum GapMessage {
     Expired,
     /// From the replica, once it has synced what it missed. The observer deletes the report.
     Closed,
+    /// From a witness node to the replica, whose gap it records only if this stays unanswered.
+    Probe,
+    /// The replica's reply.
+    Reachable,
 }
 
 /// What an observer knows about the gaps of one replica.

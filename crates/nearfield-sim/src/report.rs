@@ -54,7 +54,7 @@ pub enum Suite {
     Sites,
     /// The suites with random faults or planned operations, in two rooms with a witness
     Rooms,
-    /// Each of two rooms and their witness is lost in turn, and the rest must serve within 15 s
+    /// Each of two rooms, their witness and their link is lost in turn, and the rest must serve again
     RoomLosses,
     /// More load than the workers can run, checked for goodput and fairness
     Overload,

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use nearfield_wire::Role;
-use rand::Rng;
 use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
 
 use crate::fault_kind::FaultKind;
 use crate::host::HostId;
@@ -27,8 +27,10 @@ pub const BASE_SUITES: [Suite; 8] = [
 ];
 
 const RECOVERY_TIME: Duration = Duration::from_secs(15);
+/// The witness renews the other room's leases until its eviction, so fencing takes a second lease.
+const LINK_RECOVERY_TIME: Duration = Duration::from_secs(25);
 const CALL_INTERVAL: Duration = Duration::from_millis(50);
-const CALLS_PER_PHASE: usize = 40;
+const CALLS_PER_PHASE: u32 = 40;
 
 /// Moves the nodes of `scenario` into two rooms, and adds the witness.
 pub fn convert_to_rooms(scenario: &mut Scenario, rng: &mut SmallRng) {
@@ -50,12 +52,12 @@ pub fn generate_loss_scenario(rng: &mut SmallRng) -> Scenario {
     scenario.has_witness = true;
     scenario.network.max_latency_seconds = choose_value(rng, &[0.000_2, 0.002]);
     scenario.router_limits.content_store_bytes = 0;
-    scenario.fault_count = 3;
+    scenario.fault_count = 4;
     scenario
 }
 
 impl Simulation {
-    /// Loses each of the three locations in turn, under load, and lets it return.
+    /// Loses each of the three locations and the link between the rooms in turn, under load.
     pub fn run_room_losses(&mut self) {
         self.start_cluster_before_devices();
         // A replica that is only slow must have no open gap when the other room is lost.
@@ -63,40 +65,58 @@ impl Simulation {
             let delay_ms = choose_value(&mut self.timeline.rng, &[0, 20]);
             (self.hosts[host].disk).set_extra_sync_delay(Duration::from_millis(delay_ms));
         }
-        let mut zones = ["zone-0", WITNESS_ZONE, "zone-1"];
-        zones.rotate_left(self.timeline.rng.random_range(0..3));
-        for zone in zones {
-            let nodes = 0..self.list_hosts(Role::Device).start;
-            let lost_hosts: Vec<HostId> = nodes
-                .filter(|host| self.peers[*host].zone == zone)
-                .collect();
-            let kind = choose_value(
-                &mut self.timeline.rng,
-                &[FaultKind::PowerLoss, FaultKind::Partition],
-            );
-            let duration = Duration::from_secs(choose_value(&mut self.timeline.rng, &[25, 80]));
+        let mut losses = [Some("zone-0"), Some(WITNESS_ZONE), Some("zone-1"), None];
+        losses.shuffle(&mut self.timeline.rng);
+        for lost_zone in losses {
+            let duration = Duration::from_secs(choose_value(&mut self.timeline.rng, &[35, 80]));
             self.call_short_requests();
-            self.apply_fault(kind, lost_hosts, duration);
-            let recovery_time = self.timeline.now + RECOVERY_TIME;
+            match lost_zone {
+                Some(zone) => {
+                    let kinds = [FaultKind::PowerLoss, FaultKind::Partition];
+                    let kind = choose_value(&mut self.timeline.rng, &kinds);
+                    self.apply_fault(kind, self.list_zone_nodes(zone), duration);
+                }
+                None => self.disconnect_rooms(duration),
+            }
+            let recovery_time =
+                self.timeline.now + lost_zone.map_or(LINK_RECOVERY_TIME, |_| RECOVERY_TIME);
             self.call_short_requests();
-            self.run_for(recovery_time - self.timeline.now);
+            // Only a call tells an idle device that its edge router has lost its compute nodes.
+            self.run_for(recovery_time - self.timeline.now - CALL_INTERVAL * CALLS_PER_PHASE);
+            self.call_short_requests();
 
             let first_call = self.call_short_requests();
             self.run_for(Duration::from_secs(3));
             for request in &self.recorder.history.requests[first_call..] {
                 assert!(
                     request.get_result().is_some(),
-                    "without {zone}: {request:?}"
+                    "without {lost_zone:?}: {request:?}"
                 );
             }
             self.recorder
                 .coverage
-                .increment("outage", "room or witness");
+                .increment("outage", "room, witness or link");
             self.wait_for_recovery();
             self.run_for(Duration::from_secs(5));
             self.wait_until("the shards have moved back", Self::check_membership);
         }
         self.verify_final_state();
+    }
+
+    fn list_zone_nodes(&self, zone: &str) -> Vec<HostId> {
+        let nodes = 0..self.list_hosts(Role::Device).start;
+        Vec::from_iter(nodes.filter(|host| self.peers[*host].zone == zone))
+    }
+
+    /// Both rooms still reach the witness and the devices.
+    fn disconnect_rooms(&mut self, duration: Duration) {
+        let mut paths = Vec::new();
+        for first in self.list_zone_nodes("zone-0") {
+            for second in self.list_zone_nodes("zone-1") {
+                paths.extend([(first, second), (second, first)]);
+            }
+        }
+        self.block_paths(paths, duration);
     }
 
     /// Calls new identities, and returns the ID of the first call.

@@ -136,5 +136,5 @@ fn two_rooms_with_a_witness_keep_the_promises_under_every_fault_suite() {
 #[test]
 fn either_room_serves_every_request_15_s_after_the_loss_of_the_other() {
     let coverage = run_seeds(Suite::RoomLosses, 12);
-    assert_eq!(coverage.get_count("outage", "room or witness"), 36);
+    assert_eq!(coverage.get_count("outage", "room, witness or link"), 48);
 }

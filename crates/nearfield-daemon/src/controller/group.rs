@@ -29,7 +29,10 @@ pub async fn publish_controllers(process: &Process, raft: &Raft) {
 }
 
 /// Returns the address of each of `names` that answers. Only its own cluster file is sure to have it.
-async fn read_addresses(process: &Process, names: &BTreeSet<String>) -> BTreeMap<String, String> {
+pub async fn read_addresses(
+    process: &Process,
+    names: &BTreeSet<String>,
+) -> BTreeMap<String, String> {
     let (own, network) = (&process.context.node, Network(process.reactor.clone()));
     let addresses = names.iter().map(async |name| {
         if *name == own.name {

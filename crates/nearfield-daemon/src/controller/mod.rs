@@ -8,6 +8,7 @@ mod group;
 mod process;
 mod raft;
 mod replacement;
+mod resignation;
 mod rpc_server;
 mod run;
 

@@ -18,6 +18,7 @@ use super::raft::{
     self, ControllerEndpoint, Job, Network, Raft, RaftAdapter, Rpc, StateFile, StateMachine,
 };
 use super::replacement::{ReplacementCheck, admit_request};
+use super::resignation::resign_at_witness;
 use super::rpc_server::serve_rpc;
 use super::{api, group};
 use crate::monitor::Dashboard;
@@ -103,6 +104,7 @@ async fn run_raft(process: &Process, trust_disk: bool) -> anyhow::Result<ExitCod
         outcome = follow_leadership(process, raft) => outcome?,
         outcome = raft::compact_log(raft, &process.file) => outcome?,
         () = group::publish_controllers(process, raft) => {}
+        () = resign_at_witness(process, raft) => {}
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -254,6 +254,11 @@ impl<S: Storage> Engine<S> {
                 self.run_repair(|repair, context| repair.handle_gap_ended(context, gap, number))
             }
             GapMessage::Closed => self.acceptor.handle_gap_closed(gap, number)?,
+            GapMessage::Probe => {
+                (shared.links).send(sender, Message::Gap(gap, number, GapMessage::Reachable))
+            }
+            // Its arrival has ended the suspicion.
+            GapMessage::Reachable => {}
         }
         Ok(())
     }

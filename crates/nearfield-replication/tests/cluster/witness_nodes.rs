@@ -86,8 +86,11 @@ fn a_witness_with_an_intact_old_or_empty_disk_denies_no_gap_that_it_has_recorded
         let request = find_request_of_second_room(&cluster);
         let old_disk = cluster.get_engine(WITNESS).get_storage().clone();
         disconnect_rooms(&mut cluster);
+        let links = ROOMS[0].clone().map(|node| (node, WITNESS));
+        cluster.network.blocked_links.extend(links);
         let outcome = cluster.expect_outcome(Call::Claim, ROOMS[1].start, request);
         ROOMS[1].clone().for_each(|node| cluster.kill_node(node));
+        cluster.network.blocked_links.clear();
         match disk_index {
             0 => cluster.restart_node(WITNESS),
             1 => cluster.replace_disk(WITNESS, old_disk),
@@ -146,19 +149,14 @@ fn a_witness_does_not_count_as_one_of_the_last_two_compute_nodes() {
     assert!(error.to_string().contains("only 1 would remain"), "{error}");
 }
 
-mod known_issues {
-    use super::*;
-
-    /// The witness records gaps for both rooms, so neither has every result when the other is evicted.
-    #[test]
-    #[should_panic(expected = "shards are unavailable")]
-    fn one_room_serves_every_shard_while_only_the_link_between_the_rooms_is_cut() {
-        let mut cluster = start_layout(&parse_layout(LAYOUT));
-        let request = find_request_of_second_room(&cluster);
-        disconnect_rooms(&mut cluster);
-        cluster.start_call(Call::Claim, ROOMS[1].start, request);
-        cluster.run_for_millis(90_000);
-        let shard_count = cluster.get_map().count_unavailable_shards();
-        assert!(shard_count == 0, "{shard_count} shards are unavailable");
+#[test]
+fn one_room_takes_over_every_shard_while_only_the_link_between_the_rooms_is_cut() {
+    let mut cluster = start_layout(&parse_layout(LAYOUT));
+    disconnect_rooms(&mut cluster);
+    for request in 0..100 {
+        cluster.start_call(Call::Claim, ROOMS[request as usize % 2].start, request);
+        cluster.run_for_millis(150);
     }
+    assert_eq!(cluster.get_map().count_unavailable_shards(), 0);
+    cluster.expect_outcomes(Call::Claim, 0, 100..200);
 }

@@ -4,6 +4,7 @@
 //! deposed leader believes that it leads until it hears from its successor, its last proposals may
 //! or may not commit, and a new leader may learn of its term before it has applied the log.
 
+use std::collections::BTreeSet;
 use std::ops::{Deref, Index, IndexMut};
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,6 +20,7 @@ use crate::controller::LogRequest;
 use crate::fault_kind::Trigger;
 use crate::host::{ConsensusInput, HostId, Input};
 use crate::process::Process;
+use crate::rooms::WITNESS_ZONE;
 use crate::scenario::choose_value;
 use crate::trace::{describe_delta, trace};
 
@@ -141,6 +143,12 @@ impl Simulation {
         2 * self.list_reachable_controllers(host).count() > controller_count
     }
 
+    /// A controller on a witness host leaves the leadership to the rooms while it reaches both.
+    fn must_resign(&self, leader: HostId) -> bool {
+        let zones = (self.list_reachable_controllers(leader)).map(|host| &self.peers[host].zone);
+        self.peers[leader].zone == WITNESS_ZONE && BTreeSet::from_iter(zones).len() > 2
+    }
+
     fn find_effective_leader(&self, site: usize) -> Option<HostId> {
         let leader = self.consensus[site].leader?;
         (self.hosts[leader].start_count == self.consensus[site].leader_start_count
@@ -149,7 +157,8 @@ impl Simulation {
     }
 
     fn run_election_timer(&mut self, site: usize) {
-        if self.find_effective_leader(site).is_none() {
+        let leader = self.find_effective_leader(site);
+        if leader.is_none_or(|leader| self.must_resign(leader)) {
             self.elect_leader(site);
         }
         self.replicate_log(site);

@@ -5,7 +5,8 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::Result;
-use nearfield_testkit::local::FaultAction::{Kill, Pause, Restart, RestartEmpty};
+use nearfield_daemon::monitor::status::RoleStatus;
+use nearfield_testkit::local::FaultAction::{Heal, Isolate, Kill, Pause, Restart, RestartEmpty};
 use nearfield_testkit::local::harness::{LocalCluster, build_ocr_params, wait_until};
 
 use crate::load::{call_ocr, run_under_load};
@@ -91,6 +92,33 @@ fn no_request_notices_the_loss_restart_or_removal_of_the_witness() -> Result<()>
         for node in ["compute-5", WITNESS_HOST[0]] {
             cluster.run_command(&["node", "remove", node])?;
         }
+        wait_until_healthy(&cluster).map(drop)
+    })?;
+    history.check_no_failures(&cluster)
+}
+
+#[test]
+fn the_controller_at_the_witness_leads_only_until_both_rooms_are_back() -> Result<()> {
+    let cluster = start_cluster(&["--witness"])?;
+    let wait_for_leader = |leaders: &[&str]| {
+        wait_until(&format!("one of {leaders:?} leads"), TIMEOUT, || {
+            let detail = cluster.get_status(WITNESS_HOST[1])?.detail;
+            Ok(matches!(detail, RoleStatus::Controller(status)
+                if status.leader.as_deref().is_some_and(|leader| leaders.contains(&leader))))
+        })
+    };
+    let history = run_under_load(&cluster, || {
+        // The log of controller-1 misses a restart, so it cannot win the next election.
+        cluster.apply_fault(Isolate, "controller-1")?;
+        cluster.terminate_node(WITNESS_HOST[0])?;
+        wait_for_exit(&cluster, WITNESS_HOST[0], TIMEOUT)?;
+        cluster.apply_fault(Restart, WITNESS_HOST[0])?;
+        cluster.wait_until_ready(WITNESS_HOST[0])?;
+        cluster.apply_fault(Isolate, "controller-0")?;
+        cluster.apply_fault(Heal, "controller-1")?;
+        wait_for_leader(&WITNESS_HOST[1..])?;
+        cluster.apply_fault(Heal, "controller-0")?;
+        wait_for_leader(&["controller-0", "controller-1"])?;
         wait_until_healthy(&cluster).map(drop)
     })?;
     history.check_no_failures(&cluster)

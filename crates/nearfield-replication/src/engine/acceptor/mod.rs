@@ -14,7 +14,7 @@ use super::gaps::Reports;
 use super::shared::Shared;
 use crate::ballot::Reassertion;
 use crate::database::{Database, StorageResult};
-use crate::limits::{MAX_SYNC_DELAY, SYNC_TIMEOUT, TIMER_GRANULARITY};
+use crate::limits::{MAX_SYNC_DELAY, SYNC_TIMEOUT, TIMER_GRANULARITY, WITNESS_PROBE_TIMEOUT};
 use crate::message::{ClaimMessage, Gap, GapMessage, Message, Reply, Request, StepMessage, Vote};
 use crate::operation::LocatedOutcome;
 use crate::replica::Replica;
@@ -31,6 +31,26 @@ pub(super) struct Acceptor<S> {
     sync_deadline: Time,
     /// A requested sync, and the time at which it is overdue.
     monitored_sync: (SyncId, Time),
+}
+
+/// On a witness node, probes the replica of a `gap` that the other room reports. Returns whether it may still
+/// be reachable, in which case the report is ignored.
+///
+/// If only the link between the rooms is cut, each would otherwise save outcomes that the other lacks, and
+/// neither could take over every shard. Now neither saves any until the controllers have evicted one.
+fn probe_replica_of_other_room(shared: &mut Shared, gap: Gap, number: u64) -> bool {
+    let (topology, replica) = (&shared.topology, gap.replica.node);
+    let get_zone = |id| topology.map.get_node(id).map(|node| &node.zone);
+    if !topology.map[topology.local.node].is_witness
+        || topology.is_evicted(gap.replica)
+        || get_zone(replica) == get_zone(gap.reporter.node)
+    {
+        return false;
+    }
+    shared.links.suspect_node(shared.now, replica);
+    (shared.links).send(replica, Message::Gap(gap, number, GapMessage::Probe));
+    (shared.links.get_suspicion_start(replica))
+        .is_some_and(|start| shared.now < start + WITNESS_PROBE_TIMEOUT)
 }
 
 impl<S: Storage> Acceptor<S> {
@@ -149,7 +169,9 @@ impl<S: Storage> Acceptor<S> {
         gap: Gap,
         number: u64,
     ) -> StorageResult {
-        if !self.gap_reports.accepts_report(&shared.topology.map, gap) {
+        if !self.gap_reports.accepts_report(&shared.topology.map, gap)
+            || probe_replica_of_other_room(shared, gap, number)
+        {
             return Ok(());
         }
         self.gap_reports

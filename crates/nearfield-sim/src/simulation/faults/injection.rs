@@ -299,7 +299,7 @@ impl Simulation {
         self.block_paths(paths, duration);
     }
 
-    pub(super) fn block_paths(&mut self, paths: Vec<(HostId, HostId)>, duration: Duration) {
+    pub fn block_paths(&mut self, paths: Vec<(HostId, HostId)>, duration: Duration) {
         for &(from, to) in &paths {
             for (host, remote) in [(from, to), (to, from)] {
                 if self.peers[remote].role == Role::Device {
