@@ -12,8 +12,8 @@ use anyhow::{Context, ensure};
 use nearfield_transport::{LocalNode, create_runtime, request_short_time_slice};
 use nearfield_wire::Role;
 use nearfield_wire::config::NodeConfig;
+pub use nearfield_worker::raise_file_limit;
 use nix::fcntl::{FcntlArg, fcntl};
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::config::{ClusterConfig, NodeArguments};
@@ -126,11 +126,4 @@ fn reserve_descriptor_table(file_limit: u64) -> io::Result<()> {
         FcntlArg::F_DUPFD_CLOEXEC(highest_descriptor as RawFd),
     )?;
     Ok(nix::unistd::close(duplicate)?)
-}
-
-/// Raises the limit on open files to its hard limit, and returns it.
-pub fn raise_file_limit() -> io::Result<u64> {
-    let (_, hard_limit) = getrlimit(Resource::RLIMIT_NOFILE)?;
-    setrlimit(Resource::RLIMIT_NOFILE, hard_limit, hard_limit)?;
-    Ok(hard_limit)
 }

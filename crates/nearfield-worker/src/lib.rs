@@ -7,6 +7,7 @@
 mod activity;
 mod context;
 mod event;
+mod file_limit;
 pub mod gateway;
 mod process;
 mod run;
@@ -17,6 +18,7 @@ mod startup;
 
 pub use context::RunnerOptions;
 pub use event::{Event, ExecutionResult, FunctionCounters, StartError, WorkerStatus};
+pub use file_limit::{raise_file_limit, restore_file_limit};
 pub use process::launch::NOTIFY_SOCKET_VARIABLE;
 pub use process::reaper::{Command, kill_descendants};
 pub use run::Execution;

@@ -9,6 +9,7 @@ use std::process::{Command, ExitStatus, Stdio};
 use anyhow::{Context, Result};
 use nearfield_wire::Role;
 use nearfield_wire::config::{CLUSTER_FILE_NAME, NodeConfig};
+use nearfield_worker::restore_file_limit;
 use rustix::io::{Errno, retry_on_intr};
 use rustix::process::{self, Pid, Signal, WaitOptions};
 
@@ -83,8 +84,12 @@ pub fn configure_child(command: &mut Command, log_path: &Path) -> Result<()> {
             Err(Errno::SRCH.into())
         }
     };
-    // SAFETY: the closure makes two async-signal-safe system calls and does not allocate.
-    unsafe { command.pre_exec(bind_to_parent) };
+    // SAFETY: both hooks make only async-signal-safe system calls and do not allocate.
+    unsafe {
+        command
+            .pre_exec(bind_to_parent)
+            .pre_exec(restore_file_limit)
+    };
     Ok(())
 }
 

@@ -13,9 +13,9 @@ use nix::libc;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::signal::{SigSet, Signal};
 use nix::sys::signalfd::SignalFd;
-use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
 use nix::unistd::{ForkResult, Pid, fork, getppid};
 use procfs::process::{FDTarget, Process};
+use rustix::process::{WaitOptions, wait};
 
 use super::environment::restore_variables;
 use super::groups::{self, ProcessGroups};
@@ -24,6 +24,7 @@ use super::output_pipe::{OutputPipe, PipeState};
 use super::reaper::{KILL_REQUEST, exit_after_start_failure, print_error};
 use super::seccomp::{CallAction, CallListener, CallRules};
 use super::sentinel::Sentinel;
+use crate::file_limit::set_soft_limit;
 use crate::sandbox::{ModeGuard, ReplacementGuard, SANDBOX_VARIABLE, Sandbox};
 
 const FUNCTION_OOM_SCORE_ADJUSTMENT: &str = "1000";
@@ -34,6 +35,16 @@ const MAX_NICE_VALUE: i32 = 19;
 const STDOUT_CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 /// That timeout counts ticks, so that a pause of the host costs only one.
 const TICK: Duration = Duration::from_millis(100);
+
+#[derive(clap::Args)]
+pub struct ResourceOptions {
+    /// Give the command only the CPU time that no other process wants
+    #[arg(long)]
+    idle_priority: bool,
+    /// The command's soft limit on open files
+    #[arg(long)]
+    file_limit: Option<u64>,
+}
 
 /// The function's process. Dropping it kills its process groups.
 pub(super) struct Child {
@@ -51,7 +62,11 @@ pub(super) struct Child {
 }
 
 impl Child {
-    pub fn spawn(command: &[OsString], node_group: Pid, has_idle_priority: bool) -> Result<Self> {
+    pub fn spawn(
+        command: &[OsString],
+        node_group: Pid,
+        resources: &ResourceOptions,
+    ) -> Result<Self> {
         let sentinel = Sentinel::spawn(node_group)?;
         let sandbox = Sandbox::from_environment()?;
         let mode_guard = sandbox.as_ref().and_then(Sandbox::create_mode_guard);
@@ -74,7 +89,7 @@ impl Child {
         // SAFETY: the process has one thread.
         let ForkResult::Parent { child } = (unsafe { fork()? }) else {
             drop(listener);
-            let Err(error) = execute_command(command, sandbox, has_idle_priority);
+            let Err(error) = execute_command(command, sandbox, resources);
             exit_after_start_failure(command, error)
         };
         Ok(Self {
@@ -183,34 +198,39 @@ impl Child {
 
     /// Relays the sentinel's stops and records `exit_code`. Fails if a signal killed the process.
     fn reap_children(&mut self) -> Result<()> {
-        let flags = WaitPidFlag::WNOHANG | WaitPidFlag::WUNTRACED | WaitPidFlag::WCONTINUED;
+        let options = WaitOptions::NOHANG | WaitOptions::UNTRACED | WaitOptions::CONTINUED;
         let guard_pid = self.guard_process.as_ref().map(|process| process.pid);
         loop {
-            // Another descendant may get the ID of the process after its exit.
-            let function_pid = self.exit_code.is_none().then_some(self.pid);
-            match waitpid(None, Some(flags)) {
-                Ok(WaitStatus::StillAlive) | Err(Errno::ECHILD) => return Ok(()),
-                Ok(WaitStatus::Exited(pid, code)) if Some(pid) == function_pid => {
-                    self.exit_code = Some(code as u8);
-                }
-                Ok(WaitStatus::Signaled(pid, signal, _)) if Some(pid) == function_pid => {
-                    bail!("killed by {signal}")
-                }
-                Ok(WaitStatus::Exited(pid, _) | WaitStatus::Signaled(pid, ..))
-                    if Some(pid) == guard_pid =>
-                {
-                    bail!("killed because its sandbox cannot be maintained")
-                }
-                Ok(status) => {
-                    if let Some(signal) = self.sentinel.find_relayed_signal(status) {
-                        self.is_stopped = signal == Signal::SIGSTOP;
-                        self.groups.send_signal(signal);
-                    }
-                }
+            // The `waitpid` of `nix` fails for the status of a real-time signal.
+            let (pid, status) = match wait(options) {
+                Ok(Some((pid, status))) => (Pid::from_raw(pid.as_raw_pid()), status),
+                Ok(None) | Err(rustix::io::Errno::CHILD) => return Ok(()),
                 Err(error) => return Err(error).context("cannot read a process's status"),
+            };
+            if let Some(signal) = self.sentinel.find_relayed_signal(pid, status) {
+                self.is_stopped = signal == Signal::SIGSTOP;
+                self.groups.send_signal(signal);
+            }
+            if !status.exited() && !status.signaled() {
+                continue;
+            }
+            ensure!(
+                Some(pid) != guard_pid,
+                "killed because its sandbox cannot be maintained"
+            );
+            // Another descendant may get the ID of the process after its exit.
+            if pid == self.pid && self.exit_code.is_none() {
+                if let Some(number) = status.terminating_signal() {
+                    bail!("killed by {}", format_signal(number));
+                }
+                self.exit_code = status.exit_status().map(|code| code as u8);
             }
         }
     }
+}
+
+fn format_signal(number: i32) -> String {
+    Signal::try_from(number).map_or_else(|_| format!("signal {number}"), |name| name.to_string())
 }
 
 /// A host that forbids these calls can still run the function. See `journal/function-resources.md`.
@@ -230,7 +250,7 @@ fn lower_priority(has_idle_priority: bool) {
 fn execute_command(
     command: &[OsString],
     sandbox: Option<Sandbox>,
-    has_idle_priority: bool,
+    resources: &ResourceOptions,
 ) -> Result<Infallible> {
     SigSet::empty().thread_set_mask()?;
     // When memory runs out, the kernel then kills a function, and not the node with all its work.
@@ -245,7 +265,8 @@ fn execute_command(
         }
         sandbox.enter().context("cannot enter the sandbox")?;
     }
-    lower_priority(has_idle_priority);
+    lower_priority(resources.idle_priority);
+    resources.file_limit.map(set_soft_limit).transpose()?;
     let mut function_command = std::process::Command::new(&command[0]);
     restore_variables(&mut function_command);
     let error = function_command

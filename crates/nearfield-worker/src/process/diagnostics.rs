@@ -7,8 +7,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use nearfield_membership::function::FunctionConfig;
 use sha2::{Digest, Sha256};
-use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, BufReader};
+use tokio::io::AsyncRead;
 
+use super::output_reader::{OutputItem, OutputReader};
 use crate::context::FunctionContext;
 use crate::run::Run;
 
@@ -16,8 +17,6 @@ use crate::run::Run;
 pub(super) const MAX_MESSAGE_BYTES: usize = 2048;
 const MAX_LOGGED_LINES_PER_WINDOW: u64 = 200;
 const LOG_WINDOW: Duration = Duration::from_secs(1);
-/// A program reports progress with a line of this word and an optional fraction.
-const PROGRESS_KEYWORD: &str = "nearfield-progress";
 
 #[derive(Default)]
 pub(super) struct Diagnostics {
@@ -54,36 +53,25 @@ impl Diagnostics {
         program_run: Option<&Run>,
     ) {
         let FunctionConfig { name, version, .. } = &function.config;
-        let mut reader = BufReader::new(output);
-        let mut bytes = Vec::new();
+        let mut reader = OutputReader::new(output, program_run.is_some());
         let (mut window_start, mut line_count) = (Instant::now(), 0);
         loop {
-            // Buffered lines cost no I/O, so a process that prints in a loop would starve the node.
-            nearfield_transport::consume_budget().await;
-            bytes.clear();
-            let mut limited_reader = (&mut reader).take(MAX_MESSAGE_BYTES as u64);
-            let is_at_end = matches!(
-                limited_reader.read_until(b'\n', &mut bytes).await,
-                Ok(0) | Err(_)
-            );
-            if is_at_end || window_start.elapsed() >= LOG_WINDOW {
+            let item = reader.read_item().await;
+            if item.is_none() || window_start.elapsed() >= LOG_WINDOW {
                 if line_count > MAX_LOGGED_LINES_PER_WINDOW {
                     let dropped_count = line_count - MAX_LOGGED_LINES_PER_WINDOW;
                     tracing::warn!(function = %name, version, dropped_count, "dropped function output");
                 }
                 (window_start, line_count) = (Instant::now(), 0);
             }
-            if is_at_end {
-                return;
-            }
-            let text = String::from_utf8_lossy(&bytes);
-            let mut words = text.split_ascii_whitespace();
-            if let Some(run) = program_run
-                && words.next() == Some(PROGRESS_KEYWORD)
-            {
-                run.report_progress(words.next().and_then(|word| word.parse().ok()));
-                continue;
-            }
+            let text = match item {
+                None => return,
+                Some(OutputItem::Text(text)) => text,
+                Some(OutputItem::Progress(fraction)) => {
+                    program_run.inspect(|run| run.report_progress(fraction));
+                    continue;
+                }
+            };
             self.append_to_tail(&text);
             line_count += 1;
             if line_count > MAX_LOGGED_LINES_PER_WINDOW {

@@ -23,6 +23,7 @@ use super::resource_monitor::TreeUsage;
 use super::secrets::wait_for_secrets;
 use super::{home, reaper};
 use crate::context::{FunctionContext, RunnerContext};
+use crate::file_limit::get_original_limit;
 use crate::sandbox::{SANDBOX_VARIABLE, Sandbox, SandboxMechanism, can_restrict_signals};
 use crate::startup::CORE_COUNT;
 
@@ -64,6 +65,7 @@ pub(super) fn build_command(function: &FunctionContext) -> Command {
         .arg(format!("--node-pid={}", std::process::id()))
         .arg(format!("--process-group={}", getpgrp()))
         .args((config.class == FunctionClass::Long).then_some("--idle-priority"))
+        .args(get_original_limit().map(|limit| format!("--file-limit={limit}")))
         .arg("--directory")
         .arg(&directory)
         .args(match config.kind {

@@ -17,6 +17,7 @@ mod idle_workers;
 mod in_flight;
 pub(crate) mod launch;
 mod output_pipe;
+mod output_reader;
 mod pool;
 mod pool_usage;
 mod process_table;

@@ -23,7 +23,7 @@ use nix::sys::signalfd::{SfdFlags, SignalFd};
 use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
 use nix::unistd::{Pid, getppid};
 
-use super::child::Child;
+use super::child::{Child, ResourceOptions};
 use crate::sandbox::Sandbox;
 
 pub(super) const SUBCOMMAND: &str = "reap-function";
@@ -46,9 +46,8 @@ pub enum Command {
         /// The process group with which the command stops and continues
         #[arg(long)]
         process_group: i32,
-        /// Give the command only the CPU time that no other process wants
-        #[arg(long)]
-        idle_priority: bool,
+        #[command(flatten)]
+        resources: ResourceOptions,
         /// The command's working directory
         #[arg(long)]
         directory: PathBuf,
@@ -72,7 +71,7 @@ impl Command {
         let Self::ReapFunction {
             node_pid,
             process_group,
-            idle_priority,
+            resources,
             directory,
             wait_for_stdout,
             wait_for_stdin,
@@ -95,7 +94,7 @@ impl Command {
         let startup = prepare_process(Pid::from_raw(node_pid), &directory).and_then(|signals| {
             Ok((
                 signals,
-                Child::spawn(&command, Pid::from_raw(process_group), idle_priority)?,
+                Child::spawn(&command, Pid::from_raw(process_group), &resources)?,
             ))
         });
         let (signals, child) =

@@ -1,6 +1,6 @@
 //! Suspends chosen system calls of a function until its reaper has answered them.
 
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
 
 use nix::errno::Errno;
 use nix::libc::{self, c_long, seccomp_notif, seccomp_notif_resp, sock_filter};
@@ -13,6 +13,8 @@ const BYPASS_KEY_OFFSET: u32 = 56;
 const ARCHITECTURE_64_BIT_FLAG: u32 = 0x8000_0000;
 /// Marks the number of a call in the x32 ABI.
 const X32_NUMBER_FLAG: u32 = 0x4000_0000;
+/// The `libc` crate lacks `SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP`.
+const SYNC_WAKE_UP_FLAG: u64 = 1;
 
 /// System calls by their numbers.
 #[derive(Default)]
@@ -100,15 +102,33 @@ impl CallListener {
         // Without `SPEC_ALLOW`, kernels before 5.16 turn on slow speculation mitigations.
         let flags = libc::SECCOMP_FILTER_FLAG_NEW_LISTENER | libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW;
         nix::sys::prctl::set_no_new_privs()?;
-        // SAFETY: `program` outlives the call, which returns a new descriptor.
-        unsafe {
+        let install_filter = |flags: libc::c_ulong| {
             let mode = libc::SECCOMP_SET_MODE_FILTER;
-            let descriptor = libc::syscall(libc::SYS_seccomp, mode, flags, &raw const program);
-            Ok(Self {
-                descriptor: OwnedFd::from_raw_fd(Errno::result(descriptor)? as _),
-                bypass_key,
+            // SAFETY: `program` outlives the call.
+            Errno::result(unsafe {
+                libc::syscall(libc::SYS_seccomp, mode, flags, &raw const program)
             })
-        }
+        };
+        // With this flag of Linux 5.19, a signal cannot interrupt a call that the reaper has received.
+        let descriptor = match install_filter(flags | libc::SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV)
+        {
+            Err(Errno::EINVAL) => install_filter(flags)?,
+            outcome => outcome?,
+        } as RawFd;
+        // From Linux 6.6, this shortens the time until then: the reaper wakes on the caller's core.
+        // SAFETY: the request takes an integer.
+        unsafe {
+            libc::ioctl(
+                descriptor,
+                libc::SECCOMP_IOCTL_NOTIF_SET_FLAGS,
+                SYNC_WAKE_UP_FLAG,
+            )
+        };
+        Ok(Self {
+            // SAFETY: the descriptor is new.
+            descriptor: unsafe { OwnedFd::from_raw_fd(descriptor) },
+            bypass_key,
+        })
     }
 
     /// Answers one suspended call with the action or the error that `check` returns.

@@ -4,8 +4,8 @@
 //! node without killing the function. SIGSTOP and SIGCONT must still apply to both.
 
 use nix::sys::signal::{SigSet, Signal};
-use nix::sys::wait::WaitStatus;
 use nix::unistd::{Pid, pause, setpgid};
+use rustix::process::WaitStatus;
 
 use super::helper::HelperProcess;
 
@@ -25,10 +25,10 @@ impl Sentinel {
     }
 
     /// Returns the signal for the function if `status` is a stop or continuation of the sentinel.
-    pub fn find_relayed_signal(&self, status: WaitStatus) -> Option<Signal> {
-        match status {
-            WaitStatus::Stopped(pid, _) if pid == self.0.pid => Some(Signal::SIGSTOP),
-            WaitStatus::Continued(pid) if pid == self.0.pid => Some(Signal::SIGCONT),
+    pub fn find_relayed_signal(&self, pid: Pid, status: WaitStatus) -> Option<Signal> {
+        match pid == self.0.pid {
+            true if status.stopped() => Some(Signal::SIGSTOP),
+            true if status.continued() => Some(Signal::SIGCONT),
             _ => None,
         }
     }

@@ -5,6 +5,7 @@ mod checkpoints;
 mod cluster;
 mod fixture;
 mod gpus;
+mod hosts;
 mod multiplexing;
 mod programs;
 mod recovery;
