@@ -3,7 +3,9 @@
 use std::convert::Infallible;
 use std::ffi::OsString;
 use std::fs;
+use std::io::{Read, Write};
 use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::time::{Duration, Instant};
 
@@ -52,9 +54,7 @@ pub(super) struct Child {
     groups: ProcessGroups,
     listener: Option<CallListener>,
     mode_guard: Option<ModeGuard>,
-    /// It moves to `guard_process` once the function's process is in the sandbox.
-    replacement_guard: Option<ReplacementGuard>,
-    /// It is a separate process so that a hung disk cannot delay the reaper.
+    /// It runs the [`ReplacementGuard`], so that a hung disk cannot delay the reaper.
     guard_process: Option<HelperProcess>,
     sentinel: Sentinel,
     is_stopped: bool,
@@ -71,34 +71,35 @@ impl Child {
         let sandbox = Sandbox::from_environment()?;
         let mode_guard = sandbox.as_ref().and_then(Sandbox::create_mode_guard);
         let replacement_guard = sandbox.as_ref().map(ReplacementGuard::new);
-        let mut rules = CallRules {
-            suspended: groups::SYSTEM_CALLS.into(),
-            ..CallRules::default()
-        };
-        if mode_guard.is_some() {
-            rules.suspended.extend(ModeGuard::SYSTEM_CALLS);
-            rules.refused = ModeGuard::REFUSED_CALLS;
-            rules.refused_32_bit = ModeGuard::REFUSED_32_BIT_CALLS;
-        }
-        let listener = (sandbox
-            .is_some()
-            .then(|| CallListener::install(&rules))
-            .transpose())
-        .context("cannot install the sandbox's seccomp filter")?;
+        let mut listener = sandbox
+            .as_ref()
+            .map(install_listener)
+            .transpose()?
+            .flatten();
+        let (guard_socket, function_socket) = UnixStream::pair()?;
         // `Command::spawn` would wait for the child's `setpgid`, which waits for this process.
         // SAFETY: the process has one thread.
         let ForkResult::Parent { child } = (unsafe { fork()? }) else {
-            drop(listener);
-            let Err(error) = execute_command(command, sandbox, resources);
+            drop((listener, guard_socket));
+            let Err(error) = execute_command(command, sandbox, function_socket, resources);
             exit_after_start_failure(command, error)
         };
+        drop(function_socket);
+        let guard_process = replacement_guard.map(|guard| {
+            HelperProcess::spawn(|| {
+                // Suspended calls fail only once its last descriptor has closed.
+                listener = None;
+                let Err(error) = run_guard(guard, guard_socket, child);
+                print_error(&error);
+            })
+        });
         Ok(Self {
             pid: child,
             groups: ProcessGroups::default(),
+            guard_process: (guard_process.transpose())
+                .context("cannot watch the protected paths")?,
             listener,
             mode_guard,
-            replacement_guard,
-            guard_process: None,
             sentinel,
             is_stopped: false,
             exit_code: None,
@@ -171,17 +172,6 @@ impl Child {
     }
 
     fn answer_call(&mut self) -> Result<()> {
-        // The first call is the `setpgid` between entering the sandbox and executing the command.
-        if let Some(mut guard) = self.replacement_guard.take() {
-            (guard.attach_process(self.pid)).context("cannot open the sandbox's namespace")?;
-            let process = HelperProcess::spawn(|| {
-                // These take effect when their last descriptor closes.
-                drop((std::mem::take(&mut self.groups), self.listener.take()));
-                let Err(error) = guard.watch_paths();
-                print_error(&error);
-            });
-            self.guard_process = Some(process.context("cannot watch the protected paths")?);
-        }
         let mut outcome = Ok(());
         let listener = self.listener.as_ref().expect("a call has a listener");
         listener.answer_call(|call| match &self.mode_guard {
@@ -229,6 +219,36 @@ impl Child {
     }
 }
 
+/// Returns `None` if the host has the one listener that Linux allows, and `sandbox` works without one.
+pub(super) fn install_listener(sandbox: &Sandbox) -> Result<Option<CallListener>> {
+    let mut rules = CallRules {
+        suspended: groups::SYSTEM_CALLS.into(),
+        ..CallRules::default()
+    };
+    if sandbox.uses_landlock() {
+        rules.suspended.extend(ModeGuard::SYSTEM_CALLS);
+        rules.refused = ModeGuard::REFUSED_CALLS;
+        rules.refused_32_bit = ModeGuard::REFUSED_32_BIT_CALLS;
+    }
+    match CallListener::install(&rules) {
+        Err(Errno::EBUSY) if sandbox.uses_landlock() => {
+            bail!("the sandbox needs a seccomp listener, and the node has inherited another")
+        }
+        Err(Errno::EBUSY) => Ok(None),
+        outcome => (outcome.map(Some)).context("cannot install the sandbox's seccomp filter"),
+    }
+}
+
+/// The process `pid` writes to `socket` once it is in the sandbox, and then waits for the answer.
+fn run_guard(mut guard: ReplacementGuard, mut socket: UnixStream, pid: Pid) -> Result<Infallible> {
+    // Otherwise the process has failed to start, which the reaper reports.
+    if socket.read_exact(&mut [0]).is_ok() {
+        (guard.attach_process(pid)).context("cannot open the sandbox's namespace")?;
+        socket.write_all(&[0])?;
+    }
+    guard.watch_paths()
+}
+
 fn format_signal(number: i32) -> String {
     Signal::try_from(number).map_or_else(|_| format!("signal {number}"), |name| name.to_string())
 }
@@ -250,6 +270,7 @@ fn lower_priority(has_idle_priority: bool) {
 fn execute_command(
     command: &[OsString],
     sandbox: Option<Sandbox>,
+    mut guard_socket: UnixStream,
     resources: &ResourceOptions,
 ) -> Result<Infallible> {
     SigSet::empty().thread_set_mask()?;
@@ -263,7 +284,13 @@ fn execute_command(
                 unsafe { libc::fcntl(entry.fd, libc::F_SETFD, libc::FD_CLOEXEC) };
             }
         }
-        sandbox.enter().context("cannot enter the sandbox")?;
+        sandbox
+            .enter()
+            .context("cannot enter the sandbox; if the host has changed, restart the node")?;
+        (guard_socket
+            .write_all(&[0])
+            .and_then(|()| guard_socket.read_exact(&mut [0])))
+        .context("nothing watches the protected paths")?;
     }
     lower_priority(resources.idle_priority);
     resources.file_limit.map(set_soft_limit).transpose()?;

@@ -20,11 +20,12 @@ use tokio::runtime::{Builder, Handle, Runtime};
 
 use super::environment::defer_variables;
 use super::resource_monitor::TreeUsage;
+use super::sandbox_probe::choose_mechanism;
 use super::secrets::wait_for_secrets;
 use super::{home, reaper};
-use crate::context::{FunctionContext, RunnerContext};
+use crate::context::FunctionContext;
 use crate::file_limit::get_original_limit;
-use crate::sandbox::{SANDBOX_VARIABLE, Sandbox, SandboxMechanism, can_restrict_signals};
+use crate::sandbox::{LookupFiles, SANDBOX_VARIABLE};
 use crate::startup::CORE_COUNT;
 
 /// Its presence makes the clients mark their calls as nested.
@@ -102,44 +103,6 @@ fn list_thread_counts(
         .map(move |name| (name, thread_count.clone()))
 }
 
-/// A process that fails to set up a user namespace cannot leave it, so another process tries first.
-async fn choose_mechanism(
-    runner: &RunnerContext,
-    sandbox: &Sandbox,
-) -> Result<SandboxMechanism, String> {
-    let probe_namespace = || async {
-        if !can_restrict_signals() {
-            tracing::warn!(
-                "functions can signal their node; the sandbox needs Linux 6.12 with Landlock to prevent that"
-            );
-        }
-        if let Some(mechanism) = sandbox.mechanism {
-            return Ok(mechanism);
-        }
-        let output = Command::new(&runner.options.reaper_executable)
-            .arg(reaper::PROBE_SUBCOMMAND)
-            .env(SANDBOX_VARIABLE, sandbox.to_json()?)
-            .current_dir("/")
-            .output()
-            .await
-            .map_err(|error| format!("cannot test the sandbox: {error}"))?;
-        if output.status.success() {
-            return Ok(SandboxMechanism::Namespace);
-        }
-        let error = String::from_utf8_lossy(&output.stderr);
-        tracing::info!(
-            error = error.trim(),
-            "functions use Landlock instead of a user namespace"
-        );
-        Ok(SandboxMechanism::Landlock)
-    };
-    (runner
-        .sandbox_mechanism
-        .get_or_try_init(probe_namespace)
-        .await)
-        .copied()
-}
-
 pub(super) fn describe_spawn_error(
     config: &FunctionConfig,
     error: impl std::fmt::Display,
@@ -149,12 +112,13 @@ pub(super) fn describe_spawn_error(
 }
 
 /// A command that has its sandbox and its final environment.
-pub(super) struct PreparedCommand(Command);
+pub(super) struct PreparedCommand(Command, LookupFiles);
 
 /// A function's process and all of its descendants. Dropping it kills them.
 pub(super) struct ProcessTree {
     pub reaper: Reaper,
     pub reaper_pid: Pid,
+    pub lookup_files: LookupFiles,
     usage: Rc<TreeUsage>,
 }
 
@@ -179,7 +143,7 @@ impl ProcessTree {
         }
         if let Some(sandbox) = &mut sandbox {
             (sandbox.hidden_paths).extend(sandbox.secrets_directory.take());
-            sandbox.mechanism = Some(choose_mechanism(&function.runner, sandbox).await?);
+            sandbox.mechanism = choose_mechanism(&function.runner).await?;
             sandbox.read_only_paths.extend(secrets_directory);
         }
         home::share_python_user_base(function, &mut command, sandbox.as_mut()).await;
@@ -189,18 +153,23 @@ impl ProcessTree {
             .env_remove(TOKEN_VARIABLE)
             .env_remove(SANDBOX_VARIABLE)
             .env_remove(NOTIFY_SOCKET_VARIABLE);
+        let mut lookup_files = LookupFiles::default();
         if let Some(mut sandbox) = sandbox {
             sandbox.writable_directories.push(home_directory);
             sandbox.writable_directories.extend(blob_directory);
             command.env(SANDBOX_VARIABLE, sandbox.to_json()?);
+            if sandbox.uses_landlock() {
+                let record = tokio::task::spawn_blocking(move || LookupFiles::record(&sandbox));
+                lookup_files = record.await.expect("`record` does not panic");
+            }
         }
-        Ok(PreparedCommand(command))
+        Ok(PreparedCommand(command, lookup_files))
     }
 
     /// It may be cancelled only for a program, whose reaper starts nothing without its input.
     pub async fn spawn_prepared(
         function: &Rc<FunctionContext>,
-        PreparedCommand(mut command): PreparedCommand,
+        PreparedCommand(mut command, lookup_files): PreparedCommand,
     ) -> Result<Self, String> {
         let runtime = Handle::current();
         let reaper = PARENT_THREADS.spawn_blocking(move || {
@@ -213,6 +182,7 @@ impl ProcessTree {
         Ok(Self {
             reaper,
             reaper_pid,
+            lookup_files,
             usage: TreeUsage::register(function, reaper_pid),
         })
     }

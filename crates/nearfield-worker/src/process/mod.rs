@@ -30,6 +30,7 @@ mod request_writer;
 mod rerun_pool;
 mod resource_monitor;
 mod resource_sampler;
+mod sandbox_probe;
 mod seccomp;
 mod secrets;
 mod sentinel;

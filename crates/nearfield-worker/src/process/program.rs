@@ -23,6 +23,7 @@ use super::calls::open_endpoint;
 use super::diagnostics::Diagnostics;
 use super::gpus::GpuAssignment;
 use super::launch::{PreparedCommand, ProcessTree, build_command, describe_spawn_error};
+use super::sandbox_probe::choose_mechanism;
 use super::secrets::wait_for_secrets;
 use super::watchdog::{Assignment, watch_process};
 use super::{convert_params_to_json, reaper};
@@ -105,11 +106,12 @@ impl Program {
         }
     }
 
-    /// Marks the function as unavailable while it is not installed, or lacks a secret.
+    /// Marks the function as unavailable while it is not installed, or lacks a secret or a sandbox.
     pub async fn monitor_availability(self: Rc<Self>) {
         let mut outcome = check_executable(&self.function.config);
         loop {
             outcome = outcome.and(wait_for_secrets(&self.function).await.map(drop));
+            outcome = outcome.and(choose_mechanism(&self.function.runner).await.map(drop));
             self.function.set_start_error(outcome.clone().err());
             match outcome {
                 Ok(()) => self.start_failed.notified().await,
@@ -172,7 +174,7 @@ impl Program {
             execution_result = watch_process(config, reaper_pid, &assignment) => Ok(execution_result),
         };
         process.kill_and_wait().await;
-        outcome
+        outcome.map(|execution_result| process.lookup_files.classify_result(execution_result))
     }
 
     /// Returns the command and the text for its stdin.

@@ -23,7 +23,7 @@ use nix::sys::signalfd::{SfdFlags, SignalFd};
 use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
 use nix::unistd::{Pid, getppid};
 
-use super::child::{Child, ResourceOptions};
+use super::child::{Child, ResourceOptions, install_listener};
 use crate::sandbox::Sandbox;
 
 pub(super) const SUBCOMMAND: &str = "reap-function";
@@ -60,7 +60,7 @@ pub enum Command {
         #[arg(last = true, required = true)]
         command: Vec<OsString>,
     },
-    /// Exits with 0 if it can enter the functions' sandbox
+    /// Exits with 0 if it can enter the functions' sandbox, and prints what that lacks
     #[command(name = PROBE_SUBCOMMAND, hide = true)]
     ProbeSandbox,
 }
@@ -78,10 +78,7 @@ impl Command {
             command,
         } = self
         else {
-            Sandbox::from_environment()?
-                .map(Sandbox::enter)
-                .transpose()?;
-            return Ok(ExitCode::SUCCESS);
+            return probe_sandbox();
         };
         panic::set_hook(Box::new(|panic| {
             print_error(&anyhow!("the reaper {panic}"));
@@ -106,6 +103,18 @@ impl Command {
             Ok(None) | Err(_) => exit_by_signal(),
         }
     }
+}
+
+fn probe_sandbox() -> anyhow::Result<ExitCode> {
+    let sandbox = Sandbox::from_environment()?.context("no sandbox is given")?;
+    if install_listener(&sandbox)?.is_none() {
+        println!(
+            "the node has inherited a seccomp listener, so a function's processes that leave its \
+             process group can outlive a killed reaper"
+        );
+    }
+    sandbox.enter()?;
+    Ok(ExitCode::SUCCESS)
 }
 
 /// Asks a reaper, which the caller has not reaped, to kill its descendants and exit.

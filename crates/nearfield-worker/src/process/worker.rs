@@ -34,6 +34,7 @@ use crate::ExecutionResult;
 use crate::context::FunctionContext;
 use crate::gateway::Endpoint;
 use crate::run::Run;
+use crate::sandbox::LookupFiles;
 use crate::startup::hold_permit_while_busy;
 
 /// How long a worker that shut down its socket has to exit before it is killed.
@@ -254,9 +255,13 @@ impl Worker {
             has_batch_mates: batch_size > 1,
             runtime: Cell::default(),
         };
+        let lookup_files = self.get_lookup_files();
+        let on_reply =
+            |run, execution_result| on_reply(run, lookup_files.classify_result(execution_result));
         let may_send_early = is_queue_empty
             && self.accepts_early_requests
-            && self.request_count < self.request_limit;
+            && self.request_count < self.request_limit
+            && !lookup_files.is_outdated();
         let early_request_id = may_send_early.then_some(self.request_count + 1);
         let exchange = async {
             tokio::select! {
@@ -281,7 +286,7 @@ impl Worker {
         let execution_result = match outcome {
             Ok(Ok((run, execution_result))) => {
                 slot.predecessor_id.take();
-                return BatchEnd::Answered(run, execution_result);
+                return BatchEnd::Answered(run, lookup_files.classify_result(execution_result));
             }
             Ok(Err(error @ ProtocolError::OversizedResult(_))) => {
                 ExecutionResult::Error(self.stop_after_error(error).await)
@@ -363,6 +368,10 @@ impl Worker {
         let interruption = requests.into_interruption(&reason);
         self.request_count -= interruption.unread.len() as u64;
         Err((interruption, reason))
+    }
+
+    pub fn get_lookup_files(&self) -> LookupFiles {
+        self.process.lookup_files
     }
 
     /// Returns whether `slot` is empty afterwards.

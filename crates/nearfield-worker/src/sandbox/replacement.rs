@@ -82,7 +82,7 @@ impl ReplacementGuard {
             let path = directory.path.display();
             ensure!(!directory.is_replaced(), "{path} was replaced");
         }
-        // No Landlock rule allows a new file.
+        // No Landlock rule allows writing to a new file.
         let Some(namespace) = &self.namespace else {
             return Ok(());
         };

@@ -1,16 +1,21 @@
 //! A function behaves as it does outside a node, on the hosts that operators have.
 
 use std::fs;
+use std::path::Path;
 
 use anyhow::Result;
-use nearfield_membership::function::FunctionKind::Program;
+use nearfield_membership::function::FunctionKind::{self, Program, Worker};
 use nearfield_membership::function::ProgressMode;
 use nearfield_testkit::local::harness::LocalCluster;
+use nearfield_worker::{Sandbox, SandboxMechanism};
+use nix::libc;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::{Signal, kill};
 use tempfile::TempDir;
 
-use crate::fixture::{TestRunner, assert_error_contains};
+use crate::fixture::{TestRunner, assert_error_contains, build_worker_script};
+
+const PRIVATE_MOUNTS: &[&str] = &["unshare", "--user", "--map-root-user", "--mount"];
 
 /// Runs the test `name` again after the command `wrapper`, and returns false. In that run, returns true.
 fn enter_wrapper(name: &str, wrapper: &[&str]) -> Result<bool> {
@@ -85,6 +90,165 @@ fn a_report_may_follow_an_unfinished_line_or_end_with_a_carriage_return() {
     runner.start_execution("{}", Vec::new());
     runner.wait_until(|runner| runner.fractions.contains(&Some(0.5)));
     assert!(runner.fractions.contains(&Some(0.25)));
+}
+
+fn create_sandbox(root: &Path, mechanism: Option<SandboxMechanism>) -> Result<Sandbox> {
+    fs::create_dir_all(root.join("credentials"))?;
+    fs::write(root.join("credentials/key"), "key")?;
+    Ok(Sandbox {
+        mechanism,
+        hidden_paths: vec![root.join("credentials")],
+        ..Sandbox::default()
+    })
+}
+
+/// Gives this thread and its future descendants a filter that allows every call, with a listener.
+fn install_seccomp_listener() -> Result<()> {
+    let mut instruction = libc::sock_filter {
+        code: libc::BPF_RET as u16,
+        jt: 0,
+        jf: 0,
+        k: libc::SECCOMP_RET_ALLOW,
+    };
+    let program = libc::sock_fprog {
+        len: 1,
+        filter: &raw mut instruction,
+    };
+    nix::sys::prctl::set_no_new_privs()?;
+    let (mode, flags) = (
+        libc::SECCOMP_SET_MODE_FILTER,
+        libc::SECCOMP_FILTER_FLAG_NEW_LISTENER,
+    );
+    // SAFETY: `program` outlives the call.
+    nix::errno::Errno::result(unsafe {
+        libc::syscall(libc::SYS_seccomp, mode, flags, &raw const program)
+    })?;
+    Ok(())
+}
+
+#[test]
+fn an_inherited_seccomp_listener_allows_a_namespace_or_names_the_remedy() -> Result<()> {
+    if !enter_wrapper(
+        "an_inherited_seccomp_listener_allows_a_namespace_or_names_the_remedy",
+        PRIVATE_MOUNTS,
+    )? {
+        return Ok(());
+    }
+    install_seccomp_listener()?;
+    let directory = TempDir::new()?;
+    let sandbox = create_sandbox(directory.path(), None)?;
+    let script = format!("cat {:?}/credentials/key; echo done", directory.path());
+    let mut runner = TestRunner::with_sandbox(Program, &script, |_| {}, sandbox.clone());
+    assert_eq!(runner.run_execution("{}").unwrap(), "done\n");
+
+    // The limit belongs to the wrapper's user namespace.
+    fs::write("/proc/sys/user/max_user_namespaces", "0")?;
+    for kind in [Program, Worker] {
+        let mut runner = TestRunner::with_sandbox(kind, &script, |_| {}, sandbox.clone());
+        runner.wait_until(|runner| runner.status.error.is_some());
+        let error = runner.status.error.clone().unwrap();
+        assert!(
+            error.contains("seccomp listener") && error.contains("compute.sandbox = false"),
+            "{error}"
+        );
+    }
+    Ok(())
+}
+
+#[test]
+fn a_broken_mount_beside_a_hidden_directory_stops_no_function() -> Result<()> {
+    use std::os::fd::AsRawFd;
+
+    use nix::mount::{MsFlags, mount, umount};
+
+    // A container may lack the device.
+    let open_device = || fs::File::options().read(true).write(true).open("/dev/fuse");
+    if open_device().is_err()
+        || !enter_wrapper(
+            "a_broken_mount_beside_a_hidden_directory_stops_no_function",
+            PRIVATE_MOUNTS,
+        )?
+    {
+        return Ok(());
+    }
+    let directory = TempDir::new()?;
+    let (device, path) = (open_device()?, directory.path().join("share"));
+    fs::create_dir(&path)?;
+    let options = format!(
+        "fd={},rootmode=40000,user_id=0,group_id=0",
+        device.as_raw_fd()
+    );
+    mount(
+        Some("share"),
+        &path,
+        Some("fuse"),
+        MsFlags::empty(),
+        Some(&*options),
+    )?;
+    drop(device);
+    assert_eq!(
+        path.metadata().unwrap_err().raw_os_error(),
+        Some(libc::ENOTCONN)
+    );
+    for mechanism in [SandboxMechanism::Namespace, SandboxMechanism::Landlock] {
+        let sandbox = create_sandbox(directory.path(), Some(mechanism))?;
+        let mut runner = TestRunner::with_sandbox(Program, "echo done", |_| {}, sandbox);
+        assert_eq!(runner.run_execution("{}").unwrap(), "done\n");
+    }
+    Ok(umount(&path)?)
+}
+
+fn replace_file(path: impl AsRef<Path>, content: &str) -> Result<()> {
+    let new_path = path.as_ref().with_extension("new");
+    fs::write(&new_path, content)?;
+    Ok(fs::rename(new_path, path)?)
+}
+
+fn create_landlock_runner(
+    kind: FunctionKind,
+    script: &str,
+    max_requests_in_flight: Option<u32>,
+) -> Result<TestRunner> {
+    let sandbox = create_sandbox("/etc/nearfield".as_ref(), Some(SandboxMechanism::Landlock))?;
+    let configure = |function: &mut nearfield_membership::function::FunctionConfig| {
+        function.concurrency = Some(1);
+        function.max_requests_in_flight = max_requests_in_flight;
+    };
+    Ok(TestRunner::with_sandbox(kind, script, configure, sandbox))
+}
+
+#[test]
+fn a_replaced_hosts_file_reaches_workers_and_causes_no_saved_error() -> Result<()> {
+    let wrapper = [
+        PRIVATE_MOUNTS,
+        &["sh", "-c", r#"mount -t tmpfs tmpfs /etc && exec "$0" "$@""#],
+    ]
+    .concat();
+    if !enter_wrapper(
+        "a_replaced_hosts_file_reaches_workers_and_causes_no_saved_error",
+        &wrapper,
+    )? {
+        return Ok(());
+    }
+    let script = build_worker_script("", r#"send_result "$(cat /etc/hosts)""#)
+        .replace(r#""protocol":1"#, r#""protocol":1,"multiplex":true"#);
+    for max_requests_in_flight in [None, Some(4)] {
+        replace_file("/etc/hosts", "first")?;
+        let mut runner = create_landlock_runner(Worker, &script, max_requests_in_flight)?;
+        assert_eq!(runner.run_execution("{}").unwrap(), "first");
+        replace_file("/etc/hosts", "second")?;
+        assert_eq!(runner.run_execution("{}").unwrap(), "second");
+    }
+
+    let script =
+        "echo $$ > program.pid; until [ -e replaced ]; do sleep 0.01; done; cat /etc/hosts";
+    let mut runner = create_landlock_runner(Program, script, None)?;
+    let id = runner.start_execution("{}", Vec::new());
+    runner.wait_for_pid("program.pid");
+    replace_file("/etc/hosts", "third")?;
+    fs::write(runner.get_path("replaced"), "")?;
+    assert_error_contains(runner.wait_for_result(id), "transient: ");
+    Ok(())
 }
 
 mod known_issues {

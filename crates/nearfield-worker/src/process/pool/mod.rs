@@ -25,6 +25,7 @@ use super::worker::{BatchEnd, Worker, describe_execution_result};
 use super::worker_state::{WorkerState, summarize_states};
 use crate::context::FunctionContext;
 use crate::run::{REPORT_INTERVAL, Run};
+use crate::sandbox::LookupFiles;
 use crate::{ExecutionResult, StartCause, WorkerStatus};
 
 const UNHEALTHY_REASON: &str = "it failed far more requests than its peers";
@@ -314,6 +315,12 @@ impl WorkerPool {
                     () = self.shared_memory.arena_discarded.notified() => continue,
                     runs = self.take_batch(accepts_batches) => runs,
                 };
+                if worker.get_lookup_files().is_outdated() {
+                    leave_service();
+                    self.resubmit_unread_batch(runs, LookupFiles::REPLACEMENT_REASON);
+                    worker.retire().await;
+                    break Some(LookupFiles::REPLACEMENT_REASON.into());
+                }
                 self.states.borrow_mut()[index] = WorkerState::Busy;
                 worker.encode_batch(runs).await
             };
@@ -336,7 +343,8 @@ impl WorkerPool {
                         is_unhealthy =
                             (self.health.borrow_mut()).decide_replacement(index, read_clock());
                     }
-                    if is_unhealthy {
+                    let is_outdated = worker.get_lookup_files().is_outdated();
+                    if is_unhealthy || is_outdated {
                         worker.request_limit = worker.request_count;
                     }
                     // A worker that has read its next request must run it.
@@ -356,7 +364,10 @@ impl WorkerPool {
                         (self.function).update_counters(|counters| counters.unhealthy_workers += 1);
                         break Some(UNHEALTHY_REASON.into());
                     }
-                    break Some("it reached max_requests_per_worker".into());
+                    break Some(match is_outdated {
+                        true => LookupFiles::REPLACEMENT_REASON.into(),
+                        false => "it reached max_requests_per_worker".into(),
+                    });
                 }
                 BatchEnd::Interrupted(runs, execution_result) => {
                     leave_service();

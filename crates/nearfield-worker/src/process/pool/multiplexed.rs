@@ -10,6 +10,7 @@ use crate::process::in_flight::RequestSource;
 use crate::process::worker::Worker;
 use crate::process::worker_state::WorkerState;
 use crate::run::Run;
+use crate::sandbox::LookupFiles;
 
 pub(super) struct MultiplexedService<'a> {
     pool: &'a WorkerPool,
@@ -19,6 +20,7 @@ pub(super) struct MultiplexedService<'a> {
     remaining_count: Cell<u64>,
     /// Once this is set, the worker only finishes its requests.
     retirement_reason: Cell<Option<&'static str>>,
+    lookup_files: Cell<LookupFiles>,
 }
 
 impl<'a> MultiplexedService<'a> {
@@ -29,6 +31,7 @@ impl<'a> MultiplexedService<'a> {
             index,
             remaining_count: Cell::default(),
             retirement_reason: Cell::default(),
+            lookup_files: Cell::default(),
         }
     }
 
@@ -36,6 +39,7 @@ impl<'a> MultiplexedService<'a> {
     pub async fn serve(&self, worker: &mut Worker, is_quick_to_start: bool) -> Option<String> {
         let (pool, index) = (self.pool, self.index);
         self.remaining_count.set(worker.request_limit);
+        self.lookup_files.set(worker.get_lookup_files());
         self.dispatcher.set_stalled(index, false);
         pool.set_state(index, WorkerState::Idle);
         loop {
@@ -53,7 +57,11 @@ impl<'a> MultiplexedService<'a> {
                 () = pool.shared_memory.arena_discarded.notified() => continue,
                 run = self.take_run() => run,
             };
-            if let Err((interruption, reason)) = worker.run_multiplexed(run, self).await {
+            if self.retirement_reason.get() == Some(LookupFiles::REPLACEMENT_REASON) {
+                pool.leave_service(index, is_quick_to_start);
+                self.dispatcher.end_request(index);
+                pool.return_batch(vec![run], Default::default());
+            } else if let Err((interruption, reason)) = worker.run_multiplexed(run, self).await {
                 pool.leave_service(index, is_quick_to_start);
                 for run in interruption.unread.into_iter().rev() {
                     self.dispatcher.end_request(index);
@@ -84,6 +92,9 @@ impl RequestSource for MultiplexedService<'_> {
         let take_run = || self.pool.queue.borrow_mut().pop_front()?.0.pop();
         let run = self.dispatcher.wait_for_turn(self.index, take_run).await;
         self.pool.states.borrow_mut()[self.index] = WorkerState::Busy;
+        if self.lookup_files.get().is_outdated() {
+            self.retire_worker(LookupFiles::REPLACEMENT_REASON);
+        }
         self.remaining_count.update(|count| count - 1);
         if self.remaining_count.get() == 0 {
             self.retire_worker("it reached max_requests_per_worker");
@@ -92,6 +103,7 @@ impl RequestSource for MultiplexedService<'_> {
     }
 
     fn end_run(&self, run: Run, execution_result: ExecutionResult) {
+        let execution_result = self.lookup_files.get().classify_result(execution_result);
         let (pool, index) = (self.pool, self.index);
         (pool.usage.borrow_mut()).record_batch(pool.count_workers(&WorkerState::Busy));
         // A retiring worker's last requests say nothing about its replacement.
