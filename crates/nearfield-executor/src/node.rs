@@ -317,6 +317,10 @@ impl<S: Storage> Endpoint for ComputeNode<S> {
         if let Packet::Interest(interest) = &mut packet {
             interest.subtract_delay(out.get_input_delay());
         }
+        // A router takes the reply to its probe as proof of the lease that the node has announced.
+        if matches!(packet, Packet::Message(Channel::Link, _)) {
+            self.announce_lease_expiry(now, out);
+        }
         match (role, packet, &mut self.executor) {
             (Role::Edge | Role::ZoneRouter, _, Some(executor)) => {
                 executor.handle_router_packet(now, face, frame, &packet, out)

@@ -26,6 +26,8 @@ pub struct ForwarderConfig {
     pub neighbour_count: usize,
     /// The number of compute nodes that the router's zone should have.
     pub zone_node_count: usize,
+    /// The number of those and of its zone routers. More than half of them can confirm its versions.
+    pub zone_size: usize,
     /// An edge router connects to the compute nodes of its zone, unless they are more than this.
     pub max_direct_links: usize,
     pub limits: Limits,
@@ -45,6 +47,7 @@ impl ForwarderConfig {
             short_hash_mask: u32::MAX,
             neighbour_count: 0,
             zone_node_count: 0,
+            zone_size: 0,
             max_direct_links: DEFAULT_MAX_DIRECT_LINKS,
             limits: Limits::default(),
             work_spawner: None,

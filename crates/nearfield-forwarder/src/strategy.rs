@@ -1,7 +1,7 @@
 //! Selection of an entry's next hop. A choice affects only speed: claims decide who runs.
 
 use nearfield_wire::link::FunctionClass;
-use nearfield_wire::{InterestFlags, Role, Sha256Digest, Time, get_shard};
+use nearfield_wire::{InterestFlags, Role, Sha256Digest, get_shard};
 
 use crate::table::entry::{Entry, Scope};
 use crate::table::fib::Fib;
@@ -29,7 +29,6 @@ struct Penalties {
 /// used. Ties are broken by rendezvous hashing, so that identical requests meet.
 #[inline]
 pub fn select_next_hop(
-    now: Time,
     role: Role,
     fib: &Fib,
     entry: &Entry,
@@ -43,9 +42,6 @@ pub fn select_next_hop(
     if refusal_count >= MAX_REFUSALS || (refusal_count > 0 && entry.scope == Scope::Crossed) {
         return None;
     }
-    // After `VERSION_TTL`, an edge router and its compute nodes may all have missed an
-    // activation.
-    let may_use_nodes = role != Role::Edge || fib.has_fresh_versions(now);
     // The cause of a refusal often affects the whole zone. A zone router merges the transfers and
     // the progress of long functions.
     let prefers_router =
@@ -54,10 +50,7 @@ pub fn select_next_hop(
     let evaluate_hop = |index: HopIndex| {
         let (hop, cost) = (fib.get_hop(index), route.get_cost(index)?);
         let is_node = hop.locality == Locality::Direct;
-        let is_in_scope = match is_node {
-            true => may_use_nodes,
-            false => entry.scope != Scope::Crossed,
-        };
+        let is_in_scope = is_node || entry.scope != Scope::Crossed;
         if !is_in_scope || !is_eligible(hop) || entry.has_used_face(hop.face) {
             return None;
         }

@@ -20,8 +20,10 @@ pub const DEVICE_SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A zone router describes its zone at most this often.
 pub const ZONE_LOAD_INTERVAL: Duration = Duration::from_millis(200);
 
-/// An edge router that bypasses its zone routers probes them this often, to keep its versions fresh.
-pub const VERSION_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
+/// A router probes the next hop that has last confirmed its versions this often.
+pub const VERSION_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+/// Once its versions are this old, it probes all next hops.
+pub const MAX_VERSION_AGE_WITH_ONE_PROBE: Duration = Duration::from_secs(2);
 
 /// A frame that is read this soon after its arrival shows that the router has no backlog.
 pub const MAX_PROMPT_READ_DELAY: Duration = Duration::from_millis(10);
@@ -58,8 +60,11 @@ pub const RETRY_AFTER_MS: u32 = 100;
 const _: () = assert!(2 * MIN_SILENCE_TIMEOUT.as_millis() <= 210);
 // A request that has waited for a route still has time for its first progress report.
 const _: () = assert!(2 * ROUTE_TIMEOUT.as_millis() <= PROGRESS_TIMEOUT.as_millis());
-// One lost probe does not let the versions expire.
-const _: () = assert!(2 * VERSION_REFRESH_INTERVAL.as_millis() < VERSION_TTL.as_millis());
+// After the loss of that next hop, the others have over a second to answer.
+const _: () = assert!(
+    MAX_VERSION_AGE_WITH_ONE_PROBE.as_millis() + 2 * VERSION_REFRESH_INTERVAL.as_millis()
+        < VERSION_TTL.as_millis()
+);
 // A failure notice is at most 200 ms late.
 const _: () = assert!(EDGE_PROGRESS_MARGIN.as_millis() + LATE_TIMER_GRACE.as_millis() < 200);
 

@@ -1,12 +1,16 @@
 //! Decides when a function version that has committed is in effect on every edge router.
+//!
+//! A router serves a version only within [`VERSION_TTL`] of its confirmation by a compute node with a
+//! lease, or by more than half of a zone's compute nodes and zone routers. So every node with a lease
+//! and half of each zone must have the version.
 
 use std::time::Duration;
 
 use nearfield_wire::link::VERSION_TTL;
 use nearfield_wire::{Role, Time};
 
-/// The version TTLs of a silent edge router and of its zone router run out in turn.
-const SILENT_ROUTER_DELAY: Duration = VERSION_TTL.saturating_mul(2);
+/// The version TTL of a silent router, with slack for its clock's rate.
+const SILENT_ROUTER_DELAY: Duration = VERSION_TTL.saturating_add(Duration::from_secs(1));
 
 /// A router's or compute node's answer to one poll.
 #[derive(Clone, Debug)]
@@ -14,42 +18,34 @@ pub struct VersionReport<'a> {
     pub name: &'a str,
     pub role: Role,
     pub zone: &'a str,
-    /// `None` if the node did not answer, or has yet to learn any version.
+    /// `None` if the node did not answer, has yet to learn any version, or is an unconfirmed router.
     pub version: Option<String>,
-    /// The compute node did not answer, and is neither dead in the map nor known to be stopped.
+    /// The node's host has refused the connection, or the operator has named it as offline.
+    pub is_stopped: bool,
+    /// The node is a compute node that is not dead in the map.
     pub may_hold_lease: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ActivationStatus<'a> {
     Complete,
-    /// The named node has another version. A restarting router could adopt it.
+    /// The named node has another version.
     StaleNode(&'a str),
-    /// The named compute node may have another version, which a restarting router adopts until the
-    /// node's lease has expired.
+    /// The named compute node is silent, and may confirm another version until its lease has expired.
     AwaitingLeaseExpiry(&'a str),
-    AwaitingVersionTtl,
-    /// No zone router of the named zone confirms. Together with a silent compute node, they could give
-    /// a restarting edge router another version.
+    /// Most of the named zone is silent. Behind a partition, it keeps confirming another version.
     SilentZone(&'a str),
-    /// Behind a partition, the zone router could be refreshing the edge router's versions.
-    Unprovable {
-        edge: &'a str,
-        zone_router: &'a str,
-    },
+    AwaitingVersionTtl,
 }
 
-#[derive(Clone, Copy, Debug)]
+/// Tracks a version that has committed.
+#[derive(Clone, Copy, Debug, Default)]
 pub struct ActivationTracker {
-    last_stale_at: Time,
+    /// The end of the first poll since which no node could have confirmed another version.
+    settled_since: Option<Time>,
 }
 
 impl ActivationTracker {
-    /// Starts tracking a version that had committed by `now`.
-    pub fn new(now: Time) -> Self {
-        Self { last_stale_at: now }
-    }
-
     /// Takes one report for each router and compute node of the cluster.
     pub fn handle_reports<'a>(
         &mut self,
@@ -63,40 +59,26 @@ impl ActivationTracker {
                 .as_ref()
                 .is_some_and(|other| other != version)
         });
-        let iter_silent = |role| {
-            reports
-                .iter()
-                .filter(move |report| report.role == role && report.version.is_none())
+        let is_silent = |report: &&VersionReport| report.version.is_none() && !report.is_stopped;
+        let leased_node = (reports.iter().filter(is_silent)).find(|report| report.may_hold_lease);
+        let mut routers = reports.iter().filter(|report| report.role != Role::Compute);
+        let silent_zone = routers.clone().map(|router| router.zone).find(|zone| {
+            let voters =
+                (reports.iter()).filter(|report| report.zone == *zone && report.role != Role::Edge);
+            2 * voters.clone().filter(is_silent).count() > voters.count()
+        });
+        // An edge router that drains has closed its listener, and may still answer.
+        let is_current = |router: &VersionReport| {
+            router.version.is_some() || router.is_stopped && router.role == Role::ZoneRouter
         };
-        let silent_pair = iter_silent(Role::ZoneRouter).find_map(|zone_router| {
-            let edge = iter_silent(Role::Edge).find(|edge| edge.zone == zone_router.zone)?;
-            Some(ActivationStatus::Unprovable {
-                edge: edge.name,
-                zone_router: zone_router.name,
-            })
-        });
-        let silent_zone = iter_silent(Role::ZoneRouter).find(|silent| {
-            let iter_zone = |role| {
-                (reports.iter())
-                    .filter(move |report| report.role == role && report.zone == silent.zone)
-            };
-            iter_silent(Role::Compute).next().is_some()
-                && iter_zone(Role::Edge).next().is_some()
-                && iter_zone(Role::ZoneRouter).all(|report| report.version.is_none())
-        });
-        if let Some(status) = stale_node
-            .map(|report| ActivationStatus::StaleNode(report.name))
-            .or(silent_pair)
-            .or(silent_zone.map(|report| ActivationStatus::SilentZone(report.zone)))
+        if let Some(status) = (stale_node.map(|report| ActivationStatus::StaleNode(report.name)))
+            .or(silent_zone.map(ActivationStatus::SilentZone))
+            .or(leased_node.map(|report| ActivationStatus::AwaitingLeaseExpiry(report.name)))
         {
-            self.last_stale_at = now;
+            self.settled_since = None;
             status
-        } else if let Some(report) = reports.iter().find(|report| report.may_hold_lease) {
-            ActivationStatus::AwaitingLeaseExpiry(report.name)
-        } else if reports
-            .iter()
-            .all(|report| report.version.is_some() || report.role == Role::Compute)
-            || now >= self.last_stale_at + SILENT_ROUTER_DELAY
+        } else if routers.all(is_current)
+            || now >= *self.settled_since.get_or_insert(now) + SILENT_ROUTER_DELAY
         {
             ActivationStatus::Complete
         } else {
@@ -107,91 +89,58 @@ impl ActivationTracker {
 
 #[cfg(test)]
 mod tests {
+    use super::ActivationStatus::*;
     use super::*;
 
-    /// Returns the status of version 2 after `elapsed_seconds`, given the versions of an edge router,
-    /// its zone router and a compute node.
-    fn get_status(versions: [Option<&str>; 3], elapsed_seconds: u64) -> ActivationStatus<'static> {
-        let roles = [Role::Edge, Role::ZoneRouter, Role::Compute];
-        let reports =
-            Vec::from_iter(
-                roles
-                    .into_iter()
-                    .zip(versions)
-                    .map(|(role, version)| VersionReport {
-                        name: role.as_str(),
-                        role,
-                        zone: "quay",
-                        version: version.map(String::from),
-                        may_hold_lease: false,
-                    }),
-            );
-        ActivationTracker::new(Time::ZERO).handle_reports(
-            Time::from_millis(1000 * elapsed_seconds),
-            "2",
-            &reports,
-        )
+    const HOST: [Role; 3] = [Role::Edge, Role::ZoneRouter, Role::Compute];
+
+    /// Returns a zone's reports, given the versions of each host's edge router, zone router and compute node.
+    fn create_reports(hosts: &[[Option<&str>; 3]]) -> Vec<VersionReport<'static>> {
+        let nodes = hosts.iter().flat_map(|host| HOST.into_iter().zip(host));
+        Vec::from_iter(nodes.map(|(role, version)| VersionReport {
+            name: role.as_str(),
+            role,
+            zone: "quay",
+            version: version.map(String::from),
+            is_stopped: false,
+            may_hold_lease: false,
+        }))
+    }
+
+    /// Returns the status of version 2 once polls have given `reports` for `elapsed_seconds`.
+    fn get_status<'a>(reports: &[VersionReport<'a>], elapsed_seconds: u64) -> ActivationStatus<'a> {
+        let mut tracker = ActivationTracker::default();
+        tracker.handle_reports(Time::ZERO, "2", reports);
+        tracker.handle_reports(Time::from_millis(1000 * elapsed_seconds), "2", reports)
     }
 
     #[test]
     fn a_stale_compute_node_delays_an_activation_but_a_dead_one_does_not() {
-        assert_eq!(
-            get_status([Some("2"), Some("2"), Some("1")], 60),
-            ActivationStatus::StaleNode("compute")
-        );
-        assert_eq!(
-            get_status([Some("2"), Some("2"), None], 0),
-            ActivationStatus::Complete
-        );
+        let reports = create_reports(&[[Some("2"), Some("2"), Some("1")]]);
+        assert_eq!(get_status(&reports, 60), StaleNode("compute"));
+        let reports = create_reports(&[[Some("2"), Some("2"), None]]);
+        assert_eq!(get_status(&reports, 0), Complete);
     }
 
     #[test]
     fn a_silent_compute_node_delays_an_activation_while_it_may_hold_a_lease() {
-        let report = VersionReport {
-            name: "compute",
-            role: Role::Compute,
-            zone: "quay",
-            version: None,
-            may_hold_lease: true,
-        };
-        assert_eq!(
-            ActivationTracker::new(Time::ZERO).handle_reports(
-                Time::from_millis(60_000),
-                "2",
-                &[report]
-            ),
-            ActivationStatus::AwaitingLeaseExpiry("compute")
-        );
+        let mut reports = create_reports(&[[Some("2"), Some("2"), None]]);
+        reports[2].may_hold_lease = true;
+        assert_eq!(get_status(&reports, 60), AwaitingLeaseExpiry("compute"));
     }
 
     #[test]
-    fn one_zone_router_of_each_zone_must_confirm_while_a_compute_node_is_silent() {
-        assert_eq!(
-            get_status([Some("2"), None, None], 60),
-            ActivationStatus::SilentZone("quay")
-        );
-        assert_eq!(
-            get_status([Some("2"), None, Some("2")], 60),
-            ActivationStatus::Complete
-        );
+    fn half_of_each_zone_must_confirm_or_be_stopped() {
+        let mut reports = create_reports(&[[Some("2"), None, None]]);
+        assert_eq!(get_status(&reports, 60), SilentZone("quay"));
+        reports[1].is_stopped = true;
+        assert_eq!(get_status(&reports, 0), Complete);
     }
 
     #[test]
-    fn a_silent_edge_loses_its_lease_only_if_its_zone_routers_confirm() {
-        assert_eq!(
-            get_status([None, Some("2"), Some("2")], 9),
-            ActivationStatus::AwaitingVersionTtl
-        );
-        assert_eq!(
-            get_status([None, Some("2"), Some("2")], 10),
-            ActivationStatus::Complete
-        );
-        assert_eq!(
-            get_status([None, None, Some("2")], 60),
-            ActivationStatus::Unprovable {
-                edge: "edge",
-                zone_router: "zone-router"
-            }
-        );
+    fn a_silent_host_delays_an_activation_until_its_versions_have_expired() {
+        let reports = create_reports(&[[Some("2"); 3], [None; 3]]);
+        assert_eq!(get_status(&reports, 5), AwaitingVersionTtl);
+        assert_eq!(get_status(&reports, 6), Complete);
     }
 }

@@ -28,14 +28,18 @@ pub fn generate_scenario(rng: &mut SmallRng) -> Scenario {
     });
     scenario.network.max_latency_seconds = choose_value(rng, &[0.000_2, 0.002]);
     scenario.router_limits.content_store_bytes = 0;
+    (scenario.compute.slots, scenario.compute.long_slots) = (32, 32);
     scenario.fault_count = 1;
     scenario
 }
 
 impl Simulation {
-    pub fn run_outage(&mut self) {
+    pub fn run_outage(&mut self, seed: u64) {
         self.start_cluster_before_devices();
-        self.lose_zone_and_host();
+        match seed % 2 {
+            0 => self.lose_zone_and_host(),
+            _ => self.lose_zone_routers(),
+        }
         self.wait_for_recovery();
         self.verify_final_state();
     }
@@ -64,6 +68,16 @@ impl Simulation {
         let first_call = self.call_new_requests(40);
         assert!(self.count_results(first_call) > 0, "no shard serves");
         self.recorder.coverage.increment("outage", "zone and host");
+    }
+
+    fn lose_zone_routers(&mut self) {
+        let routers = Vec::from_iter(self.list_hosts(Role::ZoneRouter));
+        self.apply_fault(FaultKind::PowerLoss, routers, OUTAGE_DURATION);
+        self.run_for(CALL_DEADLINE);
+        let first_call = self.call_new_requests(200);
+        self.run_for(OUTAGE_DURATION / 2);
+        assert_eq!(self.count_results(first_call), 200, "calls have failed");
+        self.recorder.coverage.increment("outage", "zone routers");
     }
 
     fn list_zone_hosts(&self, zone_index: usize, roles: &[Role]) -> Vec<HostId> {

@@ -34,6 +34,11 @@ impl PathCost {
             },
             Ok(Packet::Message(Channel::Link, payload)) => match LinkMessage::decode(payload) {
                 Ok(LinkMessage::Transfer(_)) => "transfer".into(),
+                Ok(
+                    LinkMessage::Probe(_)
+                    | LinkMessage::ProbeReply(_)
+                    | LinkMessage::VersionAge { .. },
+                ) => return,
                 _ => "other link message".into(),
             },
             _ => "other".into(),

@@ -126,7 +126,7 @@ pub fn run_mutated_seed(
         Suite::Jobs => simulation.run_submitted_jobs(),
         Suite::Cancellations => simulation.run_cancellations(),
         Suite::Retention => simulation.run_with_retentions(),
-        Suite::Outages => simulation.run_outage(),
+        Suite::Outages => simulation.run_outage(seed),
         Suite::Overload => simulation.run_overload(seed),
         Suite::Sites => simulation.run_sites(),
         Suite::Planned => simulation.run_planned_operations(),

@@ -6,12 +6,10 @@ use nearfield_sim::request_path::{PathCost, measure_request_paths};
 fn an_image_request_takes_four_round_trips_and_a_stored_result_two() {
     let report = measure_request_paths(false);
     for (costs, round_trip_count, max_mean_message_count) in [
-        (report.image_requests, 4, 12),
-        (report.stored_results, 2, 5),
+        (report.image_requests, 4, 10),
+        (report.stored_results, 2, 4),
     ] {
-        // The first request finds its edge router idle, and goes through a zone router.
-        let costs = &costs[1..];
-        for cost in costs {
+        for cost in &costs {
             assert_eq!(cost.round_trip_count, round_trip_count, "{cost:?}");
         }
         let message_count: u32 = costs.iter().map(PathCost::count_messages).sum();

@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 
 /// What a router without a route gives as its reason for not being ready.
 pub const NO_ROUTE_REASON: &str = "no route to any function";
+/// The reason of a router whose versions may be outdated, and which therefore delivers no outcome.
+pub const UNCONFIRMED_REASON: &str =
+    "no compute node with a lease, and no majority of the zone, confirms the active versions";
 
 /// Why a request has no result.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

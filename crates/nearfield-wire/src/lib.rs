@@ -35,7 +35,7 @@ pub mod transfer;
 
 pub use blob_cache::{BlobCache, BlobKey};
 pub use endpoint::{Endpoint, FaceId, Outbox, Peer, Role};
-pub use failure::{ErrorCode, Failure, NO_ROUTE_REASON};
+pub use failure::{ErrorCode, Failure, NO_ROUTE_REASON, UNCONFIRMED_REASON};
 pub use frame::{Frame, InputHasher, MIN_SHARED_BYTES};
 pub use identity::{
     BlobReference, Identity, IdentityRef, Key, Sha256Digest, Shard, compute_parameters_digest,

@@ -41,10 +41,7 @@ impl Command {
                 http::serve(&router)?;
                 let node = &router.context.node;
                 tracing::info!(node = node.name, role = %node.role, ndn_address = node.ndn_address, http_address = node.http_address, "router started");
-                tokio::select! {
-                    () = termination => {}
-                    () = router.monitor_zone_routers() => {}
-                }
+                termination.await;
                 router.drain().await?;
                 Ok(ExitCode::SUCCESS)
             },

@@ -23,7 +23,6 @@ use crate::router::recorder::ReplyRecorder;
 use crate::router::request_log::RequestLogs;
 use crate::topology::{connect_upstreams, watch_nodes};
 
-const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The time for the last replies to reach the tasks of their connections.
 const FLUSH_DELAY: Duration = Duration::from_millis(100);
@@ -136,16 +135,6 @@ impl Router {
                 detail: RoleStatus::Router(status),
             }
         })
-    }
-
-    /// Keeps the readiness of an idle edge router current. It never returns.
-    pub async fn monitor_zone_routers(&self) {
-        loop {
-            sleep(IDLE_PROBE_INTERVAL).await;
-            (self.reactor).with(|endpoint, now, links| {
-                endpoint.forwarder.probe_idle_zone_routers(now, links)
-            });
-        }
     }
 
     /// Waits for pending requests, and for the delivery of their replies. After `drain_timeout` or a

@@ -310,6 +310,8 @@ impl<O: Observer> Forwarder<O> {
                 };
                 self.look_up_request(now, incoming, Request { target, ..request }, out);
             } else {
+                let refusal = self.check_freshness(&waiter, request.target, reply).err();
+                let reply = refusal.as_ref().map_or(reply, Reply::Failure);
                 self.replier.send_reply(now, waiter, request, reply, out);
             }
         }

@@ -108,6 +108,7 @@ impl<O: Observer> Forwarder<O> {
         out: &mut impl Outbox,
     ) {
         self.set_next_hop(now, id, index);
+        self.request_confirmation(now, id, index, out);
         let (entry, hop) = (self.pit.get(id), self.fib.get_hop(index));
         let is_crossing = !matches!(hop.locality, Locality::Direct | Locality::Parent);
         let scheduling = entry.get_scheduling_options();
@@ -159,7 +160,6 @@ impl<O: Observer> Forwarder<O> {
             lifetime_ms: Some(scheduling.get_lifetime_ms(now)),
         };
         interest.send(hop.face, out);
-        (self.direct_links).refresh_versions(now, &mut self.fib, &mut self.liveness, out);
         self.replier.statistics.forwarded += 1;
         self.replier.statistics.forwarded_across_zones += u64::from(is_crossing);
     }
@@ -199,7 +199,7 @@ impl<O: Observer> Forwarder<O> {
         };
         let entry = self.pit.get_mut(id);
         let digest = &entry.compute_digest();
-        let hop = select_next_hop(now, self.config.role, &self.fib, entry, digest, is_eligible);
+        let hop = select_next_hop(self.config.role, &self.fib, entry, digest, is_eligible);
         let Some(hop) = hop else {
             if cause == Cause::Silence {
                 self.reroutes.await_alternative();

@@ -10,7 +10,7 @@ use crate::replier::Reply;
 use crate::routing::can_zone_serve;
 use crate::table::entry_id::EntryId;
 use crate::table::face::Face;
-use crate::table::next_hop::{Health, Locality, NextHop};
+use crate::table::next_hop::{Locality, NextHop};
 use crate::timing::{DRAIN_GRACE_PERIOD, DRAIN_PERIOD};
 
 impl<O: Observer> Forwarder<O> {
@@ -21,10 +21,23 @@ impl<O: Observer> Forwarder<O> {
         routes
     }
 
-    /// Takes the sites from `nodes`, which are all those of the cluster file. It may gain a site while the
-    /// router runs.
+    /// Takes the sites and the zone's members from `nodes`, which are all those of the cluster file. It may
+    /// change while the router runs.
     pub fn set_sites(&mut self, now: Time, nodes: &[NodeConfig], out: &mut impl Outbox) {
         self.fib.sites.set_nodes(nodes);
+        let list_zone = |role| {
+            let (site, zone) = (&self.config.site, &self.config.zone);
+            (nodes.iter())
+                .filter(move |node| (node.role, &node.site, &node.zone) == (role, site, zone))
+        };
+        let zone_size = list_zone(Role::Compute).count() + list_zone(Role::ZoneRouter).count();
+        self.freshness.set_zone_size(zone_size);
+        if self.config.role == Role::Edge {
+            self.direct_links.configured_addresses = list_zone(Role::Compute)
+                .map(|node| (node.name.clone(), node.ndn_address.clone()))
+                .collect();
+            self.direct_links.update_links(&self.fib, &self.faces, out);
+        }
         if self.fib.has_sites() && self.config.role == Role::ZoneRouter {
             self.site_monitor.start_checks(now);
         }
@@ -50,30 +63,14 @@ impl<O: Observer> Forwarder<O> {
             Some("draining")
         } else if !self.has_routes() {
             Some(nearfield_wire::NO_ROUTE_REASON)
-        } else if self.lacks_zone_router(now) {
-            Some("no zone router answers")
+        } else if !self.fib.has_fresh_versions(now)
+            && self.fib.iter_own_functions().next().is_some()
+        {
+            Some(nearfield_wire::UNCONFIRMED_REASON)
         } else if is_starting && count_neighbours() < self.config.neighbour_count {
             Some("waiting for neighbours to connect")
         } else {
             None
-        }
-    }
-
-    /// An edge router's direct routes outlast its zone routers, but are unusable once its versions expire.
-    fn lacks_zone_router(&self, now: Time) -> bool {
-        self.config.role == Role::Edge
-            && !self.fib.has_fresh_versions(now)
-            && !self.fib.iter_hops().any(|(_, hop)| {
-                hop.locality == Locality::Parent && hop.get_health() != Health::Suspected
-            })
-    }
-
-    /// Probes the zone routers of an edge router whose versions have expired. The driver calls this
-    /// periodically, since otherwise only a request would reveal that they are silent.
-    pub fn probe_idle_zone_routers(&mut self, now: Time, out: &mut impl Outbox) {
-        if self.config.role == Role::Edge && !self.fib.has_fresh_versions(now) {
-            let is_parent = |hop: &NextHop| hop.locality == Locality::Parent;
-            self.liveness.probe_hops(now, &mut self.fib, is_parent, out);
         }
     }
 

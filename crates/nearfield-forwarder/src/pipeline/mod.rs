@@ -9,6 +9,7 @@ mod confirmation;
 mod expiry;
 mod failover;
 mod forwarding;
+mod freshness;
 mod invalidation;
 mod lifecycle;
 mod local_faces;
@@ -34,8 +35,8 @@ use crate::params::PreparedFrame;
 use crate::progress::ProgressRelay;
 use crate::replier::Replier;
 use crate::routing::{
-    Announcer, DirectLinks, LivenessMonitor, LoadReporter, RerouteSchedule, RouteChanges,
-    SiteMonitor, WithdrawalMonitor,
+    Announcer, DirectLinks, FreshnessMonitor, LivenessMonitor, LoadReporter, RerouteSchedule,
+    RouteChanges, SiteMonitor, WithdrawalMonitor,
 };
 use crate::shedding::Shedder;
 use crate::table::content_store::ContentStore;
@@ -67,6 +68,7 @@ pub struct Forwarder<O = ()> {
     route_changes: RouteChanges,
     reroutes: RerouteSchedule,
     liveness: LivenessMonitor,
+    freshness: FreshnessMonitor,
     withdrawals: WithdrawalMonitor,
     site_monitor: SiteMonitor,
     direct_links: DirectLinks,
@@ -89,7 +91,7 @@ impl<O: Observer> Forwarder<O> {
             "role {} is not a router",
             config.role
         );
-        let fib = Fib::new(&config.site, config.neighbour_count);
+        let fib = Fib::new(&config.site);
         Self {
             hasher: FixedState::with_seed(config.seed),
             faces: FaceTable::default(),
@@ -105,7 +107,8 @@ impl<O: Observer> Forwarder<O> {
             retry_budget: RetryBudget::new(RETRY_BURST_BYTES),
             route_changes: RouteChanges::default(),
             reroutes: RerouteSchedule::new(),
-            liveness: LivenessMonitor::new(config.role),
+            liveness: LivenessMonitor::new(),
+            freshness: FreshnessMonitor::new(config.role, config.zone_size),
             withdrawals: WithdrawalMonitor::default(),
             site_monitor: SiteMonitor::default(),
             direct_links: DirectLinks::new(config.max_direct_links),
@@ -231,6 +234,9 @@ impl<O: Observer> Forwarder<O> {
             (LinkMessage::Probe(value), _) => {
                 if face.is_device() {
                     face.probed_at.set(now);
+                } else if self.config.role == Role::ZoneRouter {
+                    self.freshness.add_probe(id, value);
+                    self.send_version_ages(now, Some(id), out);
                 }
                 self.answer_probe(now, face, value, out)
             }
@@ -242,7 +248,21 @@ impl<O: Observer> Forwarder<O> {
                     hop,
                     sent_at,
                     &mut self.reroutes,
-                )
+                );
+                (self.freshness).handle_probe_reply(&mut self.fib, hop, sent_at);
+                self.send_version_ages(now, None, out);
+            }
+            (
+                LinkMessage::VersionAge {
+                    probe,
+                    age,
+                    has_vote,
+                },
+                Some(hop),
+            ) => {
+                let sent_at = Time::from_nanos(probe).min(now);
+                (self.freshness).record_answer(&mut self.fib, hop, sent_at, Some(age), has_vote);
+                self.send_version_ages(now, None, out);
             }
             (LinkMessage::Load(report), Some(hop)) => {
                 (self.load).handle_load_report(self.fib.get_hop_mut(hop), report)
@@ -259,6 +279,13 @@ impl<O: Observer> Forwarder<O> {
                 if self.fib.set_announcement(hop, announcement) {
                     self.withdrawals.record_withdrawal(now);
                 }
+                (self.freshness).handle_announcement(
+                    now,
+                    &mut self.fib,
+                    hop,
+                    &mut self.liveness,
+                    out,
+                );
                 self.route_changes.record_change(now);
             }
             (LinkMessage::Progress(reports), Some(hop)) => self.handle_progress(now, hop, &reports),
@@ -372,6 +399,7 @@ impl<O: Observer> Endpoint for Forwarder<O> {
             return;
         };
         self.orphans.add_entries(face.take_requests());
+        self.freshness.remove_probe(id);
         self.replier.offers.handle_close(id);
         self.replier.backlog.handle_close(id);
         self.blob_relay.handle_close(&mut self.pit, id, out);
@@ -391,6 +419,7 @@ impl<O: Observer> Endpoint for Forwarder<O> {
         }
         let (reroutes, statistics) = (&mut self.reroutes, &mut self.replier.statistics);
         (self.liveness).handle_timeout(now, &mut self.fib, &self.pit, reroutes, statistics, out);
+        (self.freshness).handle_timeout(now, &mut self.fib, &mut self.liveness, out);
         if (self.withdrawals).handle_timeout(now, &mut self.fib, &mut self.liveness, out) {
             self.route_changes.record_change(now);
         }
@@ -425,7 +454,6 @@ impl<O: Observer> Endpoint for Forwarder<O> {
         if has_route_change {
             (self.announcer).update_announcements(&self.fib, &self.faces, out);
             self.direct_links.update_links(&self.fib, &self.faces, out);
-            (self.direct_links).refresh_versions(now, &mut self.fib, &mut self.liveness, out);
         }
         if self.reroutes.start_reroute(now, has_route_change) {
             self.reroute_blocked_entries(now, out);
@@ -443,6 +471,7 @@ impl<O: Observer> Endpoint for Forwarder<O> {
             .pit
             .get_next_timer()
             .min(self.liveness.get_check_time())
+            .min(self.freshness.get_refresh_time())
             .min(self.withdrawals.get_check_time())
             .min(self.site_monitor.get_check_time())
             .min(self.reroutes.get_reroute_time())

@@ -26,6 +26,10 @@ impl RouteChanges {
         now < *self.last_change_at.get_or_insert(now) + ROUTE_TIMEOUT
     }
 
+    pub fn has_change(&self) -> bool {
+        self.has_change
+    }
+
     #[inline]
     pub fn take_change(&mut self) -> bool {
         std::mem::take(&mut self.has_change)

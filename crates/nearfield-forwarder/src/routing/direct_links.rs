@@ -1,22 +1,21 @@
-//! Keeps an edge router connected to the compute nodes that its zone routers list.
+//! Keeps an edge router connected to the compute nodes that its zone routers list, or without any zone
+//! router to those of its cluster file.
 
 use std::collections::BTreeMap;
 
-use nearfield_wire::{Outbox, Time};
+use nearfield_wire::Outbox;
 
-use super::LivenessMonitor;
-use super::load::select_reporting_parent;
 use crate::table::face::FaceTable;
 use crate::table::fib::Fib;
 use crate::table::next_hop::{Locality, NextHop};
-use crate::timing::VERSION_REFRESH_INTERVAL;
 
 #[derive(Debug)]
 pub struct DirectLinks {
     /// The address of each dialed compute node, by name.
     addresses: BTreeMap<String, String>,
     max_count: usize,
-    next_version_refresh: Time,
+    /// The same for the zone's compute nodes in the cluster file.
+    pub configured_addresses: BTreeMap<String, String>,
 }
 
 impl DirectLinks {
@@ -24,7 +23,7 @@ impl DirectLinks {
         Self {
             addresses: BTreeMap::new(),
             max_count,
-            next_version_refresh: Time::ZERO,
+            configured_addresses: BTreeMap::new(),
         }
     }
 
@@ -40,6 +39,10 @@ impl DirectLinks {
             .flat_map(|(_, hop)| &hop.announcement.next_hops)
             .map(|node| (&*node.name, &*node.address))
             .collect();
+        if !fib.iter_hops().any(|hop| is_parent(&hop)) {
+            let configured = self.configured_addresses.iter();
+            addresses.extend(configured.map(|(name, address)| (&**name, &**address)));
+        }
         if addresses.len() > self.max_count {
             addresses.clear();
         } else {
@@ -71,22 +74,5 @@ impl DirectLinks {
         self.addresses = (addresses.into_iter())
             .map(|(name, address)| (name.into(), address.into()))
             .collect();
-    }
-
-    /// Probes a zone router of an edge router whose requests bypass them. Once the versions have
-    /// expired, a request through a zone router or `probe_idle_zone_routers` refreshes them.
-    #[inline]
-    pub fn refresh_versions(
-        &mut self,
-        now: Time,
-        fib: &mut Fib,
-        liveness: &mut LivenessMonitor,
-        out: &mut impl Outbox,
-    ) {
-        if now >= self.next_version_refresh && !self.addresses.is_empty() {
-            self.next_version_refresh = now + VERSION_REFRESH_INTERVAL;
-            let parent = select_reporting_parent(fib).map(|hop| hop.face);
-            liveness.probe_hops(now, fib, |hop| Some(hop.face) == parent, out);
-        }
     }
 }

@@ -1,18 +1,17 @@
 //! Probes next hops that have entries pending, and suspects those that do not answer.
 
 use nearfield_wire::link::LinkMessage;
-use nearfield_wire::{Outbox, Role, SilenceEvent, Time};
+use nearfield_wire::{Outbox, SilenceEvent, Time};
 
 use super::RerouteSchedule;
 use crate::Statistics;
 use crate::table::fib::Fib;
-use crate::table::next_hop::{HopIndex, Locality, NextHop};
+use crate::table::next_hop::{HopIndex, NextHop};
 use crate::table::pit::Pit;
 use crate::timing::MIN_SILENCE_TIMEOUT;
 
 #[derive(Debug)]
 pub struct LivenessMonitor {
-    role: Role,
     /// No next hop needs a probe or a suspicion before this time.
     next_check: Time,
     /// A next hop has fallen silent or recovered in the current batch of events.
@@ -20,9 +19,8 @@ pub struct LivenessMonitor {
 }
 
 impl LivenessMonitor {
-    pub fn new(role: Role) -> Self {
+    pub fn new() -> Self {
         Self {
-            role,
             next_check: Time::MAX,
             has_suspicion_change: false,
         }
@@ -57,7 +55,7 @@ impl LivenessMonitor {
         sent_at: Time,
         reroutes: &mut RerouteSchedule,
     ) {
-        self.record_round_trip(now, fib, hop, sent_at, reroutes);
+        self.record_round_trip(now, fib.get_hop(hop), reroutes);
         let silence = &mut fib.get_hop_mut(hop).silence;
         self.has_suspicion_change |= silence.record_reply(now, sent_at);
     }
@@ -70,30 +68,16 @@ impl LivenessMonitor {
         sent_at: Time,
         reroutes: &mut RerouteSchedule,
     ) {
-        self.record_round_trip(now, fib, hop, sent_at, reroutes);
+        self.record_round_trip(now, fib.get_hop(hop), reroutes);
         let silence = &mut fib.get_hop_mut(hop).silence;
         self.has_suspicion_change |= silence.record_probe_reply(now, sent_at);
     }
 
     #[inline]
-    fn record_round_trip(
-        &mut self,
-        now: Time,
-        fib: &mut Fib,
-        index: HopIndex,
-        sent_at: Time,
-        reroutes: &mut RerouteSchedule,
-    ) {
-        let hop = fib.get_hop(index);
+    fn record_round_trip(&mut self, now: Time, hop: &NextHop, reroutes: &mut RerouteSchedule) {
         if hop.silence.get_unanswered_probe().is_some() {
             self.next_check = self.next_check.min(now + MIN_SILENCE_TIMEOUT);
             reroutes.record_alternative(now);
-        }
-        // An activation waits for an edge router's zone routers, but not for its compute nodes.
-        if (self.role != Role::Edge && hop.locality != Locality::OtherSite)
-            || hop.locality == Locality::Parent
-        {
-            fib.record_round_trip(sent_at);
         }
     }
 
@@ -144,10 +128,15 @@ impl LivenessMonitor {
     ) {
         for (_, hop) in fib.iter_hops_mut() {
             if hop.silence.get_unanswered_probe().is_none() && filter(hop) {
-                hop.silence.record_probe(now);
-                LinkMessage::Probe(now.as_nanos()).send(hop.face, out);
+                self.send_probe(now, hop, out);
             }
         }
+    }
+
+    /// Probes `hop`, even if it has yet to answer an earlier probe.
+    pub fn send_probe(&mut self, now: Time, hop: &mut NextHop, out: &mut impl Outbox) {
+        hop.silence.record_probe(now);
+        LinkMessage::Probe(now.as_nanos()).send(hop.face, out);
         self.next_check = self.next_check.min(now + MIN_SILENCE_TIMEOUT);
     }
 }

@@ -133,7 +133,7 @@ impl LoadReporter {
 
 /// The edge routers of a zone follow the same zone router, so that they agree on where an
 /// identity goes.
-pub(super) fn select_reporting_parent(fib: &Fib) -> Option<&NextHop> {
+fn select_reporting_parent(fib: &Fib) -> Option<&NextHop> {
     let hops = fib.iter_hops().map(|(_, hop)| hop);
     hops.filter(|hop| hop.locality == Locality::Parent)
         .min_by_key(|hop| {
@@ -145,7 +145,9 @@ pub(super) fn select_reporting_parent(fib: &Fib) -> Option<&NextHop> {
 /// Whether an edge router's requests can run in its zone. Otherwise each image would cross two
 /// zone routers, which cannot carry the load of a zone.
 pub fn can_zone_serve(now: Time, fib: &Fib) -> bool {
-    fib.get_zone_load().can_serve
+    let has_report =
+        select_reporting_parent(fib).is_some_and(|hop| hop.get_health() != Health::Suspected);
+    (fib.get_zone_load().can_serve || !has_report)
         && fib.iter_hops().any(|(_, hop)| {
             hop.get_health() == Health::Healthy
                 && (hop.locality == Locality::Parent || fib.has_fresh_versions(now))

@@ -3,6 +3,7 @@
 mod announcer;
 mod changes;
 mod direct_links;
+mod freshness;
 mod liveness;
 mod load;
 mod reroutes;
@@ -12,6 +13,7 @@ mod withdrawals;
 pub use self::announcer::Announcer;
 pub use self::changes::RouteChanges;
 pub use self::direct_links::DirectLinks;
+pub use self::freshness::FreshnessMonitor;
 pub use self::liveness::LivenessMonitor;
 pub use self::load::{LoadReporter, can_zone_serve};
 pub use self::reroutes::RerouteSchedule;

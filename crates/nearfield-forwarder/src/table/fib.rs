@@ -43,20 +43,16 @@ pub struct Fib {
     names: HashMap<String, FunctionName>,
     /// The next hops that replicate each shard.
     replicas: Vec<SmallVec<[HopIndex; 4]>>,
-    /// The send time of the latest completed round trip. Announcements precede replies on a link,
-    /// so the FIB was current then.
-    confirmed_at: Time,
+    /// The FIB has every activation of its site that had completed by this time.
+    confirmed_at: Option<Time>,
     /// Describes this router's zone.
     zone_load: ZoneLoad,
-    /// On an edge router, the number of zone routers that its zone should have.
-    neighbour_count: usize,
 }
 
 impl Fib {
-    pub fn new(site: &str, neighbour_count: usize) -> Self {
+    pub fn new(site: &str) -> Self {
         Self {
             sites: SiteList::new(site),
-            neighbour_count,
             ..Self::default()
         }
     }
@@ -422,7 +418,6 @@ impl Fib {
                 && !self.is_served(&entry.active);
             description.is_unconfirmed =
                 !(entry.is_confirmed_directly || entry.is_confirmed && !is_direct_only);
-            description.was_confirmed = description.is_unconfirmed && entry.was_confirmed;
             description.cost = find_cost(&description.version);
             for other in &mut description.other_versions {
                 other.cost = find_cost(&other.version);
@@ -446,9 +441,37 @@ impl Fib {
         })
     }
 
-    #[inline]
-    pub fn record_round_trip(&mut self, sent_at: Time) {
-        self.confirmed_at = self.confirmed_at.max(sent_at);
+    /// Returns whether `time` is later than the previous confirmation.
+    pub fn confirm_versions(&mut self, time: Time) -> bool {
+        let is_later = Some(time) > self.confirmed_at;
+        self.confirmed_at = self.confirmed_at.max(Some(time));
+        is_later
+    }
+
+    pub fn get_confirmation_time(&self) -> Option<Time> {
+        self.confirmed_at
+    }
+
+    /// Returns whether the announcement of `index` has all that it knows of this site's versions. A zone
+    /// router tells another only of the functions that its own compute nodes list.
+    pub fn may_confirm_versions(&self, index: HopIndex) -> bool {
+        let hop = self.get_hop(index);
+        let routes = &hop.announcement.functions;
+        let is_announced = |entry: &FunctionEntry| {
+            (routes.iter()).any(|route| route.get_key() == entry.description.get_key())
+        };
+        routes.iter().any(|route| route.site == self.sites.own)
+            && match hop.locality {
+                Locality::Direct | Locality::Parent => true,
+                Locality::OtherSite => false,
+                Locality::Sibling | Locality::OtherZone => (self.iter_own_functions())
+                    .all(|entry| entry.is_withdrawn || is_announced(entry)),
+            }
+    }
+
+    /// Iterates over the listed functions of this router's site.
+    pub fn iter_own_functions(&self) -> impl Iterator<Item = &FunctionEntry> {
+        (self.functions.iter()).filter(|entry| entry.is_listed && !entry.is_remote())
     }
 
     #[inline]
@@ -475,10 +498,16 @@ impl Fib {
         }
     }
 
-    /// Whether the active versions are recent enough to answer from the content store.
+    /// Whether the active versions are recent enough to answer a request that arrives at `now`.
     #[inline]
     pub fn has_fresh_versions(&self, now: Time) -> bool {
-        now < self.confirmed_at + VERSION_TTL
+        now < self.get_version_expiry()
+    }
+
+    #[inline]
+    fn get_version_expiry(&self) -> Time {
+        self.confirmed_at
+            .map_or(Time::ZERO, |time| time + VERSION_TTL)
     }
 
     /// Replaces the shards of the hop's current announcement by `shards`.
@@ -514,12 +543,8 @@ impl Fib {
         self.resolve_conflicts(&mut descriptions);
         let mut merged = Vec::new();
         for (index, hop, description) in descriptions {
-            if !description.is_unconfirmed
-                || self.accepts_unconfirmed_routes(&hops, description.get_key())
-            {
-                let function_index = self.merge_description(description, hop.locality);
-                merged.push((index, description, function_index));
-            }
+            let function_index = self.merge_description(description, hop.locality);
+            merged.push((index, description, function_index));
         }
         for route in &mut self.routes {
             route.costs.clear();
@@ -552,31 +577,6 @@ impl Fib {
         for (index, hop) in self.iter_hops_mut() {
             hop.lacks_deletion = lacks_deletion[index.0 as usize];
         }
-    }
-
-    /// Returns whether the highest epoch of `key`, here or among `hops`, is safe to use although
-    /// no route is confirmed. A restart loses the epoch.
-    ///
-    /// An activation has reached all of a zone's zone routers, or all of its edge routers and one zone
-    /// router. So a sibling's epoch misleads no running edge router, and a restarted edge router needs
-    /// that of every zone router, none of which may have lost its own.
-    fn accepts_unconfirmed_routes(&self, hops: &[Option<NextHop>], key: RouteKey<'_>) -> bool {
-        if self.find_index(key).is_some() {
-            return true;
-        }
-        let mut parents = HashSet::new();
-        for (_, hop) in iter_hops(hops) {
-            let mut routes =
-                (hop.announcement.functions.iter()).filter(|route| route.get_key() == key);
-            match hop.locality {
-                Locality::Sibling if routes.next().is_some() => return true,
-                Locality::Parent if routes.any(|route| route.was_confirmed) => {
-                    parents.insert(hop.name_hash);
-                }
-                _ => {}
-            }
-        }
-        parents.len() >= self.neighbour_count.max(1)
     }
 
     /// Removes the `routes` that are overruled or disputed. Confirmed routes must come first.
@@ -624,14 +624,13 @@ impl Fib {
             indexes.insert(if entry.is_remote() { indexes.len() } else { 0 }, index);
             self.functions.push(entry);
         }
+        let superseded_at = self.get_version_expiry();
         let entry = &mut self.functions[index];
         entry.is_listed = true;
         entry.is_listed_directly |= locality == Locality::Direct;
         entry.is_confirmed |= !description.is_unconfirmed;
-        entry.was_confirmed |= entry.is_confirmed;
         entry.is_confirmed_directly |= !description.is_unconfirmed && locality == Locality::Direct;
         let deletion_number = (entry.description.deletion_number).max(description.deletion_number);
-        let superseded_at = self.confirmed_at + VERSION_TTL;
         if description.epoch >= entry.description.epoch
             && entry.set_description(description, &mut self.routes, superseded_at)
         {

@@ -68,7 +68,7 @@ pub fn summarize_routes<'a>(routes: impl Iterator<Item = &'a FunctionRoute>) -> 
     }));
     let mut summary = Vec::from_iter(latest_routes.into_values().cloned());
     for route in &mut summary {
-        (route.cost, route.was_confirmed) = (None, false);
+        route.cost = None;
         (route.other_versions.iter_mut()).for_each(|other| other.cost = None);
     }
     summary

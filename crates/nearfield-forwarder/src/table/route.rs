@@ -42,7 +42,7 @@ impl Route {
 #[derive(Debug)]
 pub struct FunctionEntry {
     /// The announced description with the highest epoch, and the highest `deletion_number` of any.
-    /// Its costs, `is_unserved`, `is_unconfirmed` and `was_confirmed` are unused.
+    /// Its costs, `is_unserved` and `is_unconfirmed` are unused.
     pub description: FunctionRoute,
     /// The site of `description`, unless it is this router's.
     pub(super) remote_site: Option<Rc<str>>,
@@ -57,8 +57,6 @@ pub struct FunctionEntry {
     /// Whether any next hop lists it without [`FunctionRoute::is_unconfirmed`].
     pub(super) is_confirmed: bool,
     pub(super) is_confirmed_directly: bool,
-    /// Whether `is_confirmed` has been true since the router started.
-    pub(super) was_confirmed: bool,
     /// Whether a next hop has stopped listing it, and none has started since.
     pub(super) is_withdrawn: bool,
     /// On an edge router: every responsive zone router that lists it sets [`FunctionRoute::is_unserved`].
@@ -101,7 +99,6 @@ impl FunctionEntry {
             is_listed_directly: false,
             is_confirmed: false,
             is_confirmed_directly: false,
-            was_confirmed: false,
             is_withdrawn: false,
             is_unserved: false,
         };

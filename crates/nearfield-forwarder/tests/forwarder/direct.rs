@@ -116,7 +116,7 @@ fn request_leaves_a_silent_zone_within_250_ms() {
 }
 
 #[test]
-fn requests_are_served_without_a_zone_router_until_the_version_ttl_ends() {
+fn requests_are_served_without_a_zone_router() {
     let (mut network, zone) = create_direct_zone(2, |_| {});
     network.disconnect_node(zone.routers[0]);
     assert!(
@@ -139,10 +139,9 @@ fn requests_are_served_without_a_zone_router_until_the_version_ttl_ends() {
     }
     for id in 2..10 {
         network.advance_ms(1000);
-        network.send_call(zone.devices[0], &Call::new(id));
-        let jobs = network.take_jobs(&zone.computes);
-        assert!(id < 6 || jobs.is_empty());
-        jobs.iter().for_each(|job| network.send_result(job));
+        let job = network.start_job(&zone, &Call::new(id));
+        network.send_result(&job);
+        network.assert_result(zone.devices[0], id);
     }
 }
 

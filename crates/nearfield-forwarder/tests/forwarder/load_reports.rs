@@ -88,8 +88,17 @@ fn shared_delay_moves_no_request_and_sends_no_message() {
         network.send_result(&job);
     }
     network.advance_ms(4000);
-    let router = network.get_forwarder(zone.routers[0]);
-    assert_eq!(nearfield_wire::Endpoint::poll_timeout(router), None);
+    // Only the refresh of the versions remains, once a second.
+    let get_timeout = |network: &Network| {
+        nearfield_wire::Endpoint::poll_timeout(network.get_forwarder(zone.routers[0])).unwrap()
+    };
+    let mut timeout = get_timeout(&network);
+    for _ in 0..3 {
+        network.advance_ms((timeout - network.now).as_millis() as u64 + 100);
+        let interval =
+            get_timeout(&network) - std::mem::replace(&mut timeout, get_timeout(&network));
+        assert_eq!(interval.as_millis(), 1000);
+    }
 }
 
 #[test]
@@ -170,6 +179,11 @@ fn edge_router_is_ready_while_half_of_its_zone_can_serve() {
         assert!(is_ready(&mut network, device));
         for &router in &zone.routers {
             network.disconnect_node(router);
+        }
+        network.advance_ms(5000);
+        assert_eq!(is_ready(&mut network, device), has_direct_links);
+        for &node in &zone.computes {
+            network.set_paused(node, true);
         }
         network.advance_ms(5000);
         assert!(!is_ready(&mut network, device));

@@ -7,6 +7,7 @@ mod direct;
 mod downloads;
 mod failover;
 mod forks;
+mod freshness;
 mod identity;
 mod known_issues;
 mod large_results;

@@ -178,6 +178,15 @@ impl Network {
             {
                 match parse_link_message(&frame) {
                     Some(LinkMessage::Probe(value)) => {
+                        if self.nodes[node].peer.role == Role::ZoneRouter {
+                            let (probe, age, has_vote) = (value, Duration::ZERO, true);
+                            LinkMessage::VersionAge {
+                                probe,
+                                age,
+                                has_vote,
+                            }
+                            .send(face, &mut self.out);
+                        }
                         LinkMessage::ProbeReply(value).send(face, &mut self.out)
                     }
                     _ => self.nodes[node].inbox.push_back((face, frame)),

@@ -3,9 +3,9 @@
 use nearfield_wire::link::{
     Announcement, FunctionClass, LinkMessage, RequestState, StatusReply, VERSION_TTL, VersionRoute,
 };
-use nearfield_wire::{ErrorCode, Method, Peer, Role, compute_sha256};
+use nearfield_wire::{ErrorCode, Method, compute_sha256};
 
-use crate::network::{Network, NodeId, parse_link_message};
+use crate::network::{Network, parse_link_message};
 use crate::peers::*;
 
 /// Runs request 1 on a compute node, and returns the version that the routers asked for.
@@ -14,6 +14,24 @@ fn run_uncached_request(network: &mut Network, zone: &Zone) -> Vec<u8> {
     network.send_result(&job);
     network.assert_result(zone.devices[0], 1);
     job.identity.as_ref().version.into()
+}
+
+/// Sends `call` once the edge router's versions have expired, and then lets its zone router, which
+/// the test plays, resume with `announcement`. Returns the job that the call has caused.
+fn call_during_missed_switch(
+    network: &mut Network,
+    zone: &mut Zone,
+    call: &Call,
+    announcement: Announcement,
+) -> Job {
+    network.remove_forwarder(zone.routers[0]);
+    zone.computes = zone.routers.clone();
+    network.set_paused(zone.routers[0], true);
+    network.advance_ms(VERSION_TTL.as_millis() as u64 + 1);
+    network.send_call(zone.devices[0], call);
+    network.send_announcement(zone.routers[0], announcement);
+    network.set_paused(zone.routers[0], false);
+    expect_one(network.take_jobs(&zone.routers))
 }
 
 #[test]
@@ -60,11 +78,12 @@ fn long_job_from_before_the_switch_keeps_its_version() {
 fn edge_that_missed_the_switch_never_returns_the_old_version() {
     let (mut network, mut zone) = create_zone(1, 1);
     run_uncached_request(&mut network, &zone);
-    network.remove_forwarder(zone.routers[0]);
-    zone.computes = zone.routers.clone();
-    network.advance_ms(VERSION_TTL.as_millis() as u64 + 1);
-    let old_job = network.start_job(&zone, &Call::new(1));
-    network.send_announcement(zone.routers[0], create_announcement("2", 2));
+    let old_job = call_during_missed_switch(
+        &mut network,
+        &mut zone,
+        &Call::new(1),
+        create_announcement("2", 2),
+    );
     network.send_result(&old_job);
     assert_eq!(network.take_replies(zone.devices[0]), []);
     let job = expect_one(network.take_jobs(&zone.routers));
@@ -85,11 +104,12 @@ fn edge_that_missed_a_callees_switch_never_returns_the_old_binding() {
     let (mut network, mut zone) = create_zone(1, 1);
     network.send_announcement(zone.computes[0], create_bound_announcement("1", 2));
     assert_eq!(run_uncached_request(&mut network, &zone), b"1,/port/plan@1");
-    network.remove_forwarder(zone.routers[0]);
-    zone.computes = zone.routers.clone();
-    network.advance_ms(VERSION_TTL.as_millis() as u64 + 1);
-    let old_job = network.start_job(&zone, &Call::new(1));
-    network.send_announcement(zone.routers[0], create_bound_announcement("2", 3));
+    let old_job = call_during_missed_switch(
+        &mut network,
+        &mut zone,
+        &Call::new(1),
+        create_bound_announcement("2", 3),
+    );
     network.send_result(&old_job);
     assert_eq!(network.take_replies(zone.devices[0]), []);
     let job = expect_one(network.take_jobs(&zone.routers));
@@ -132,87 +152,6 @@ fn unknown_and_unreachable_functions_have_different_codes() {
         );
         network.assert_failure(zone.devices[0], code);
     }
-}
-
-fn announce_unconfirmed(version: &str, epoch: u64) -> Announcement {
-    let mut announcement = create_announcement(version, epoch);
-    (announcement.functions.iter_mut()).for_each(|route| route.is_unconfirmed = true);
-    announcement
-}
-
-#[test]
-fn a_router_takes_no_first_version_from_a_node_without_a_lease() {
-    let (mut network, zone) = create_zone(1, 1);
-    let call = Call {
-        function: "/port/scan",
-        ..Call::new(1)
-    };
-    let mut announcement = announce_unconfirmed("1", 1);
-    announcement.functions[0].function = call.function.parse().unwrap();
-    network.send_announcement(zone.computes[0], announcement.clone());
-    network.send_call(zone.devices[0], &call);
-    network.assert_failure(zone.devices[0], ErrorCode::UnknownFunction);
-
-    announcement.functions[0].is_unconfirmed = false;
-    network.send_announcement(zone.computes[0], announcement);
-    network.start_job(&zone, &call);
-}
-
-#[test]
-fn a_running_router_still_uses_a_node_without_a_lease_and_marks_its_routes() {
-    let (mut network, zone) = create_zone(1, 1);
-    network.send_announcement(zone.computes[0], announce_unconfirmed("2", 2));
-    let routes = network.get_forwarder(zone.edges[0]).list_functions();
-    assert_eq!((&*routes[0].version, routes[0].is_unconfirmed), ("2", true));
-    network.start_job(&zone, &Call::new(1));
-}
-
-/// Creates a zone with two zone routers, whose compute node has lost its lease.
-fn create_partitioned_zone() -> (Network, Zone) {
-    let (mut network, zone) = create_configured_zone(2, 1, |config| config.neighbour_count = 2);
-    network.send_announcement(zone.computes[0], announce_unconfirmed("1", 1));
-    (network, zone)
-}
-
-fn start_router(network: &mut Network, role: Role, neighbours: &[NodeId]) -> NodeId {
-    let peer = Peer::new_node(format!("restarted-{role}"), role, "quay");
-    let router = network.add_peer(peer, neighbours);
-    network.advance_ms(1);
-    router
-}
-
-fn has_routes(network: &Network, router: NodeId) -> bool {
-    !network.get_forwarder(router).list_functions().is_empty()
-}
-
-#[test]
-fn a_restarted_edge_takes_unconfirmed_routes_once_every_zone_router_has_announced_them() {
-    let (mut network, zone) = create_partitioned_zone();
-    let edge = start_router(&mut network, Role::Edge, &[zone.routers[0]]);
-    assert!(!has_routes(&network, edge));
-    network.connect_nodes(edge, zone.routers[1]);
-    assert!(has_routes(&network, edge));
-}
-
-#[test]
-fn a_restarted_zone_router_takes_unconfirmed_routes_from_a_sibling_for_running_edges_only() {
-    let (mut network, zone) = create_partitioned_zone();
-    network.disconnect_node(zone.routers[0]);
-    let router = start_router(
-        &mut network,
-        Role::ZoneRouter,
-        &[zone.computes[0], zone.edges[0]],
-    );
-    network.send_announcement(zone.computes[0], announce_unconfirmed("1", 1));
-    assert!(!has_routes(&network, router));
-    network.connect_nodes(router, zone.routers[1]);
-    assert!(has_routes(&network, router));
-
-    // Before its restart, `router` may have been the only one that had an activation.
-    let edge = start_router(&mut network, Role::Edge, &[router, zone.routers[1]]);
-    assert!(!has_routes(&network, edge));
-    network.disconnect_node(zone.routers[1]);
-    network.start_job(&zone, &Call::new(1));
 }
 
 #[test]
@@ -275,13 +214,10 @@ fn a_canary_gets_the_digests_below_its_share_on_the_nodes_that_run_it() {
 #[test]
 fn a_named_version_survives_a_switch_that_the_edge_missed() {
     let (mut network, mut zone) = create_zone(1, 1);
-    network.remove_forwarder(zone.routers[0]);
-    zone.computes = zone.routers.clone();
-    network.advance_ms(VERSION_TTL.as_millis() as u64 + 1);
     let mut call = Call::new(1);
     call.options.version = b"1";
-    let job = network.start_job(&zone, &call);
-    network.send_announcement(zone.routers[0], create_announcement("2", 2));
+    let job =
+        call_during_missed_switch(&mut network, &mut zone, &call, create_announcement("2", 2));
     network.send_result(&job);
     network.assert_result(zone.devices[0], 1);
     network.assert_tables_empty();
@@ -327,24 +263,5 @@ fn lookup_without_a_version_asks_for_any_and_its_status_names_one() {
         });
         assert_eq!(versions, [expected_version]);
         network.assert_tables_empty();
-    }
-}
-
-mod known_issues {
-    use super::*;
-
-    /// The routers cannot tell whether the compute node has missed an activation.
-    #[test]
-    #[should_panic(expected = "the restarted edge router has no route")]
-    fn a_partitioned_zone_keeps_its_routes_after_all_its_routers_restart() {
-        let (mut network, zone) = create_zone(1, 1);
-        network.disconnect_node(zone.routers[0]);
-        let router = start_router(&mut network, Role::ZoneRouter, &zone.computes);
-        network.send_announcement(zone.computes[0], announce_unconfirmed("1", 1));
-        let edge = start_router(&mut network, Role::Edge, &[router]);
-        assert!(
-            has_routes(&network, edge),
-            "the restarted edge router has no route"
-        );
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use nearfield_client::{CallResult, Request};
 use nearfield_membership::{ActivationStatus, ActivationTracker, Operation, VersionReport};
-use nearfield_wire::{Role, Time};
+use nearfield_wire::{Role, Time, UNCONFIRMED_REASON};
 use rand::Rng;
 
 use super::Simulation;
@@ -51,10 +51,15 @@ impl Simulation {
                 if self.scenario.fault_count > 0 && self.timeline.rng.random_ratio(1, 10) {
                     let edges = self.list_hosts(Role::Edge);
                     let edge = self.timeline.rng.random_range(edges);
-                    self.inject_host_fault(FaultKind::Pause, edge, Duration::from_secs(12));
+                    match self.timeline.rng.random() {
+                        true => {
+                            self.inject_host_fault(FaultKind::Pause, edge, Duration::from_secs(12))
+                        }
+                        false => self.cut_off_host(edge),
+                    }
                 }
                 self.activations.count += 1;
-                self.activations.tracker = Some(ActivationTracker::new(now));
+                self.activations.tracker = Some(ActivationTracker::default());
             }
             None => {}
         }
@@ -62,6 +67,19 @@ impl Simulation {
         let request = build_versioned_request(self.timeline.rng.random_range(0..3));
         self.start_versioned_call(request);
         self.schedule_fault_step(POLL_INTERVAL, Self::run_activation_step);
+    }
+
+    /// Cuts off `edge` together with a zone router and a compute node of its zone, as on one machine,
+    /// and with the devices that prefer it.
+    fn cut_off_host(&mut self, edge: HostId) {
+        let mut hosts = vec![edge];
+        for role in [Role::ZoneRouter, Role::Compute] {
+            let mut candidates = self.list_hosts(role);
+            hosts.extend(candidates.find(|host| self.peers[*host].zone == self.peers[edge].zone));
+        }
+        let devices = self.list_hosts(Role::Device);
+        hosts.extend(devices.filter(|device| self.list_device_edges(*device)[0] == edge));
+        self.apply_fault(FaultKind::Partition, hosts, Duration::from_secs(30));
     }
 
     pub fn check_versioned_result(&mut self, id: u64, result: &CallResult) {
@@ -91,7 +109,7 @@ impl Simulation {
             .get(VERSIONED_FUNCTION)
             .is_none_or(|active| active != version)
         {
-            self.activations.tracker = Some(ActivationTracker::new(now + POLL_INTERVAL));
+            self.activations.tracker = Some(ActivationTracker::default());
             return self.submit_operation(Operation::Activate {
                 function: VERSIONED_FUNCTION.into(),
                 version: version.into(),
@@ -130,15 +148,22 @@ impl Simulation {
             name: &peer.name,
             role: peer.role,
             zone: &peer.zone,
+            is_stopped: false,
             may_hold_lease: !is_reachable
                 && (self.consensus.get_map().find_node(&peer.name))
                     .is_some_and(|node| !node.records.is_empty()),
             version: match &self.hosts[host].process {
-                Some(Process::Router(router)) if is_reachable => router
-                    .list_functions()
-                    .into_iter()
-                    .find(|route| route.function.to_string() == VERSIONED_FUNCTION)
-                    .map(|route| route.version),
+                Some(Process::Router(router))
+                    if is_reachable
+                        && router.find_not_ready_reason(self.read_clock(host))
+                            != Some(UNCONFIRMED_REASON) =>
+                {
+                    router
+                        .list_functions()
+                        .into_iter()
+                        .find(|route| route.function.to_string() == VERSIONED_FUNCTION)
+                        .map(|route| route.version)
+                }
                 Some(Process::Compute(process)) if is_reachable => {
                     let function = VERSIONED_FUNCTION.parse().expect("the name is valid");
                     process

@@ -112,7 +112,10 @@ impl Simulation {
         self.network.start_listening(id);
         let remotes =
             Vec::from_iter((0..self.peers.len()).filter(|remote| self.is_dialed(id, *remote)));
-        let edge_configs = self.list_edge_configs();
+        let node_configs = match process {
+            Process::Router(_) => self.list_node_configs(),
+            _ => Vec::new(),
+        };
         let now = self.read_clock(id);
         let out = &mut HostOutbox {
             host: id,
@@ -123,7 +126,7 @@ impl Simulation {
             out.connect(&remote.name, &remote.name);
         }
         if let Process::Router(router) = &mut process {
-            router.set_sites(now, &edge_configs, out);
+            router.set_sites(now, &node_configs, out);
         }
         if let Process::Device(device) = &mut process {
             device.start(out.timeline.now, out);
@@ -169,16 +172,15 @@ impl Simulation {
         self.scenario.format_site(self.network.host_sites[host])
     }
 
-    /// Lists what routers need of the cluster file, which is nothing in a single site.
-    fn list_edge_configs(&self) -> Vec<NodeConfig> {
-        let edges = self
-            .list_hosts(Role::Edge)
-            .filter(|_| self.scenario.site_count > 1);
-        Vec::from_iter(edges.map(|edge| {
-            let Peer { name, zone, .. } = self.peers[edge].clone();
+    /// Lists the nodes of the cluster file.
+    fn list_node_configs(&self) -> Vec<NodeConfig> {
+        Vec::from_iter((0..self.list_hosts(Role::Device).start).map(|host| {
+            let Peer {
+                name, role, zone, ..
+            } = self.peers[host].clone();
             NodeConfig {
-                site: self.get_site_name(edge),
-                ..NodeConfig::new(name.clone(), Role::Edge, zone, name.clone(), name)
+                site: self.get_site_name(host),
+                ..NodeConfig::new(name.clone(), role, zone, name.clone(), name)
             }
         }))
     }

@@ -81,6 +81,15 @@ pub enum LinkMessage<'a> {
     EdgeSite(#[serde(borrow)] EdgeSite<'a>),
     /// From a device to each edge router but its first. It applies to the connection's later Interests.
     DeviceOrigin(#[serde(borrow)] DeviceOrigin<'a>),
+    /// From a zone router to a router that has probed it: how current its last announcement is.
+    VersionAge {
+        /// The value of the [`LinkMessage::Probe`].
+        probe: u64,
+        /// The sender has every activation that had completed this long ago.
+        age: std::time::Duration,
+        /// The sender counts towards the majority of its zone.
+        has_vote: bool,
+    },
 }
 
 impl<'a> LinkMessage<'a> {

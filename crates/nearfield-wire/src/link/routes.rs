@@ -10,8 +10,8 @@ use super::{SiteStatus, VersionScope};
 use crate::FunctionName;
 use crate::config::DEFAULT_SITE;
 
-/// A router trusts the active versions that it knows for this long after a round trip to a next
-/// hop.
+/// A router trusts the active versions that it knows for this long after a compute node with a
+/// lease, or most of its zone, has confirmed them.
 pub const VERSION_TTL: Duration = Duration::from_secs(5);
 
 /// The functions that a compute node or router can reach.
@@ -81,9 +81,6 @@ pub struct FunctionRoute {
     /// The sender has it only from compute nodes whose leases have expired, for which an activation
     /// does not wait.
     pub is_unconfirmed: bool,
-    /// With `is_unconfirmed`: the sender is a zone router that has had a confirmed route for the
-    /// function since it started.
-    pub was_confirmed: bool,
     /// The [qualified version](crate::binding::qualify_label) of each deployed label that is not bare.
     pub qualified_versions: BTreeMap<String, String>,
     /// The scope of each deployed label, unless it is [`VersionScope::Home`].
@@ -108,7 +105,6 @@ impl FunctionRoute {
             calls: CallsByVersion::new(),
             deletion_number: 0,
             is_unconfirmed: false,
-            was_confirmed: false,
             qualified_versions: BTreeMap::new(),
             scopes: BTreeMap::new(),
             is_unserved: false,

@@ -8,7 +8,7 @@ use nearfield_membership::Operation;
 use nearfield_testkit::local::FaultAction::{Heal, Isolate, Kill, Pause, Restart, Resume};
 use nearfield_testkit::local::harness::{LocalCluster, wait_for_value, wait_until};
 use nearfield_transport::create_runtime;
-use nearfield_wire::{NO_ROUTE_REASON, Role, Selector};
+use nearfield_wire::{Role, Selector, UNCONFIRMED_REASON};
 use tempfile::TempDir;
 
 use crate::load::run_under_load;
@@ -113,24 +113,71 @@ fn an_edge_that_missed_the_activation_does_not_serve_its_cache() -> Result<()> {
     )
 }
 
+/// Lists the zone routers and compute nodes of the zone of the first edge router.
+fn list_zone_nodes(cluster: &LocalCluster) -> Result<[Vec<String>; 2]> {
+    let (zone, nodes) = (
+        cluster.get_node(EDGES[0])?.zone,
+        cluster.load_inventory()?.nodes,
+    );
+    Ok([Role::ZoneRouter, Role::Compute].map(|role| {
+        let nodes = (nodes.iter()).filter(|node| node.role == role && node.zone == zone);
+        Vec::from_iter(nodes.map(|node| node.name.clone()))
+    }))
+}
+
 #[test]
-fn an_activation_beside_a_silent_edge_and_zone_router_needs_them_named_as_offline() -> Result<()> {
+fn an_activation_succeeds_beside_a_silent_host_which_then_serves_no_version() -> Result<()> {
     let (_directory, cluster) = start_versioned_cluster()?;
-    let zone = cluster.get_node(EDGES[0])?.zone;
-    let nodes = cluster.load_inventory()?.nodes;
-    let mut routers = nodes.iter().filter(|node| node.role == Role::ZoneRouter);
-    let router = &routers.find(|node| node.zone == zone).unwrap().name;
-    for name in [EDGES[0], router] {
-        cluster.apply_fault(Pause, name)?;
-    }
-    let activate = ["function", "activate", FUNCTION, "new"];
-    let options = ["--offline", EDGES[0], "--offline", router];
-    assert_command_fails(&cluster, &activate, &options.join(" "));
-    for version in ["new", "old"] {
-        cluster.run_command(&[&activate[..3], &[version], &options].concat())?;
+    assert_serves_version(&cluster, EDGES[0], "{}", "old")?;
+    let [routers, compute_nodes] = list_zone_nodes(&cluster)?;
+    let host = [EDGES[0], &routers[0], &compute_nodes[0]];
+    apply_faults(&cluster, Pause, &host)?;
+    for version in ["new", "old", "new"] {
+        cluster.run_command(&["function", "activate", FUNCTION, version])?;
         assert_serves_version(&cluster, EDGES[1], "{}", version)?;
     }
+    // The host turns out to be running behind a partition, and its nodes reach only each other.
+    for node in cluster.load_inventory()?.nodes {
+        if !host.contains(&&*node.name) {
+            cluster.apply_fault(Kill, &node.name)?;
+        }
+    }
+    apply_faults(&cluster, Resume, &host)?;
+    for _ in 0..10 {
+        assert_ne!(cluster.call(EDGES[0], FUNCTION, "{}")?.get_text(), "old");
+        std::thread::sleep(std::time::Duration::from_millis(300));
+    }
     Ok(())
+}
+
+#[test]
+fn an_activation_beside_a_silent_zone_needs_its_nodes_named_as_offline() -> Result<()> {
+    let (_directory, cluster) = start_versioned_cluster()?;
+    let mut arguments = vec!["function", "activate", FUNCTION, "new"];
+    let nodes = list_zone_nodes(&cluster)?.concat();
+    for node in &nodes {
+        cluster.apply_fault(Pause, node)?;
+    }
+    assert_command_fails(&cluster, &arguments, &format!("--offline {}", nodes[0]));
+    arguments.extend(nodes.iter().flat_map(|node| ["--offline", node]));
+    cluster.run_command(&arguments)?;
+    assert_serves_version(&cluster, EDGES[1], "{}", "new")
+}
+
+#[test]
+fn an_edge_serves_and_follows_activations_without_any_zone_router() -> Result<()> {
+    let (_directory, cluster) = start_versioned_cluster()?;
+    let [routers, _] = list_zone_nodes(&cluster)?;
+    for router in &routers {
+        cluster.apply_fault(Pause, router)?;
+    }
+    std::thread::sleep(2 * nearfield_wire::link::VERSION_TTL);
+    assert_serves_version(&cluster, EDGES[0], "{}", "old")?;
+    cluster.run_command(&["function", "activate", FUNCTION, "new"])?;
+    assert_serves_version(&cluster, EDGES[0], "{}", "new")?;
+    cluster.apply_fault(Restart, EDGES[0])?;
+    cluster.wait_until_ready(EDGES[0])?;
+    assert_serves_version(&cluster, EDGES[0], r#"{"after": "restart"}"#, "new")
 }
 
 #[test]
@@ -181,14 +228,14 @@ fn restarted_routers_ignore_a_compute_node_that_missed_the_activation() -> Resul
         "{}",
         reply.get_text()
     );
-    // A node without its peers can refuse the call too, so the edge must have no route at all.
+    // A node without its peers can refuse the call too, so the edge must know that it is unconfirmed.
     let config = cluster.load_config()?;
     let (client, edge) = (
         config.create_admin_client()?,
         config.find_node(EDGES[0]).unwrap(),
     );
     let status: NodeStatus = create_runtime()?.block_on(client.get_json(edge, STATUS_PATH))?;
-    assert_eq!(status.not_ready_reason.as_deref(), Some(NO_ROUTE_REASON));
+    assert_eq!(status.not_ready_reason.as_deref(), Some(UNCONFIRMED_REASON));
     Ok(())
 }
 

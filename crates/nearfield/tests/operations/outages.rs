@@ -258,16 +258,18 @@ fn failure_at_an_edge_without_routes_counts_for_its_function() {
 }
 
 #[test]
-fn idle_edge_is_not_ready_while_its_zone_router_is_paused() {
+fn idle_edge_is_not_ready_while_its_next_hops_are_paused() {
     run_with_program("true", |cluster| {
-        // After this, no probe from the start is pending.
-        std::thread::sleep(nearfield_wire::link::VERSION_TTL);
-        cluster.apply_fault(Pause, "zone-router-0")?;
+        let apply_faults = |action| {
+            let mut nodes = COMPUTE_NODES.into_iter().chain(["zone-router-0"]);
+            nodes.try_for_each(|node| cluster.apply_fault(action, node))
+        };
+        apply_faults(Pause)?;
         wait_until("the edge router is not ready", TIMEOUT, || {
             let reason = cluster.get_status(EDGE)?.not_ready_reason;
-            Ok(reason.as_deref() == Some("no zone router answers"))
+            Ok(reason.as_deref() == Some(nearfield_wire::UNCONFIRMED_REASON))
         })?;
-        cluster.apply_fault(Resume, "zone-router-0")?;
+        apply_faults(Resume)?;
         cluster.wait_until_ready(EDGE)
     });
 }
@@ -352,7 +354,9 @@ fn dashboard_keeps_the_failures_of_an_unreachable_edge() {
 #[test]
 fn failure_at_an_edge_that_never_had_a_route_counts_for_its_function() {
     run_with_program("true", |cluster| {
-        cluster.apply_fault(Kill, "zone-router-0")?;
+        for node in COMPUTE_NODES.into_iter().chain(["zone-router-0"]) {
+            cluster.apply_fault(Kill, node)?;
+        }
         cluster.apply_fault(Restart, EDGE)?;
         let (deadline, mut index) = (Duration::from_millis(300), 0);
         wait_until("the dashboard counts the failures", TIMEOUT, || {

@@ -10,9 +10,10 @@ use nearfield_daemon::monitor::status::{NodeStatus, RoleStatus, STATUS_PATH};
 use nearfield_membership::{
     ActivationStatus, ActivationTracker, ClusterMap, VersionReport, VersionState,
 };
-use nearfield_transport::{AdminError, read_clock};
-use nearfield_wire::Role;
+use nearfield_transport::read_clock;
+use nearfield_wire::config::NodeConfig;
 use nearfield_wire::link::FunctionRoute;
+use nearfield_wire::{Role, UNCONFIRMED_REASON};
 
 use super::ControllerClient;
 use crate::control::client::Progress::{Done, Waiting};
@@ -63,7 +64,8 @@ fn describe_map(map: &ClusterMap, name: &str) -> String {
 }
 
 fn suggest_offline_options(reports: &[VersionReport]) -> String {
-    let silent_nodes = reports.iter().filter(|report| report.version.is_none());
+    let silent_nodes =
+        (reports.iter()).filter(|report| report.version.is_none() && !report.is_stopped);
     let options = String::from_iter(silent_nodes.map(|node| format!(" --offline {}", node.name)));
     match options.is_empty() {
         true => options,
@@ -108,7 +110,7 @@ impl ControllerClient {
 
     /// Waits until no edge router serves other versions of the functions `names` than the map has.
     pub(super) async fn wait_for_propagation(&self, names: &[&String]) -> anyhow::Result<()> {
-        let mut tracker = ActivationTracker::new(read_clock());
+        let mut tracker = ActivationTracker::default();
         self.wait_until(async |elapsed| {
             // Another operator may change the functions meanwhile.
             let map = self.read_map().await?;
@@ -121,16 +123,12 @@ impl ControllerClient {
                     "{name} still has the previous versions; check its links"
                 )),
                 ActivationStatus::AwaitingLeaseExpiry(name) => Some(format!(
-                    "{name} neither answers nor is dead in the map, so a router that restarts could take the \
-                     previous versions from it; if its machine is off, run `node confirm-dead`"
+                    "{name} neither answers nor is dead in the map, so it may still confirm the \
+                     previous versions to routers; if its machine is off, run `node confirm-dead`"
                 )),
                 ActivationStatus::SilentZone(zone) => Some(format!(
-                    "no zone router of zone {zone} confirms it; if they are running behind a partition, an edge \
-                     router that restarts can take the previous versions from them"
-                )),
-                ActivationStatus::Unprovable { edge, zone_router } => Some(format!(
-                    "neither {edge} nor {zone_router} confirms it; if they are running behind a partition, \
-                     they can serve the previous version until it heals"
+                    "most compute nodes and zone routers of zone {zone} do not answer; if they are running \
+                     behind a partition, the zone serves the previous versions until it heals"
                 )),
             };
             if let Some(problem) = problem.filter(|_| elapsed >= PROPAGATION_TIMEOUT) {
@@ -148,60 +146,65 @@ impl ControllerClient {
     }
 
     /// A node without any route has yet to learn them, unless `is_removed` says that `names` have
-    /// none either. Offline nodes and stopped zone routers pass on no version, and are omitted.
-    async fn poll_versions(
-        &self,
+    /// none either.
+    async fn poll_versions<'a>(
+        &'a self,
         map: &ClusterMap,
         names: &[&String],
         is_removed: bool,
-    ) -> Vec<VersionReport<'_>> {
+    ) -> Vec<VersionReport<'a>> {
         let list_nodes = |role| {
             (self.config.list_nodes(role)).filter(|node| !self.offline_nodes.contains(&node.name))
         };
         let routers = list_nodes(Role::Edge).chain(list_nodes(Role::ZoneRouter));
-        let (mut routers, compute_nodes) = tokio::join!(
+        let (routers, compute_nodes) = tokio::join!(
             poll_nodes::<NodeStatus>(&self.admin, routers, STATUS_PATH),
             poll_nodes::<FunctionsStatus>(&self.admin, list_nodes(Role::Compute), FUNCTIONS_PATH),
         );
-        routers.retain(|(node, status)| {
-            node.role == Role::Edge || !status.as_ref().is_err_and(AdminError::is_stopped)
+        let routers = routers.into_iter().map(|(node, status)| {
+            let routes = status.map(|status| match status.detail {
+                // It serves no version until it has been confirmed, and then it has the new one.
+                _ if status.not_ready_reason.as_deref() == Some(UNCONFIRMED_REASON) => None,
+                RoleStatus::Router(status) => Some(status.functions),
+                _ => None,
+            });
+            (node, routes)
         });
-        let routers =
-            routers
-                .into_iter()
-                .map(|(node, status)| match status.map(|status| status.detail) {
-                    Ok(RoleStatus::Router(status)) => (node, Some(status.functions), false),
-                    _ => (node, None, false),
-                });
-        let compute_nodes = (compute_nodes.into_iter()).map(|(node, status)| {
-            let may_hold_lease = status.as_ref().is_err_and(|error| !error.is_stopped())
-                && map
-                    .find_node(&node.name)
-                    .is_some_and(|node| !node.records.is_empty());
-            (
-                node,
-                status.ok().map(|status| status.routes),
-                may_hold_lease,
-            )
-        });
+        let compute_nodes = (compute_nodes.into_iter())
+            .map(|(node, status)| (node, status.map(|status| Some(status.routes))));
+        let create_report = |node: &'a NodeConfig, is_stopped| VersionReport {
+            name: &node.name,
+            role: node.role,
+            zone: &node.zone,
+            version: None,
+            is_stopped,
+            may_hold_lease: false,
+        };
         let reports = routers
             .chain(compute_nodes)
-            .map(|(node, routes, may_hold_lease)| {
-                let routes = routes.filter(|routes| is_removed || !routes.is_empty());
-                VersionReport {
-                    name: &node.name,
-                    role: node.role,
-                    zone: &node.zone,
-                    may_hold_lease,
-                    version: routes.map(|routes| {
-                        String::from_iter(names.iter().map(|name| {
-                            describe_route(
-                                (routes.iter()).find(|route| route.function.to_string() == **name),
-                            )
-                        }))
-                    }),
-                }
+            .map(|(node, routes)| match routes {
+                Ok(routes) => VersionReport {
+                    version: (routes.filter(|routes| is_removed || !routes.is_empty())).map(
+                        |routes| {
+                            String::from_iter(names.iter().map(|name| {
+                                describe_route(
+                                    (routes.iter())
+                                        .find(|route| route.function.to_string() == **name),
+                                )
+                            }))
+                        },
+                    ),
+                    ..create_report(node, false)
+                },
+                Err(error) => VersionReport {
+                    may_hold_lease: (map.find_node(&node.name))
+                        .is_some_and(|node| !node.records.is_empty()),
+                    ..create_report(node, error.is_stopped())
+                },
             });
-        reports.collect()
+        let offline_nodes = ([Role::ZoneRouter, Role::Compute].into_iter())
+            .flat_map(|role| self.config.list_nodes(role))
+            .filter(|node| self.offline_nodes.contains(&node.name));
+        Vec::from_iter(reports.chain(offline_nodes.map(|node| create_report(node, true))))
     }
 }

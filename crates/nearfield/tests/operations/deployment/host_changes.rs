@@ -122,7 +122,7 @@ fn running_nodes_use_a_replaced_zone_router() -> Result<()> {
     let mut deployment =
         Deployment::start("@1 quay edge compute*3 controller*3\n@2 quay zone-router")?;
     deployment.services.remove("zone-router-0");
-    deployment.wait_for_status("not ready: no zone router answers")?;
+    deployment.wait_for_status("unreachable")?;
     deployment.run_init("@1 quay edge compute*3 controller*3\n@3 quay zone-router")?;
     deployment.install_host(3)?;
     deployment.wait_for_status("lacks zone-router-1")?;

@@ -1,0 +1,184 @@
+//! Decides how recently the router has known every activation that had completed.
+//!
+//! An activation completes once it has reached every compute node that has a lease, and half of each
+//! zone's compute nodes and zone routers. Announcements precede replies on a link, so the versions are
+//! current as of a probe that one node with a lease has answered, or more than half of the zone.
+//! A zone router passes the age of its own confirmation on. See `journal/who-confirms-versions.md`.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use nearfield_wire::link::{LinkMessage, VERSION_TTL};
+use nearfield_wire::{FaceId, Outbox, Role, Time};
+
+use super::LivenessMonitor;
+use crate::table::fib::Fib;
+use crate::table::next_hop::{HopIndex, Locality, NextHop};
+use crate::timing::{MAX_VERSION_AGE_WITH_ONE_PROBE, VERSION_REFRESH_INTERVAL};
+
+#[derive(Debug)]
+pub struct FreshnessMonitor {
+    role: Role,
+    /// The number of compute nodes and zone routers that the router's zone should have.
+    zone_size: usize,
+    /// The send time of the latest probe that each of those has answered, by the hash of its name.
+    answer_times: BTreeMap<u64, Time>,
+    /// The next hop that has confirmed the versions last.
+    source: Option<FaceId>,
+    next_refresh: Time,
+    first_announcement_at: Option<Time>,
+    /// The latest probe of each router that has yet to get an age below [`VERSION_TTL`].
+    waiting_probes: Vec<(FaceId, u64)>,
+}
+
+impl FreshnessMonitor {
+    pub fn new(role: Role, zone_size: usize) -> Self {
+        Self {
+            role,
+            zone_size,
+            answer_times: BTreeMap::new(),
+            source: None,
+            next_refresh: Time::MAX,
+            first_announcement_at: None,
+            waiting_probes: Vec::new(),
+        }
+    }
+
+    pub fn set_zone_size(&mut self, zone_size: usize) {
+        self.zone_size = zone_size;
+    }
+
+    #[inline]
+    pub fn get_refresh_time(&self) -> Time {
+        self.next_refresh
+    }
+
+    /// Starts the periodic probes, and probes `hop` at once unless the versions are fresh.
+    pub fn handle_announcement(
+        &mut self,
+        now: Time,
+        fib: &mut Fib,
+        hop: HopIndex,
+        liveness: &mut LivenessMonitor,
+        out: &mut impl Outbox,
+    ) {
+        self.first_announcement_at.get_or_insert(now);
+        self.next_refresh = self.next_refresh.min(now + VERSION_REFRESH_INTERVAL);
+        if !fib.has_fresh_versions(now) {
+            liveness.send_probe(now, fib.get_hop_mut(hop), out);
+        }
+    }
+
+    pub fn handle_timeout(
+        &mut self,
+        now: Time,
+        fib: &mut Fib,
+        liveness: &mut LivenessMonitor,
+        out: &mut impl Outbox,
+    ) {
+        if now < self.next_refresh {
+            return;
+        }
+        self.next_refresh = now + VERSION_REFRESH_INTERVAL;
+        (self.answer_times).retain(|_, answered_at| now < *answered_at + VERSION_TTL);
+        let is_recent = |time| now < time + MAX_VERSION_AGE_WITH_ONE_PROBE;
+        let source = (self.source).filter(|_| fib.get_confirmation_time().is_some_and(is_recent));
+        let is_selected = |hop: &NextHop| source.is_none_or(|face| face == hop.face);
+        liveness.probe_hops(now, fib, is_selected, out);
+    }
+
+    /// Handles the reply of `index` to a probe from `sent_at`. Only a compute node's reply counts.
+    pub fn handle_probe_reply(&mut self, fib: &mut Fib, index: HopIndex, sent_at: Time) {
+        let hop = fib.get_hop(index);
+        if hop.locality == Locality::Direct {
+            let has_lease = (hop.announcement.functions.iter()).any(|route| !route.is_unconfirmed);
+            self.record_answer(
+                fib,
+                index,
+                sent_at,
+                has_lease.then_some(Duration::ZERO),
+                true,
+            );
+        }
+    }
+
+    /// Records that `index` has answered a probe from `sent_at`, when its versions had that `age`. With
+    /// `has_vote`, it counts towards the majority of its zone.
+    pub fn record_answer(
+        &mut self,
+        fib: &mut Fib,
+        index: HopIndex,
+        sent_at: Time,
+        age: Option<Duration>,
+        has_vote: bool,
+    ) {
+        if !fib.may_confirm_versions(index) {
+            return;
+        }
+        let hop = fib.get_hop(index);
+        let (face, name_hash) = (hop.face, hop.name_hash);
+        let has_vote = has_vote && hop.locality != Locality::OtherZone;
+        if age.is_some_and(|age| fib.confirm_versions(sent_at - age)) {
+            self.source = Some(face);
+        }
+        if has_vote {
+            let answered_at = self.answer_times.entry(name_hash).or_default();
+            *answered_at = sent_at.max(*answered_at);
+            let vote_count = (self.zone_size / 2 + 1 - usize::from(self.has_vote(fib))).max(1);
+            let mut times = Vec::from_iter(self.answer_times.values().copied());
+            times.sort_unstable();
+            if let Some(&time) = times.iter().nth_back(vote_count - 1) {
+                fib.confirm_versions(time);
+            }
+        }
+    }
+
+    /// A restart loses the activations that a zone router has reported, so it votes only once it has
+    /// been confirmed as of a later time.
+    fn has_vote(&self, fib: &Fib) -> bool {
+        self.role == Role::ZoneRouter
+            && (self.first_announcement_at)
+                .is_some_and(|time| fib.get_confirmation_time() >= Some(time))
+    }
+
+    /// Queues the answer to a router's probe, for [`Self::send_ages`].
+    pub fn add_probe(&mut self, face: FaceId, probe: u64) {
+        self.remove_probe(face);
+        self.waiting_probes.push((face, probe));
+    }
+
+    pub fn remove_probe(&mut self, face: FaceId) {
+        self.waiting_probes.retain(|(other, _)| *other != face);
+    }
+
+    pub fn has_waiting_probes(&self) -> bool {
+        !self.waiting_probes.is_empty()
+    }
+
+    /// Answers the waiting probes if the versions are fresh. Otherwise it answers only that of
+    /// `new_face`, and they all keep waiting.
+    pub fn send_ages(
+        &mut self,
+        now: Time,
+        fib: &Fib,
+        new_face: Option<FaceId>,
+        out: &mut impl Outbox,
+    ) {
+        let Some(confirmed_at) = fib.get_confirmation_time() else {
+            return;
+        };
+        let (age, has_vote) = (now - confirmed_at, self.has_vote(fib));
+        let is_fresh = fib.has_fresh_versions(now);
+        self.waiting_probes.retain(|&(face, probe)| {
+            if is_fresh || new_face == Some(face) {
+                LinkMessage::VersionAge {
+                    probe,
+                    age,
+                    has_vote,
+                }
+                .send(face, out);
+            }
+            !is_fresh
+        });
+    }
+}
