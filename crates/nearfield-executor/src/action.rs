@@ -26,6 +26,10 @@ pub enum Action {
     /// Call [`Task::run`] on another thread, and pass the output to
     /// [`Executor::handle_task_output`](crate::Executor::handle_task_output).
     RunTask(Task),
+    /// Kill every process of the function. Its executions end as [`ExecutionResult::Crashed`].
+    KillWorkers {
+        function_index: usize,
+    },
     /// Kill this process and its workers at the given time, or with `None` do not.
     SetKillTimer(Option<Time>),
     /// A reset that [`Executor::start_reset`](crate::Executor::start_reset) began has ended.

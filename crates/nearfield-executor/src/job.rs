@@ -277,6 +277,8 @@ pub(crate) struct Job {
     pub next_outcome_query: Time,
     /// The generation of the submitted job that this one serves, and when this node found it pending.
     pub generation: Option<(Ballot, Time)>,
+    /// The function whose worker has run the job, until the node has killed its workers.
+    pub run_function_index: Option<usize>,
     /// Names the current claim.
     pub claim_id: u64,
     /// The job does not stem from a delayed copy of a call that was cancelled.
@@ -315,6 +317,7 @@ impl Job {
             unsaved_at: None,
             next_outcome_query: now,
             generation: None,
+            run_function_index: None,
             claim_id: 0,
             has_confirmed_caller: false,
             callers_checked_at: now,

@@ -157,6 +157,10 @@ impl JobTable {
         self.last_execution_id
     }
 
+    pub fn has_executions(&self) -> bool {
+        !self.executions.is_empty()
+    }
+
     pub fn find_execution_key(&self, id: u64) -> Option<Key> {
         self.executions.get(&id).copied()
     }

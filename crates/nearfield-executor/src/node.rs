@@ -35,6 +35,8 @@ pub struct ComputeNode<S> {
     executor: Option<Executor<S>>,
     peers: Peers,
     kill_timer: Option<Time>,
+    /// When to kill the claims' workers, unless that time has passed or the node has no claim.
+    stop_timer: Option<Time>,
     has_moved_shards: bool,
     has_exited: bool,
     actions: VecDeque<Action>,
@@ -67,6 +69,7 @@ impl<S: Storage> ComputeNode<S> {
             executor: None,
             peers: Peers::default(),
             kill_timer: None,
+            stop_timer: None,
             has_moved_shards: false,
             has_exited: false,
             actions: VecDeque::new(),
@@ -220,8 +223,9 @@ impl<S: Storage> ComputeNode<S> {
         self.announce_lease_expiry(now, out);
         let (claim_deadline, is_draining) =
             (self.agent.get_claim_deadline(), self.agent.is_draining());
-        let age_bounds = self.agent.get_age_bounds();
+        let (age_bounds, stop_time) = (self.agent.get_age_bounds(), self.agent.get_stop_time());
         if let Some(executor) = self.get_executor_mut() {
+            executor.engine.set_stop_time(stop_time);
             if let Some(bounds) = age_bounds {
                 executor.engine.set_age_bounds(now, bounds);
             }
@@ -378,14 +382,22 @@ impl<S: Storage> Endpoint for ComputeNode<S> {
             return;
         }
         if let Some(executor) = &mut self.executor {
+            let stop_time = self.agent.get_stop_time();
+            if now >= stop_time && self.kill_timer.is_some() {
+                // Another node may run these requests again, also those whose workers have replied.
+                for function_index in executor.take_unsaved_functions() {
+                    (self.actions).push_back(Action::KillWorkers { function_index });
+                }
+            }
             executor.handle_batch_end(now, out);
             if let Some(error) = executor.engine.get_storage_error().cloned() {
                 return self.exit(error.into());
             }
-            let kill_timer = self
-                .agent
-                .get_lease_expiry()
-                .filter(|_| executor.engine.holds_claims());
+            let holds_claims = executor.engine.holds_claims();
+            // A drain would wait for its claims for as long as the node has no lease.
+            let has_runs = executor.has_executions() || holds_claims && self.agent.is_draining();
+            let kill_timer = self.agent.get_kill_time(now, holds_claims, has_runs);
+            self.stop_timer = kill_timer.and(Some(stop_time)).filter(|time| now < *time);
             if kill_timer != self.kill_timer {
                 self.kill_timer = kill_timer;
                 self.actions.push_back(Action::SetKillTimer(kill_timer));
@@ -418,6 +430,7 @@ impl<S: Storage> Endpoint for ComputeNode<S> {
             .poll_timeout()
             .into_iter()
             .chain(executor_timeout)
+            .chain(self.stop_timer)
             .min()
             .filter(|_| !self.has_exited)
     }

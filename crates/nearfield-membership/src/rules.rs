@@ -23,6 +23,10 @@ pub enum Rule {
     IgnoreFormerWitnesses,
     /// A holder needs more than half of its witnesses.
     RenewByMajority,
+    /// The kill timer stays armed until every run has ended, also after the node has killed its workers.
+    KillUntilRunsEnd,
+    /// It also stays armed for a claim, until the node has seen that its lease is ending.
+    KillUntilClaimsStop,
     /// A lease counts from the heartbeat's send time.
     CountFromSendTime,
     /// Controllers and nodes use only a map that descends from the nodes' stored maps.

@@ -302,6 +302,12 @@ impl RunningFunction {
         }
     }
 
+    /// The function's next step is its last.
+    pub fn kill(&mut self) {
+        self.remaining_runtime = Duration::ZERO;
+        self.fail_with(ExecutionResult::Crashed("killed by its node".into()));
+    }
+
     pub fn fail_with(&mut self, ending: ExecutionResult) {
         self.remaining_stall = Duration::ZERO;
         if matches!(ending, ExecutionResult::NotStarted(_)) {

@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use nearfield_membership::LEASE_DURATION;
 use nearfield_wire::Role;
 use rand::Rng;
 use rand::rngs::SmallRng;
 
 use crate::fault_kind::FaultKind;
+use crate::function::ends_in_error;
 use crate::host::HostId;
 use crate::scenario::{Scenario, Topology, choose_value};
 use crate::simulation::Simulation;
@@ -30,15 +32,17 @@ pub fn generate_scenario(rng: &mut SmallRng) -> Scenario {
     scenario.router_limits.content_store_bytes = 0;
     (scenario.compute.slots, scenario.compute.long_slots) = (32, 32);
     scenario.fault_count = 1;
+    scenario.max_kill_seconds = vec![0.1];
     scenario
 }
 
 impl Simulation {
     pub fn run_outage(&mut self, seed: u64) {
         self.start_cluster_before_devices();
-        match seed % 2 {
+        match seed % 3 {
             0 => self.lose_zone_and_host(),
-            _ => self.lose_zone_routers(),
+            1 => self.lose_zone_routers(),
+            _ => self.cut_off_zone(),
         }
         self.wait_for_recovery();
         self.verify_final_state();
@@ -78,6 +82,49 @@ impl Simulation {
         self.run_for(OUTAGE_DURATION / 2);
         assert_eq!(self.count_results(first_call), 200, "calls have failed");
         self.recorder.coverage.increment("outage", "zone routers");
+    }
+
+    /// The zone's nodes hold claims when their leases end, and must still serve every saved result.
+    fn cut_off_zone(&mut self) {
+        self.call_new_requests(40);
+        self.run_for(LEASE_DURATION);
+        // A saved error takes two replicas to read.
+        let saved_indexes = Vec::from_iter((0..40).filter(|index| {
+            let request = &self.workload.test_requests[*index];
+            request.is_saved && !ends_in_error(&request.request)
+        }));
+        self.call_new_requests(60);
+        let roles = [
+            Role::Compute,
+            Role::Controller,
+            Role::ZoneRouter,
+            Role::Edge,
+        ];
+        let mut hosts = self.list_zone_hosts(0, &roles);
+        let mut devices = self.list_hosts(Role::Device);
+        let device = (devices.find(|device| hosts.contains(&self.list_device_edges(*device)[0])))
+            .expect("each edge router has a device");
+        hosts.push(device);
+        self.apply_fault(FaultKind::Partition, hosts, OUTAGE_DURATION);
+        self.run_for(3 * LEASE_DURATION);
+        let first_call = self.workload.calls.len();
+        for &index in &saved_indexes {
+            let call = Call {
+                device: Some(device),
+                deadline: CALL_DEADLINE,
+                ..Call::new(index)
+            };
+            self.schedule_call(call, Duration::ZERO);
+            self.run_for(CALL_INTERVAL);
+        }
+        self.run_for(CALL_DEADLINE);
+        let result_count = self.count_results(first_call);
+        assert_eq!(
+            result_count,
+            saved_indexes.len(),
+            "saved results are unavailable"
+        );
+        self.recorder.coverage.increment("outage", "cut-off zone");
     }
 
     fn list_zone_hosts(&self, zone_index: usize, roles: &[Role]) -> Vec<HostId> {

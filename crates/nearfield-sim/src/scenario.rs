@@ -65,6 +65,8 @@ pub struct Scenario {
     pub has_contended_uploads: bool,
     /// The probability that a worker crashes, reports a transient error or never reads its request.
     pub worker_fault_probability: f64,
+    /// A killed worker exits within one of these times.
+    pub max_kill_seconds: Vec<f64>,
     /// Each node has one worker of the function that accepts batches.
     pub has_batches: bool,
     /// Each process waits for the disk the first time that it reads a key.
@@ -117,6 +119,7 @@ impl Scenario {
             grantor_loss_count: 0,
             has_contended_uploads: false,
             worker_fault_probability: 0.0,
+            max_kill_seconds: vec![0.1, 0.1, 2.0],
             has_batches: false,
             has_direct_links: true,
             has_cold_reads: false,

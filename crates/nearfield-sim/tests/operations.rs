@@ -47,7 +47,7 @@ fn no_call_gets_the_previous_version_after_an_activation() {
 #[test]
 fn remaining_hosts_keep_serving_through_an_outage() {
     let coverage = run_seeds(Suite::Outages, 12);
-    for name in ["zone and host", "zone routers"] {
+    for name in ["zone and host", "zone routers", "cut-off zone"] {
         assert!(coverage.get_count("outage", name) > 0, "{coverage}");
     }
 }

@@ -32,6 +32,7 @@ fn fixed_seeds_keep_every_promise_and_reach_every_recovery_path() {
         ("ending", "worker crash"),
         ("execution", "batch"),
         ("execution", "rerun"),
+        ("lease", "killed workers"),
         ("operator", "bootstrap --recover"),
         ("operator", "delete"),
         ("reconfiguration", "from a quorum"),

@@ -153,6 +153,15 @@ impl Runner {
         self.functions.remove(&function_index);
     }
 
+    /// Kills the function's processes, idle ones too, as the node's death would. Returns false for a
+    /// stand-in, which has none.
+    pub fn kill_processes(&self, function_index: usize, reason: &str) -> bool {
+        (self.context.resource_monitor).kill_trees(function_index, reason);
+        let function = self.functions.get(&function_index);
+        !function
+            .is_some_and(|function| matches!(function.implementation, Implementation::StandIn(_)))
+    }
+
     /// A function that is not in the runner has no workers.
     pub fn get_status(&self, function_index: usize) -> WorkerStatus {
         let function = self.functions.get(&function_index);

@@ -87,6 +87,17 @@ impl Driver {
                 let on_output = self.on_task_output.clone();
                 spawn_task(async move { on_output(output.await) });
             }
+            Action::KillWorkers { function_index } => {
+                tracing::warn!(
+                    function_index,
+                    "killing workers, because the lease is ending"
+                );
+                let reason = "its node's lease has ended";
+                // A stand-in's process is this one.
+                if !self.runner.kill_processes(function_index, reason) {
+                    self.kill_timer.arm(now);
+                }
+            }
             Action::SetKillTimer(Some(expiry)) => self.kill_timer.arm(expiry),
             Action::SetKillTimer(None) => self.kill_timer.disarm(),
             Action::FinishReset { key, result } => {

@@ -1,5 +1,6 @@
 //! Takes granted jobs through the function's run to a saved outcome.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use nearfield_replication::{Notice, Outcome, Storage};
@@ -131,6 +132,16 @@ impl<S: Storage> Executor<S> {
         self.process_events(now, out);
     }
 
+    pub(crate) fn has_executions(&self) -> bool {
+        self.jobs.has_executions()
+    }
+
+    /// Returns the functions that have started a run without a saved outcome since the last call.
+    pub(crate) fn take_unsaved_functions(&mut self) -> BTreeSet<usize> {
+        let jobs = self.jobs.iter_jobs_mut();
+        BTreeSet::from_iter(jobs.filter_map(|job| job.run_function_index.take()))
+    }
+
     fn release_slot(
         &mut self,
         now: Time,
@@ -245,6 +256,7 @@ impl<S: Storage> Executor<S> {
 
         let job = self.jobs.get_job_mut(key);
         (job.source, job.fraction) = (Source::Run, None);
+        job.run_function_index = Some(work.function_index);
         job.record_advance(now, None);
         let execution = Execution {
             id,

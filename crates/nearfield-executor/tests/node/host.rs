@@ -68,6 +68,7 @@ pub struct Host {
     /// With it, frames are hashed on arrival, as on an I/O thread.
     pub hasher: Option<InputHasher>,
     pub kill_timer: Option<Time>,
+    pub killed_functions: Vec<usize>,
     /// What the devices behind the router can upload. They never answer a request for a `None`.
     pub blobs: BTreeMap<Sha256Digest, Option<Vec<u8>>>,
     pub upload_count: usize,
@@ -155,6 +156,7 @@ impl Host {
             are_syncs_paused: false,
             hasher: None,
             kill_timer: None,
+            killed_functions: Vec::new(),
             blobs: BTreeMap::new(),
             upload_count: 0,
             are_uploads_paused: false,
@@ -236,6 +238,9 @@ impl Host {
                 Action::RunTask(task) => self.run_task(now, task),
                 Action::StartExecution(execution) => self.start_batch(vec![execution]),
                 Action::StartBatch(executions) => self.start_batch(executions),
+                Action::KillWorkers { function_index } => {
+                    self.killed_functions.push(function_index)
+                }
                 Action::CancelExecution(id) => self.cancelled_ids.push(id),
                 Action::StartWorkers { worker_count, .. } => {
                     self.requested_workers = Some(worker_count)

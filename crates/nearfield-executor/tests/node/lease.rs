@@ -1,5 +1,6 @@
 //! The kill timer, an expiring lease and a drain.
 
+use nearfield_executor::ExecutionResult;
 use nearfield_wire::{ErrorCode, InterestFlags};
 
 use crate::cluster::*;
@@ -27,6 +28,59 @@ fn kill_timer_follows_the_lease_from_the_first_claim_message_to_the_save() {
     set_peers_paused(&mut cluster, false);
     cluster.advance_time(0);
     cluster.assert_idle();
+}
+
+#[test]
+fn kill_timer_stays_armed_at_the_end_of_the_lease_until_the_killed_run_has_ended() {
+    let mut cluster = Cluster::without_handoffs();
+    cluster.renews_leases = false;
+    cluster.send_interest(0, &create_plain_identity(1));
+    let expiry = cluster.hosts[0].kill_timer.unwrap();
+    cluster.advance_time((expiry - cluster.now).as_millis() as u64 - 400);
+    let host = &mut cluster.hosts[0];
+    assert_eq!(
+        (host.killed_functions.len(), host.kill_timer),
+        (1, Some(expiry))
+    );
+
+    let (id, crash) = (
+        host.executions[0].id,
+        ExecutionResult::Crashed("killed".into()),
+    );
+    let executor = host.node.get_executor_mut().unwrap();
+    executor.handle_execution_ended(cluster.now, id, crash, &mut host.out);
+    cluster.advance_time(0);
+    assert_eq!(cluster.hosts[0].kill_timer, None);
+}
+
+#[test]
+fn node_without_a_lease_kills_the_worker_of_an_unsaved_result_and_saves_it_only_after_a_renewal() {
+    let mut cluster = Cluster::without_handoffs();
+    cluster.renews_leases = false;
+    cluster.send_interest(0, &create_plain_identity(1));
+    let expiry = cluster.hosts[0].kill_timer.unwrap();
+    cluster.advance_time((expiry - cluster.now).as_millis() as u64 - 400);
+    // The reply was in the pipe when the worker was killed.
+    cluster.finish_execution(0, Ok(b"answer"));
+    cluster.advance_time(20_000);
+    let host = &cluster.hosts[0];
+    assert_eq!((host.killed_functions.len(), host.kill_timer), (1, None));
+    assert!(
+        host.node
+            .get_executor()
+            .unwrap()
+            .get_engine()
+            .holds_claims()
+    );
+
+    cluster.renews_leases = true;
+    cluster.advance_time(1000);
+    let token = cluster.send_interest(1, &create_plain_identity(1));
+    assert_eq!(
+        cluster.get_reply(token),
+        Some(Reply::Result(b"answer".into()))
+    );
+    assert_eq!(cluster.count_executions(), 1);
 }
 
 #[test]

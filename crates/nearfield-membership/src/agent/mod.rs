@@ -198,9 +198,19 @@ impl Agent {
         (self.outcome_position).filter(|position| position.version > map_version)
     }
 
-    /// Returns the time by which a node that holds a claim must be dead. It never decreases.
+    /// Returns the time by which the node's runs must have ended. It never decreases.
     pub fn get_lease_expiry(&self) -> Option<Time> {
         self.lease.get_expiry()
+    }
+
+    /// Returns when the node must kill its claims' workers, and send nothing more for those claims.
+    pub fn get_stop_time(&self) -> Time {
+        self.lease.get_stop_time()
+    }
+
+    /// Returns when a kernel timer must kill the process, which has that state at `now`.
+    pub fn get_kill_time(&self, now: Time, holds_claims: bool, has_runs: bool) -> Option<Time> {
+        self.lease.get_kill_time(now, holds_claims, has_runs)
     }
 
     /// Returns whether the node may send a new claim: it is not draining, and at least half of its

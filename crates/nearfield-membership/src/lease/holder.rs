@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use nearfield_wire::Time;
 
-use super::{CLAIM_MARGIN, LEASE_DURATION, get_witness_quorum};
+use super::{CLAIM_MARGIN, LEASE_DURATION, STOP_MARGIN, get_witness_quorum};
 use crate::rules::Rule;
 use crate::{Incarnation, LeaseRequest};
 
@@ -27,6 +27,22 @@ impl Holder {
     pub fn get_claim_deadline(&self) -> Time {
         self.expiry
             .map_or(Time::ZERO, |expiry| expiry - CLAIM_MARGIN)
+    }
+
+    pub fn get_stop_time(&self) -> Time {
+        self.expiry
+            .map_or(Time::ZERO, |expiry| expiry - STOP_MARGIN)
+    }
+
+    /// Returns when a kernel timer must kill the process, in case it does not run again until then.
+    ///
+    /// From the stop time on, the node sends nothing for its claims. Once its runs have ended too, it
+    /// is as good as dead to other nodes, and may stay to serve reads.
+    pub fn get_kill_time(&self, now: Time, holds_claims: bool, has_runs: bool) -> Option<Time> {
+        let is_stopped = now >= self.get_stop_time();
+        let needs_timer = has_runs && (!is_stopped || Rule::KillUntilRunsEnd.is_enforced())
+            || holds_claims && !is_stopped && Rule::KillUntilClaimsStop.is_enforced();
+        self.expiry.filter(|_| needs_timer)
     }
 
     pub fn handle_controller_renewal(&mut self, now: Time, request: LeaseRequest) {

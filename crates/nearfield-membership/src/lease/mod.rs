@@ -23,6 +23,8 @@ pub const FENCING_DELAY: Duration = Duration::from_secs(11);
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// A node makes no new claim with less than this left of its lease.
 const CLAIM_MARGIN: Duration = Duration::from_secs(5);
+/// With this much left of its lease, a node kills the workers of its claims and stops acting on those.
+const STOP_MARGIN: Duration = Duration::from_millis(500);
 
 /// Returns how many of `witness_count` witnesses renew a lease together: a majority, and never only
 /// the holder itself.

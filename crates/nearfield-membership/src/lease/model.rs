@@ -1,5 +1,5 @@
 //! Model-checks the production [`Holder`], [`Witness`] and [`Grantor`]: the map never declares a
-//! holder dead while its lease is valid, and it can if any one [`Rule`] is removed.
+//! holder dead while its lease is valid, it has a run or it acts on a claim, and it can if any one [`Rule`] is removed.
 //!
 //! One holder has the witnesses 1, 2 and 3, and later 2, 3 and 4, or else a group of itself and three
 //! or four others. Time advances in steps of half
@@ -62,9 +62,21 @@ struct LeaderState {
     confirmation: Option<bool>,
 }
 
+/// The holder's process. It may pause between any two actions, while its kill timer does not.
+#[derive(Clone, Debug, Default, PartialEq, Hash)]
+struct Process {
+    /// The time that its current batch of events has read.
+    batch_time: Time,
+    holds_claim: bool,
+    has_run: bool,
+    kill_time: Option<Time>,
+    is_killed: bool,
+}
+
 #[derive(Clone, Debug, PartialEq, Hash)]
 struct State {
     now: Time,
+    process: Process,
     /// The current leader, followed by a deposed one that has not noticed.
     leaders: Vec<LeaderState>,
     holder: Holder,
@@ -93,6 +105,13 @@ enum Action {
     DeclareFaultyWitnessDead,
     EvictHolder,
     DeclareHolderDead,
+    AdvanceToStopTime,
+    BeginBatch,
+    /// Ends a batch in which a claim was granted.
+    StartRun,
+    /// The worker has replied or, having been killed, has exited.
+    EndRun,
+    EndBatch,
 }
 
 impl State {
@@ -108,6 +127,7 @@ impl State {
         ));
         let mut state = Self {
             now: START_TIME,
+            process: Process::default(),
             leaders: vec![LeaderState {
                 grantor: Grantor::new(START_TIME - FENCING_DELAY),
                 map: map.clone(),
@@ -249,9 +269,32 @@ impl State {
             {
                 self.commit_edit(|draft| draft.declare_dead(HOLDER))?;
             }
+            Action::AdvanceToStopTime => self.now = now.max(self.holder.get_stop_time()),
+            Action::BeginBatch => self.process.batch_time = now,
+            Action::StartRun if self.process.batch_time < self.holder.get_claim_deadline() => {
+                (self.process.holds_claim, self.process.has_run) = (true, true);
+                self.update_kill_timer();
+            }
+            Action::EndRun => self.process.has_run = false,
+            Action::EndBatch => self.update_kill_timer(),
             _ => return None,
         }
+        let process = &mut self.process;
+        process.is_killed |= process.kill_time.is_some_and(|time| time <= self.now);
         Some(self)
+    }
+
+    fn update_kill_timer(&mut self) {
+        let process = &mut self.process;
+        process.kill_time =
+            (self.holder).get_kill_time(process.batch_time, process.holds_claim, process.has_run);
+    }
+
+    /// Returns whether the holder has a run, or would send a message for its claim if it resumed.
+    fn is_holder_active(&self) -> bool {
+        let process = &self.process;
+        let may_send = process.holds_claim && process.batch_time < self.holder.get_stop_time();
+        !process.is_killed && (process.has_run || may_send)
     }
 }
 
@@ -263,6 +306,8 @@ enum Scenario {
     WitnessChange,
     /// The holder is one of this many witnesses, which are the first of the four and itself.
     Group(usize),
+    /// The holder claims and runs, while only the leader renews its lease.
+    Runs,
     Combined,
 }
 
@@ -296,6 +341,17 @@ impl Scenario {
             actions.extend([UpdateWitnessSets, UpdateHolderMap, RequestFromLeader(0)]);
             actions.extend((0..4).flat_map(list_witness_actions));
         }
+        if includes(Self::Runs) {
+            actions.extend([AdvanceToStopTime, BeginBatch, StartRun, EndRun, EndBatch]);
+        }
+        if self == Self::Runs {
+            actions.extend([
+                RequestFromLeader(0),
+                BeginConfirmation(0),
+                EndConfirmation(0),
+                DeliverRenewal,
+            ]);
+        }
         if let Self::Group(size) = self {
             actions.extend([RequestFromItself, DeclareFaultyWitnessDead]);
             actions.extend((0..size - 1).flat_map(list_witness_actions));
@@ -310,7 +366,7 @@ struct LeaseModel {
     removed_rule: Option<Rule>,
 }
 
-const INVARIANT: &str = "a dead holder has no lease";
+const INVARIANT: &str = "a dead holder has no lease, no run and no active claim";
 
 impl Model for LeaseModel {
     type State = State;
@@ -318,7 +374,7 @@ impl Model for LeaseModel {
 
     fn init_states(&self) -> Vec<State> {
         let mut state = State::new(match self.scenario {
-            Scenario::LeaderChange => Members::new(),
+            Scenario::LeaderChange | Scenario::Runs => Members::new(),
             Scenario::Group(size) => (0..size).map(get_incarnation).collect(),
             _ => (0..3).map(get_witness).collect(),
         });
@@ -361,13 +417,25 @@ impl Model for LeaseModel {
 
     fn properties(&self) -> Vec<Property<Self>> {
         let mut properties = vec![Property::always(INVARIANT, |_, state: &State| {
-            !(state.leaders[0].map.is_dead(HOLDER) && state.holder.is_valid(state.now))
+            !(state.leaders[0].map.is_dead(HOLDER)
+                && (state.holder.is_valid(state.now) || state.is_holder_active()))
         })];
         if self.removed_rule.is_none() {
             properties.push(Property::sometimes(
                 "a former lease holder is declared dead",
                 |_, state: &State| {
                     state.leaders[0].map.is_dead(HOLDER) && state.holder.get_expiry().is_some()
+                },
+            ));
+        }
+        if self.removed_rule.is_none() && self.scenario == Scenario::Runs {
+            properties.push(Property::sometimes(
+                "a process with a claim outlives its lease",
+                |_, state: &State| {
+                    let process = &state.process;
+                    state.leaders[0].map.is_dead(HOLDER)
+                        && process.holds_claim
+                        && !process.is_killed
                 },
             ));
         }
@@ -405,6 +473,11 @@ fn lease_is_safe_across_a_witness_death() {
 #[test]
 fn lease_is_safe_across_a_witness_change() {
     check_exhaustively(Scenario::WitnessChange, 2);
+}
+
+#[test]
+fn no_run_or_claim_outlasts_the_lease_of_a_process_that_may_pause() {
+    check_exhaustively(Scenario::Runs, 3);
 }
 
 #[test]
@@ -455,10 +528,12 @@ fn removing_any_rule_breaks_the_lease() {
         (Rule::AskLaterWitnesses, Scenario::WitnessChange),
         (Rule::IgnoreFormerWitnesses, Scenario::WitnessChange),
         (Rule::RenewByMajority, Scenario::Group(4)),
+        (Rule::KillUntilRunsEnd, Scenario::Runs),
+        (Rule::KillUntilClaimsStop, Scenario::Runs),
     ] {
         let checker = LeaseModel {
             scenario,
-            step_count: 2,
+            step_count: if scenario == Scenario::Runs { 3 } else { 2 },
             removed_rule: Some(rule),
         }
         .checker()

@@ -126,8 +126,13 @@ impl<S: Storage> Engine<S> {
         self.coordinator.claim_deadline = deadline;
     }
 
-    /// Returns whether the node holds a claim or is about to send one. The kill timer must then be
-    /// armed before [`handle_batch_end`](Self::handle_batch_end).
+    /// From `time` on, the node sends nothing for its claims, since the map may declare it dead.
+    pub fn set_stop_time(&mut self, time: Time) {
+        self.coordinator.stop_time = time;
+    }
+
+    /// Returns whether the node holds a claim or is about to send one. Until the stop time, the kill
+    /// timer must then be armed before [`handle_batch_end`](Self::handle_batch_end).
     pub fn holds_claims(&self) -> bool {
         self.coordinator.holds_claims()
     }

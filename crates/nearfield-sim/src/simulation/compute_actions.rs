@@ -12,6 +12,7 @@ use crate::compute::ComputeProcess;
 use crate::fault_kind::Trigger;
 use crate::host::{HostId, Input};
 use crate::process::Process;
+use crate::scenario::choose_value;
 
 /// How long the hash of a large result takes.
 const TASK_DURATION: Duration = Duration::from_millis(50);
@@ -73,6 +74,7 @@ impl Simulation {
                         simulation.push_input(host, Input::TaskFinished(task.run()))
                     });
                 }
+                Action::KillWorkers { function_index } => self.kill_workers(host, function_index),
                 Action::SetKillTimer(time) => self.set_kill_timer(host, time),
                 // SIGTERM has interrupted a join whose registration may still commit.
                 Action::Exit(ExitReason::Drained) if !has_registered => {
@@ -149,6 +151,34 @@ impl Simulation {
         disk.complete_sync(id);
         self.push_input(host, Input::SyncCompleted(id));
         self.fire_trigger(Trigger::Sync, None, Some(host));
+    }
+
+    fn kill_workers(&mut self, host: HostId, function_index: usize) {
+        self.recorder.coverage.increment("lease", "killed workers");
+        // Some workers are too slow to exit before the kill timer fires.
+        let max_seconds = choose_value(&mut self.timeline.rng, &self.scenario.max_kill_seconds);
+        let delay = self.timeline.draw_duration(0.0..=max_seconds);
+        let process = self.get_compute_process_mut(host);
+        let mut running_ids = Vec::new();
+        for (id, function) in &mut process.functions {
+            if usize::from(function.identity.function) == function_index {
+                function.kill();
+                process.next_steps.push((*id, delay));
+                running_ids.push(function.execution_id);
+            }
+        }
+        let process_id = self.get_process_id(host);
+        let records = self.recorder.history.executions.iter().flatten();
+        let ended_ids = Vec::from_iter(
+            records
+                .filter(|record| record.process == process_id)
+                .filter(|record| usize::from(record.identity.function) == function_index)
+                .map(|record| record.execution_id)
+                .filter(|id| !running_ids.contains(id)),
+        );
+        for execution_id in ended_ids {
+            self.record_worker_exit(host, execution_id);
+        }
     }
 
     /// The kernel delivers the signal even to a stopped process.

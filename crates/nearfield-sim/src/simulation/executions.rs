@@ -134,16 +134,7 @@ impl Simulation {
             ExecutionResult::Crashed(_) => {
                 attempts.worker_crash_count += 1;
                 attempts.last_worker_crash_us = Some(self.timeline.get_microseconds());
-                let worker = ProcessId {
-                    node: host as u32,
-                    pid: u32::MAX - execution_id as u32,
-                };
-                let records = self.recorder.history.executions.get_or_insert_default();
-                records[execution_id as usize - 1].process = worker;
-                self.recorder.worker_exits.push(ProcessExit {
-                    process: worker,
-                    last_alive_us: self.timeline.get_microseconds(),
-                });
+                self.record_worker_exit(host, execution_id);
             }
             _ => {
                 attempts.execution_ids.retain(|id| *id != execution_id);
@@ -155,6 +146,20 @@ impl Simulation {
                 }
             }
         }
+    }
+
+    /// Attributes an execution to a worker process of its own, which has just exited.
+    pub fn record_worker_exit(&mut self, host: HostId, execution_id: u64) {
+        let worker = ProcessId {
+            node: host as u32,
+            pid: u32::MAX - execution_id as u32,
+        };
+        let records = self.recorder.history.executions.get_or_insert_default();
+        records[execution_id as usize - 1].process = worker;
+        self.recorder.worker_exits.push(ProcessExit {
+            process: worker,
+            last_alive_us: self.timeline.get_microseconds(),
+        });
     }
 
     pub fn is_running(&self, key: Key) -> bool {

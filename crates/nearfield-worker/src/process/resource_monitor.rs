@@ -70,14 +70,20 @@ impl TreeUsage {
     }
 
     fn handle_sample(&self, sample: Sample) {
-        let Some(reaper_pid) = self.reaper_pid.get() else {
+        if self.reaper_pid.get().is_none() {
             return;
-        };
+        }
         self.record_usage(sample.cpu_time, sample.resident_bytes);
         if let Some((used_bytes, max_bytes)) = sample.excess_memory_bytes.zip(self.get_limit()) {
-            self.kill_reason.borrow_mut().get_or_insert(format!(
+            self.kill_tree(format!(
                 "its processes used {used_bytes} bytes, which exceeds its memory_bytes of {max_bytes}"
             ));
+        }
+    }
+
+    fn kill_tree(&self, reason: String) {
+        if let Some(reaper_pid) = self.reaper_pid.get() {
+            self.kill_reason.borrow_mut().get_or_insert(reason);
             reaper::request_kill(reaper_pid);
         }
     }
@@ -102,6 +108,14 @@ impl ResourceMonitor {
         }
         if !self.is_started.replace(true) {
             spawn_task(self.clone().sample_periodically());
+        }
+    }
+
+    pub fn kill_trees(&self, function_index: usize, reason: &str) {
+        for (tree, _) in self.list_trees(false) {
+            if tree.function.index == function_index {
+                tree.kill_tree(reason.into());
+            }
         }
     }
 

@@ -126,8 +126,11 @@ impl Coordinator {
             entry.hedge_deadline = self.hedges[usize::from(is_store)]
                 .add_round(key, shared.now + self.settings.hedge_delay);
         }
+        // To the protocol, the messages are lost. They are repeated if the lease is renewed.
+        let is_stopped = shared.now >= self.stop_time && entry.operation.is_claiming();
         for action in self.actions.drain(..) {
             match action {
+                Action::Send(..) | Action::Suspect(_) | Action::ReportGap(_) if is_stopped => {}
                 Action::Send(node, message) => {
                     if let ClaimMessage::Request(request) = &message {
                         self.latencies.record_request(shared.now, node, request);

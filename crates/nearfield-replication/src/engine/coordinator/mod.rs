@@ -53,6 +53,7 @@ pub(super) struct Coordinator {
     settings: Settings,
     pub clock: BallotClock,
     pub claim_deadline: Time,
+    pub stop_time: Time,
     operations: KeyMap<Entry>,
     /// The number of operations that hold a claim or may still send one.
     claiming_count: usize,
@@ -77,6 +78,7 @@ impl Coordinator {
             settings,
             clock: BallotClock::new(local),
             claim_deadline: Time::ZERO,
+            stop_time: Time::MAX,
             operations: KeyMap::default(),
             claiming_count: 0,
             actions: Vec::new(),
