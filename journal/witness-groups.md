@@ -40,6 +40,9 @@ zones of 17 the groups 9 + 8 and 8 + 9, and then neither zone could fence the ot
   fence such a loss step by step. By the binomial distribution, the loss of a random third of all nodes leaves 9% of the groups in that state;
   it also takes all replicas of 4% of the shards, which need the operator anyway.
 
+Without controllers the shards that lost two replicas still wait, which is a third of them: in the reviewer's case 32.8% of the new requests failed in
+the first 10 s, and 34.4% after 100 s. So `init` also gives three zones of three hosts nine controllers, which keep their quorum.
+
 ## Checks
 
 The model check has groups of two to five, with the holder as its own witness. If half of an even group may renew, it finds a dead holder

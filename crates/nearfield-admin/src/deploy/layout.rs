@@ -42,8 +42,7 @@ pub(crate) fn assign_site_nodes(
     let has_listed_controllers =
         (hosts.iter()).any(|host| host.node_counts.contains_key(&Role::Controller));
     let controller_count = match count_controllers(previous_nodes) {
-        0 if hosts.len() >= 5 => 5,
-        0 => 3,
+        0 => choose_controller_count(&hosts),
         previous_count => previous_count,
     };
     let mut witness_controller_count = 0;
@@ -290,6 +289,18 @@ fn count_host_nodes(nodes: &[NodeConfig], host: &Host, role: Role) -> usize {
         .count()
 }
 
+/// In three or four zones, five controllers lose their quorum with a zone and one more host. Nine keep it,
+/// if no host needs two.
+fn choose_controller_count(hosts: &[Host]) -> usize {
+    let zones = BTreeSet::from_iter(hosts.iter().map(|host| &host.zone));
+    let is_large = |zone: &&String| hosts.iter().filter(|host| host.zone == **zone).count() >= 3;
+    match hosts.len() {
+        _ if matches!(zones.len(), 3 | 4) && zones.iter().all(is_large) => 9,
+        5.. => 5,
+        _ => 3,
+    }
+}
+
 fn count_controllers(nodes: &[NodeConfig]) -> usize {
     nodes
         .iter()
@@ -459,6 +470,14 @@ mod tests {
         let hosts = HOSTS.replace("f gate", "f gate edge compute zone-router");
         let fourth = assign_with_dropped(&hosts, &third);
         assert!(fourth.len() == first.len() && first.iter().all(|node| fourth.contains(node)));
+    }
+
+    #[test]
+    fn three_zones_of_three_hosts_get_a_controller_on_each() {
+        let lines = ('a'..='i').zip(["quay", "yard", "gate"].iter().cycle());
+        let hosts = String::from_iter(lines.map(|(host, zone)| format!("{host} {zone}\n")));
+        let nodes = assign_from_text(&hosts, &[]).unwrap();
+        assert_eq!(list_hosts(&nodes, Role::Controller), "abcdefghi");
     }
 
     #[test]
