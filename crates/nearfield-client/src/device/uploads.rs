@@ -104,9 +104,10 @@ impl Device {
                 self.uploads.queue.pop_front();
                 continue;
             };
-            call.has_met_backlog |= !is_uplink_free;
-            let age = now - call.get_submit_time();
-            if call.has_met_backlog && age >= call.request.get_deadline() / 2 {
+            let is_late = now - call.get_submit_time() >= call.request.get_deadline() / 2;
+            // If an edge router asks this late, it has stalled, and the others may not have resumed yet.
+            call.has_met_backlog |= !is_uplink_free && !is_late;
+            if call.has_met_backlog && is_late {
                 let message = "the device's uplink cannot carry its uploads in time";
                 let failure = Failure::new_busy(message, UPLINK_RETRY_AFTER_MS);
                 self.finish_call(id, Err(failure), ReplyOrigin::Network, out);
