@@ -52,8 +52,9 @@ They get `missing-blob`, with a message that names the cause.
 - A nested call of a site-scoped function never worked: the exact pattern appended `#` to the site. The test with real processes found it.
 - The simulator's seed 159 of 2,100 found a device whose timer was always due while it searched for an edge router of its own site.
 - Seed 716 was the checker's race: it required an edge router's reply that was still crossing between the sites.
-- With all of a site's compute processes paused, calls failed over for 8 s and then timed out again, up to 59% of them. The zone routers had closed those links and
-  so no longer reported the function as unserved, while the edge routers' direct links stayed open. The simulator's power losses close both kinds.
+- With all of a site's compute processes paused, calls failed over for 8 s and then timed out again, up to 59% of them. The likely cause, which a test of the forwarder reproduces: the zone routers had lost those links and
+  so no longer reported the function as unserved, while the edge routers' direct links stayed open. After the fix, only the calls of the first 0.5 s failed.
+- An independent tester (a model) found that a call whose work had reported progress before a cut waited 2.8 s, not 2 s. Such entries had been spared on purpose.
 - A site with no function of its own reported that it could not serve, because its nodes report no load.
 
 ## Measurements

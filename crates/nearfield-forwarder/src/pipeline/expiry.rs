@@ -11,7 +11,7 @@ use crate::table::entry::WAITER_USAGE;
 use crate::table::entry_id::EntryId;
 use crate::table::next_hop::Locality;
 use crate::table::waiter::Waiter;
-use crate::timing::{EDGE_PROGRESS_MARGIN, ROUTE_TIMEOUT};
+use crate::timing::{EDGE_PROGRESS_MARGIN, ROUTE_TIMEOUT, SITE_SILENCE_TIMEOUT};
 
 /// The most timers that one event handles, so that a mass expiry interleaves with other traffic.
 const MAX_TIMERS_PER_EVENT: usize = 4096;
@@ -68,6 +68,7 @@ impl<O: Observer> Forwarder<O> {
             .map(|hop| self.fib.get_hop(hop).locality)
         {
             _ if entry.awaits_first_route => ROUTE_TIMEOUT,
+            None if entry.target.remote_site.is_some() => SITE_SILENCE_TIMEOUT,
             Some(Locality::Parent) => PROGRESS_TIMEOUT + EDGE_PROGRESS_MARGIN,
             _ => PROGRESS_TIMEOUT,
         };

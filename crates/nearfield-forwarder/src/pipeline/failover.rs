@@ -9,6 +9,7 @@ use crate::Observer;
 use crate::replier::Reply;
 use crate::table::entry_id::EntryId;
 use crate::table::next_hop::{HopIndex, Locality};
+use crate::timing::SITE_SILENCE_TIMEOUT;
 
 impl<O: Observer> Forwarder<O> {
     /// Lets the requests that `hop` has admitted pass a full queue, once its drain has moved them.
@@ -138,8 +139,14 @@ impl<O: Observer> Forwarder<O> {
         let is_busy = entry
             .get_last_refusal()
             .is_some_and(|failure| failure.code == ErrorCode::Busy);
-        if (is_cut_off || is_busy && self.pit.get_hop(id).is_none()) && !entry.has_progress {
+        // Progress still arrives if only this router's packets are lost.
+        let is_advancing =
+            entry.has_progress && now < entry.last_progress + SITE_SILENCE_TIMEOUT / 2;
+        let has_no_hop = self.pit.get_hop(id).is_none();
+        if is_cut_off && !is_advancing || is_busy && has_no_hop && !entry.has_progress {
             self.fail_unroutable_entry(now, id, out);
+        } else if has_no_hop && entry.target.remote_site.is_some() {
+            self.schedule_expiry(now, id);
         }
     }
 }

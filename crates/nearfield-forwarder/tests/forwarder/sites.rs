@@ -319,3 +319,21 @@ fn site_without_functions_is_ready_and_refuses_at_once_without_the_home() {
         ErrorCode::Unavailable,
     );
 }
+
+#[test]
+fn running_call_gets_unavailable_within_2_s_of_the_loss_of_its_home() {
+    for is_closed in [false, true] {
+        let (mut network, [north, south]) = create_sites(VersionScope::Site);
+        network.send_call(south.devices[0], &Call::new_long(1));
+        let job = expect_one(network.take_jobs(&north.computes));
+        network.run_with_progress(&job, 4000);
+        match is_closed {
+            true => network.disconnect_node(north.routers[0]),
+            false => network.set_paused(north.routers[0], true),
+        }
+        network.advance_ms(1400);
+        assert_eq!(network.take_replies(south.devices[0]), []);
+        network.advance_ms(600);
+        network.assert_failure(south.devices[0], ErrorCode::Unavailable);
+    }
+}
