@@ -161,6 +161,33 @@ fn backlog_is_counted_and_a_small_frame_overtakes_its_bulk() {
 }
 
 #[test]
+fn bulk_delay_is_the_wait_of_the_oldest_bulk_on_any_thread() {
+    run_with_connection(async |reactor, mut peer, face| {
+        move_to_io_thread(&reactor, &mut peer).await;
+        let get_delay = || reactor.with(|_, _, links| links.get_bulk_delay(face));
+        assert_eq!(get_delay(), Duration::ZERO);
+        let (segment, pause) = (
+            Bytes::from(create_frame(1, 60_000)),
+            Duration::from_millis(100),
+        );
+        reactor.with(|_, _, links| {
+            (0..1000).for_each(|_| links.send_bulk_parts(face, vec![segment.clone()]))
+        });
+        while get_delay() < pause {
+            sleep(POLL_INTERVAL).await;
+        }
+        reactor.stop_io_threads().await;
+        assert!(get_delay() >= pause);
+        let read = spawn_blocking(move || {
+            peer.read_exact(&mut vec![0; 1000 * segment.len()]).unwrap();
+            peer
+        });
+        let _peer = read.await.unwrap();
+        assert_eq!(get_delay(), Duration::ZERO);
+    });
+}
+
+#[test]
 fn close_writes_the_queue() {
     run_with_connection(async |reactor, mut peer, face| {
         move_to_io_thread(&reactor, &mut peer).await;

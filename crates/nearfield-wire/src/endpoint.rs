@@ -155,6 +155,11 @@ pub trait Outbox {
         self.get_queued_bytes(face)
     }
 
+    /// Returns how long the oldest low-priority frame on `face` has been waiting for its turn.
+    fn get_bulk_delay(&self, _face: FaceId) -> Duration {
+        Duration::ZERO
+    }
+
     /// Returns how long ago the frame that is being handled began to arrive at this host. That is a
     /// lower bound: the kernel keeps only the latest time for input that has waited together.
     fn get_input_delay(&self) -> Duration {

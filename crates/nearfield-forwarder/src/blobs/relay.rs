@@ -189,6 +189,13 @@ impl BlobRelay {
         send_to(out)(relay.source.0, TransferMessage::Request(request));
     }
 
+    /// Returns the entry of the relay for which `segment` from `face` begins an input.
+    pub fn find_started_entry(&self, face: FaceId, segment: &Segment<'_>) -> Option<EntryId> {
+        let relay = (segment.offset == 0).then(|| self.relays.get(&segment.transfer))??;
+        (relay.source.0 == face && relay.next_offset == 0 && !relay.is_sample)
+            .then_some(relay.entry)
+    }
+
     /// Passes a source's message upstream. Returns false if it belongs to no relay.
     pub fn relay_response(
         &mut self,

@@ -225,9 +225,12 @@ impl<O: Observer> Forwarder<O> {
             }
             other => other,
         };
+        let bulk_delay = (self.pit.get_hop(id)).map_or(Duration::ZERO, |hop| {
+            out.get_bulk_delay(self.fib.get_hop(hop).face)
+        });
         let mut entry = self.pit.remove(id);
         let is_pinned = entry.is_pinned();
-        (self.shedder).record_reply(now, &mut self.fib, &mut entry, reply);
+        (self.shedder).record_reply(now, &mut self.fib, &mut entry, reply, bulk_delay);
         self.faces.release_usage(&entry.creator, entry.get_usage());
         let request = Request {
             target: &entry.target,

@@ -8,6 +8,7 @@ use nearfield_wire::{
 use super::Forwarder;
 use crate::Observer;
 use crate::replier::Reply;
+use crate::shedding::record_busy_reply;
 use crate::strategy::{get_replica_hint, select_next_hop};
 use crate::table::entry::{OutRecord, Scope};
 use crate::table::entry_id::EntryId;
@@ -207,6 +208,7 @@ impl<O: Observer> Forwarder<O> {
             return cause == Cause::NoNextHop && self.resume_interest(now, id, |_| true);
         };
         if out.get_queued_bytes(self.fib.get_hop(hop).face) > MAX_LINK_QUEUE_BYTES {
+            record_busy_reply(now, &mut self.fib, self.pit.get(id), None);
             let message = format!("{} is overloaded", self.get_hop_name(hop));
             self.pit.get_mut(id).ensure_retries().last_refusal =
                 Some(self.replier.create_failure(ErrorCode::Busy, message));

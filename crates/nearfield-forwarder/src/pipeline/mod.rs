@@ -353,6 +353,12 @@ impl<O: Observer> Forwarder<O> {
                 )
             }
             _ => {
+                if let TransferMessage::Segment(segment) = &message
+                    && let Some(entry) = self.blob_relay.find_started_entry(id, segment)
+                {
+                    let (entry, length) = (self.pit.get_mut(entry), segment.total_length as usize);
+                    (self.shedder).add_pulled_input(&mut self.fib, entry, length);
+                }
                 if !(self.blob_relay).relay_response(
                     now,
                     &mut self.pit,

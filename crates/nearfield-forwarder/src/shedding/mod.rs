@@ -121,6 +121,21 @@ impl Shedder {
         }
     }
 
+    /// Also counts an input of `input_bytes` that is pulled through this router.
+    pub fn add_pulled_input(&mut self, fib: &mut Fib, entry: &mut Entry, input_bytes: usize) {
+        if entry.window_state.is_in_flight() {
+            let old_weight = entry.window_state.get_weight();
+            let weight = old_weight as usize + input_bytes / BYTES_PER_WEIGHT;
+            entry.window_state = WindowState::new_in_flight(weight);
+            for limit in self.iter_limits(fib, &entry.target) {
+                limit.add_entry(
+                    entry.creator.caller,
+                    entry.window_state.get_weight() - old_weight,
+                );
+            }
+        }
+    }
+
     /// Stops counting an entry that has ended, or that a compute node has reported progress for. A
     /// long run is in no backlog, and would fill a limit without yielding a sample.
     #[inline]
@@ -133,8 +148,16 @@ impl Shedder {
         }
     }
 
+    /// `bulk_delay` is that of the link to the entry's next hop.
     #[inline]
-    pub fn record_reply(&mut self, now: Time, fib: &mut Fib, entry: &mut Entry, reply: Reply<'_>) {
+    pub fn record_reply(
+        &mut self,
+        now: Time,
+        fib: &mut Fib,
+        entry: &mut Entry,
+        reply: Reply<'_>,
+        bulk_delay: Duration,
+    ) {
         self.release_entry(fib, entry);
         // Only the request that started the execution knows how long its executor held it.
         if entry.window_state != WindowState::EXEMPT
@@ -147,7 +170,8 @@ impl Shedder {
             let stage_time: Duration = Stage::ALL.into_iter().map(get_duration).sum();
             let sample = Sample {
                 arrived_at: waiter.arrived_at,
-                transit_time: now - (waiter.arrived_at + stage_time),
+                // Interests overtake a backlog of segments, whose wait is in the upload stage.
+                transit_time: (now - (waiter.arrived_at + stage_time)).max(bulk_delay),
                 replication_time: get_duration(Stage::Claim) + get_duration(Stage::Store),
                 timeout: get_timeout(waiter),
                 weight: entry.window_state.get_weight(),

@@ -373,3 +373,60 @@ fn shed_request_travels_without_its_inputs_and_still_gets_a_saved_result() {
     let job = network.start_job(&zone, &Call::new_long(1));
     assert!(!job.flags.contains(InterestFlags::NO_NEW_WORK));
 }
+
+#[test]
+fn growing_backlog_of_segments_starts_a_limit_although_results_are_prompt() {
+    let mut load = Load::new(1, 1000);
+    let mut count_failures = |bulk_delay_ms| {
+        load.network.out.bulk_delay = Duration::from_millis(bulk_delay_ms);
+        load.run_seconds(1, &[500]).failure_counts[0]
+    };
+    assert_eq!([0, 90, 150, 150].map(&mut count_failures), [0; 4]);
+    assert!(count_failures(400) > 0);
+    assert_eq!([0, 0, 0].map(&mut count_failures)[2], 0);
+}
+
+#[test]
+fn pulled_input_weighs_as_much_as_an_attached_one() {
+    let count_admitted_calls = |pulled_bytes| {
+        let mut load = Load::new(1, 1000);
+        load.run_seconds(4, &[1500]);
+        let (mut network, zone) = (load.network, load.zone);
+        let finished_jobs = load.finished.into_iter().map(|(_, job)| job);
+        (finished_jobs.chain(load.backlog)).for_each(|job| network.send_result(&job));
+        let (job, blob) = (
+            network.start_job(&zone, &Call::new(1_000_000)),
+            create_content(pulled_bytes),
+        );
+        Download::start(&mut network, job.node, (job.face, job.token), &blob);
+        assert!(network.serve_content(zone.devices[0], Some(&blob)) > 0);
+        let jobs = (1_000_001..).map(|id| network.start_job(&zone, &Call::new(id)));
+        jobs.take_while(|job| !job.flags.contains(InterestFlags::NO_NEW_WORK))
+            .count()
+    };
+    assert_eq!(
+        count_admitted_calls(1000) - count_admitted_calls(2 << 20),
+        16
+    );
+}
+
+#[test]
+fn refusals_for_a_full_link_start_a_limit() {
+    let (mut network, zone) = create_direct_zone(1, |_| {});
+    for &node in zone.computes.iter().chain(&zone.routers) {
+        network.set_paused(node, true);
+    }
+    let (devices, blob) = (network.add_devices(&zone, 10), create_content(250_000));
+    for id in 0..600_usize {
+        let digest = compute_sha256(&id.to_le_bytes());
+        let call = Call {
+            attachments: vec![(digest, blob.clone())],
+            ..Call::new(id)
+        };
+        // The devices with even indexes use the first edge router.
+        network.send_call(devices[2 * id % devices.len()], &call);
+        network.advance_ms(u64::from(id >= 300));
+    }
+    let statistics = network.get_statistics(zone.edges[0]);
+    assert!(statistics.shed > 0, "{statistics:?}");
+}

@@ -15,9 +15,9 @@ use super::frame_reader::InputBatch;
 use super::inbox::Inbox;
 use super::output_queue::OutputQueue;
 use super::remote::{Connection, RemoteConnection, ReturnedConnection};
-use crate::Socket;
 use crate::io_threads::Placement;
 use crate::yielding_stream::BYTES_PER_TURN;
+use crate::{Socket, read_clock};
 
 /// A frame from [`Outbox::send_lazy`] waits one to two of these periods for another frame.
 const LAZY_PERIOD: Duration = Duration::from_millis(25);
@@ -370,6 +370,15 @@ impl Outbox for Links {
             _ => 0,
         };
         self.get_queued_bytes(face) + kernel_bytes
+    }
+
+    fn get_bulk_delay(&self, face: FaceId) -> Duration {
+        let oldest_time = self.links.get(face).map(|link| match &link.location {
+            Location::Remote(remote) => remote.get_oldest_bulk_time(),
+            _ => link.output.get_oldest_bulk_time(),
+        });
+        (oldest_time.filter(|time| *time != Time::MAX))
+            .map_or(Duration::ZERO, |time| read_clock() - time)
     }
 
     #[inline]

@@ -7,10 +7,10 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
-use nearfield_wire::ChunkedData;
+use nearfield_wire::{ChunkedData, Time};
 use tokio::io::AsyncWrite;
 
-use crate::BoxedStream;
+use crate::{BoxedStream, read_clock};
 
 /// Written buffers up to this capacity are reused.
 const MAX_SPARE_BUFFER_BYTES: usize = 512 << 10;
@@ -71,8 +71,8 @@ pub(super) struct OutputQueue {
     written_count: usize,
     /// Follows `chunks`, and takes the next frames.
     tail: Vec<u8>,
-    /// Its first element moves to `chunks` when there is no other output.
-    bulk: VecDeque<Bulk>,
+    /// Its first element moves to `chunks` when there is no other output. Each has its arrival.
+    bulk: VecDeque<(Bulk, Time)>,
     /// The unwritten bytes of `chunks` and `bulk`.
     byte_count: usize,
 }
@@ -85,6 +85,11 @@ impl OutputQueue {
 
     pub fn has_bulk(&self) -> bool {
         !self.bulk.is_empty() || matches!(self.chunks.front(), Some(Chunk::Unencoded(_)))
+    }
+
+    /// Returns when the oldest bulk that has not had its turn was queued, or [`Time::MAX`].
+    pub fn get_oldest_bulk_time(&self) -> Time {
+        self.bulk.front().map_or(Time::MAX, |(_, time)| *time)
     }
 
     pub fn is_tail_empty(&self) -> bool {
@@ -112,18 +117,21 @@ impl OutputQueue {
     pub fn push_bulk_frames(&mut self, write: impl FnOnce(&mut Vec<u8>)) {
         let mut frames = take_buffer();
         write(&mut frames);
-        self.byte_count += frames.len();
-        self.bulk.push_back(Bulk::Chunk(Chunk::Buffer(frames)));
+        self.push_bulk(frames.len(), Bulk::Chunk(Chunk::Buffer(frames)));
     }
 
     pub fn push_bulk_parts(&mut self, parts: Vec<Bytes>) {
-        self.byte_count += parts.iter().map(Bytes::len).sum::<usize>();
-        self.bulk.push_back(Bulk::Parts(parts));
+        self.push_bulk(parts.iter().map(Bytes::len).sum(), Bulk::Parts(parts));
     }
 
     pub fn push_chunked(&mut self, data: ChunkedData) {
-        self.byte_count += data.get_remaining_bytes();
-        (self.bulk).push_back(Bulk::Chunk(Chunk::Unencoded(data.into())));
+        let byte_count = data.get_remaining_bytes();
+        self.push_bulk(byte_count, Bulk::Chunk(Chunk::Unencoded(data.into())));
+    }
+
+    fn push_bulk(&mut self, byte_count: usize, bulk: Bulk) {
+        self.byte_count += byte_count;
+        self.bulk.push_back((bulk, read_clock()));
     }
 
     /// Takes over the frames of `later`, of which nothing has been written.
@@ -170,8 +178,8 @@ impl OutputQueue {
                 self.chunks.push_front(Chunk::Buffer(buffer));
             }
             _ => match self.bulk.pop_front() {
-                Some(Bulk::Chunk(chunk)) => self.chunks.push_back(chunk),
-                Some(Bulk::Parts(parts)) => {
+                Some((Bulk::Chunk(chunk), _)) => self.chunks.push_back(chunk),
+                Some((Bulk::Parts(parts), _)) => {
                     self.chunks.extend(parts.into_iter().map(Chunk::Shared))
                 }
                 None => return false,

@@ -4,12 +4,12 @@
 
 use std::future::poll_fn;
 use std::os::fd::{AsFd, AsRawFd, RawFd};
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, Waker};
 
-use nearfield_wire::FaceId;
+use nearfield_wire::{FaceId, Time};
 use tokio::task::yield_now;
 
 use super::frame_reader::{FrameReader, InputBatch};
@@ -32,11 +32,12 @@ pub(super) struct ReturnedConnection {
     pub is_open: bool,
 }
 
-#[derive(Default)]
 struct Shared {
     requests: Mutex<Requests>,
     /// The bytes in `requests` and in the I/O thread's queue.
     unwritten_bytes: AtomicUsize,
+    /// [`OutputQueue::get_oldest_bulk_time`] of that queue after its last turn, in nanoseconds.
+    oldest_bulk_time: AtomicU64,
 }
 
 #[derive(Default)]
@@ -63,11 +64,14 @@ impl RemoteConnection {
         inbox: &Arc<Inbox>,
     ) -> Self {
         let remote = Self {
-            shared: Arc::default(),
+            shared: Arc::new(Shared {
+                requests: Mutex::default(),
+                unwritten_bytes: output.get_byte_count().into(),
+                oldest_bulk_time: output.get_oldest_bulk_time().as_nanos().into(),
+            }),
             thread: thread.clone(),
             descriptor: (connection.stream.get_socket()).map(|socket| socket.as_fd().as_raw_fd()),
         };
-        (remote.shared.unwritten_bytes).store(output.get_byte_count(), Relaxed);
         let task = ConnectionTask {
             face,
             connection,
@@ -84,6 +88,10 @@ impl RemoteConnection {
     #[inline]
     pub fn get_unwritten_bytes(&self) -> usize {
         self.shared.unwritten_bytes.load(Relaxed)
+    }
+
+    pub fn get_oldest_bulk_time(&self) -> Time {
+        Time::from_nanos(self.shared.oldest_bulk_time.load(Relaxed))
     }
 
     /// Returns the bytes in the kernel that the peer's TCP has not acknowledged.
@@ -191,6 +199,8 @@ impl ConnectionTask {
         let write = self.output.poll_write(context, stream, BYTES_PER_TURN);
         let written_bytes = queued_bytes - self.output.get_byte_count();
         (self.shared.unwritten_bytes).fetch_sub(written_bytes, Relaxed);
+        let oldest_bulk_time = self.output.get_oldest_bulk_time().as_nanos();
+        (self.shared.oldest_bulk_time).store(oldest_bulk_time, Relaxed);
 
         let mut batch = InputBatch::default();
         let read = match (self.inbox).poll_capacity(context, &self.thread, &mut self.inbox_share) {

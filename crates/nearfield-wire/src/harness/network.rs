@@ -54,6 +54,8 @@ pub struct Network<F = Vec<u8>> {
     pub sent_bytes: usize,
     /// What [`Outbox::get_read_delay`] returns.
     pub read_delay: Duration,
+    /// What [`Outbox::get_bulk_delay`] returns.
+    pub bulk_delay: Duration,
     faces: SlotMap<FaceId, Face<F>>,
     /// The dialer's face, by dialer and listener.
     dialed_faces: BTreeMap<(usize, usize), FaceId>,
@@ -69,6 +71,7 @@ impl<F> Default for Network<F> {
             dials: Vec::new(),
             sent_bytes: 0,
             read_delay: Duration::ZERO,
+            bulk_delay: Duration::ZERO,
             faces: SlotMap::default(),
             dialed_faces: BTreeMap::new(),
             send_order: BTreeMap::new(),
@@ -240,6 +243,10 @@ impl Outbox for Network {
                 Input::Open | Input::Close => 0,
             })
             .sum()
+    }
+
+    fn get_bulk_delay(&self, _face: FaceId) -> Duration {
+        self.bulk_delay
     }
 
     fn get_read_delay(&self) -> Duration {
