@@ -4,7 +4,7 @@ use bytes::Bytes;
 use hyper::{HeaderMap, Uri};
 use nearfield_wire::canonical::{canonicalize_json, insert_text};
 use nearfield_wire::limits::{MAX_BLOB_BYTES, MAX_PARAMS_BYTES};
-use nearfield_wire::{ErrorCode, Failure, compute_sha256};
+use nearfield_wire::{ErrorCode, Failure, Sha256Digest, compute_sha256};
 use percent_encoding::percent_decode_str;
 use serde::de::DeserializeOwned;
 
@@ -60,12 +60,21 @@ impl BodyFormat {
 
     /// Returns the encoded parameters, and the blobs with their digests.
     pub fn parse_body(self, body: Bytes) -> Result<(Bytes, Blobs), Failure> {
+        self.parse_hashed_body(body, None)
+    }
+
+    /// Like [`parse_body`](Self::parse_body), with the `digest` of the whole body if that is known.
+    pub fn parse_hashed_body(
+        self,
+        body: Bytes,
+        digest: Option<Sha256Digest>,
+    ) -> Result<(Bytes, Blobs), Failure> {
         match self {
             Self::Params => Ok((body, Blobs::new())),
             Self::Multipart { boundary } => parse_multipart(body, boundary),
             Self::Blob { key, params } => {
                 super::check_size("the request body", body.len(), MAX_BLOB_BYTES)?;
-                let digest = compute_sha256(&body);
+                let digest = digest.unwrap_or_else(|| compute_sha256(&body));
                 let params = insert_digest(&params, &key, &hex::encode(digest))?;
                 // The router's limits count length, so the rest of the body's buffer is returned.
                 let blob = Vec::from(body).into_boxed_slice().into();

@@ -1,5 +1,7 @@
 //! Calls whose body is one blob.
 
+use std::io::Write;
+
 use anyhow::Result;
 use nearfield_testkit::local::harness::{compute_params_sha256, send_post};
 use nearfield_wire::compute_sha256;
@@ -34,6 +36,29 @@ fn every_method_gives_a_blob_body_the_identity_of_its_complete_parameters() -> R
             );
             assert!(reply.body == blob, "the echo of {} bytes", blob.len());
         }
+    }
+    Ok(())
+}
+
+#[test]
+fn large_body_has_its_digest_however_it_is_split() -> Result<()> {
+    let cluster = start_cluster(&[])?;
+    for (byte_count, chunk_bytes) in [(256 << 10, 4096), (262_145, 1000), (2_500_000, 300_000)] {
+        let mut blob = vec![0; byte_count];
+        rand::fill(&mut blob[..]);
+        let head = format!(
+            "POST /v1/call{TARGET} HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\n\r\n"
+        );
+        let mut stream = connect_to_edge(&cluster)?;
+        stream.write_all(head.as_bytes())?;
+        for chunk in blob.chunks(chunk_bytes).chain([&[][..]]) {
+            stream.write_all(
+                &[format!("{:x}\r\n", chunk.len()).as_bytes(), chunk, b"\r\n"].concat(),
+            )?;
+        }
+        let reply = read_reply(stream)?;
+        assert_eq!(reply.status, 200, "{:.300}", reply.get_text());
+        assert!(reply.body == blob, "the echo of {byte_count} bytes");
     }
     Ok(())
 }

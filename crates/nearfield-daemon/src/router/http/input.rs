@@ -58,7 +58,9 @@ pub(super) async fn read_input(
     reservation: &mut Reservation<'_>,
     is_thread_busy: bool,
 ) -> Result<Input, Failure> {
-    let content = read_body(body, reservation, format.get_max_body_bytes()).await?;
+    let is_blob = matches!(format, BodyFormat::Blob { .. });
+    let (content, digest) =
+        read_body(body, reservation, format.get_max_body_bytes(), is_blob).await?;
     // Hashing small blobs here costs less than waking another thread and being woken by it.
     let work_bytes = match format {
         BodyFormat::Params => content.len(),
@@ -66,7 +68,7 @@ pub(super) async fn read_input(
         _ => content.len() / HASH_SPEEDUP,
     };
     offload_if_large(work_bytes, move || {
-        let (params, blobs) = format.parse_body(content)?;
+        let (params, blobs) = format.parse_hashed_body(content, digest)?;
         Ok(Input {
             params: InputParams::new(params)?,
             blobs,
