@@ -137,3 +137,10 @@ by their corrected date. So the reader of time marks stays, in the migration mod
 
 The existing tests of a longer retention passed without its deletion: the two replicas that had expired the result formed
 the lookup's quorum. They now pause one of those.
+
+## A power loss during a controller outage
+
+The simulator found it in 2 of about 1,500 seeds of `retention`. The controllers were unusable from second 7, the nodes kept saving with
+extrapolated dates, and the whole site lost power at second 26. The counter resumed at 7, the last stored reading, so an outcome dated 22 lived 15 s
+too long: the whole outage instead of a fifth of it. Nodes now store the lower bound that they would report. Resuming from the outcomes' own dates was
+rejected, since those are upper bounds and would expire other outcomes early.

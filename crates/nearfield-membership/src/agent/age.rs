@@ -8,6 +8,9 @@ use nearfield_wire::limits::MAX_CLOCK_RATIO;
 use crate::rules::Rule;
 use crate::{AgeCounter, AgeReport};
 
+/// While no reading arrives, a node stores its own estimate this often.
+const ESTIMATE_INTERVAL_SECONDS: u64 = 2;
+
 /// A lower and an upper bound on the age counter.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct AgeBounds {
@@ -55,8 +58,18 @@ impl AgeTracker {
         }
     }
 
-    pub fn get_bounds(&self) -> Option<AgeBounds> {
+    fn get_bounds(&self) -> Option<AgeBounds> {
         self.bounds.map(|(bounds, _)| bounds)
+    }
+
+    /// Returns the bounds with the reading of [`Self::create_report`], for the disk. A power loss would
+    /// otherwise take the counter back to the start of a controller outage, behind the outcomes' dates.
+    pub fn estimate_bounds(&self, now: Time) -> Option<AgeBounds> {
+        let (mut bounds, received_at) = self.bounds?;
+        let seconds = compute_min_seconds(now - received_at);
+        let reading = &mut bounds.committed.reading_seconds;
+        *reading = reading.saturating_add(seconds - seconds % ESTIMATE_INTERVAL_SECONDS);
+        Some(bounds)
     }
 
     /// Records a value whose epoch is that of the node's map.
@@ -97,12 +110,17 @@ impl AgeTracker {
     /// Returns a reading that the clock of the epoch's leader has reached by `now`, or would have.
     pub fn create_report(&self, now: Time) -> Option<AgeReport> {
         let (AgeBounds { committed, .. }, received_at) = self.bounds?;
-        let elapsed = (now - received_at).div_f64(MAX_CLOCK_RATIO);
+        let seconds = compute_min_seconds(now - received_at);
         Some(AgeReport::Counter(AgeCounter {
-            reading_seconds: committed.reading_seconds.saturating_add(elapsed.as_secs()),
+            reading_seconds: committed.reading_seconds.saturating_add(seconds),
             ..committed
         }))
     }
+}
+
+/// Returns the seconds that any leader's clock has counted while this node's has counted `elapsed`.
+fn compute_min_seconds(elapsed: Duration) -> u64 {
+    elapsed.div_f64(MAX_CLOCK_RATIO).as_secs()
 }
 
 #[cfg(test)]

@@ -173,7 +173,7 @@ impl Agent {
 
     /// Returns `None` before the registration. The committed value is of the epoch of the node's map.
     pub fn get_age_bounds(&self) -> Option<AgeBounds> {
-        self.age.get_bounds()
+        self.age.estimate_bounds(self.last_heartbeat_at)
     }
 
     /// Returns why the leading controller does not answer, if it has said so.

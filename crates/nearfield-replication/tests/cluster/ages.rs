@@ -89,6 +89,19 @@ fn counter_catches_up_after_an_outage_of_the_controller() {
 }
 
 #[test]
+fn counter_catches_up_after_an_outage_of_the_controller_that_ends_in_a_power_loss() {
+    let mut cluster = start_cluster(3);
+    cluster.is_controller_down = true;
+    run_for_seconds(&mut cluster, 60);
+    cluster.expect_outcome(Call::Claim, 0, 0);
+    (0..3).for_each(|node| cluster.cut_power(node, 0));
+    cluster.restart_controller(cluster.get_map().clone());
+    cluster.is_controller_down = false;
+    (0..3).for_each(|node| cluster.start_node(node));
+    expect_expiry_after(&mut cluster, RETENTION_SECONDS, 6 + 60 / 5);
+}
+
+#[test]
 fn stop_of_the_whole_cluster_does_not_count() {
     let mut cluster = start_cluster(3);
     cluster.expect_outcome(Call::Claim, 0, 0);
