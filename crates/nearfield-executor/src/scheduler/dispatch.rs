@@ -54,9 +54,9 @@ impl Scheduler {
     }
 
     pub fn begin_claim(&mut self, index: usize, ticket: &Ticket) {
-        self.get_function_mut(index)
-            .claims
-            .push(ticket.get_precedence());
+        let function = self.get_function_mut(index);
+        *function.get_claimed_count_mut(ticket.get_precedence()) += 1;
+        function.claims.push(ticket.get_precedence());
     }
 
     /// Lasts until the claim of `key` ends.
@@ -71,6 +71,7 @@ impl Scheduler {
     pub fn end_claim(&mut self, index: usize, key: Key, ticket: &Ticket) {
         let function = self.get_function_mut(index);
         function.slot_holds.retain(|hold| hold.key != key);
+        *function.get_claimed_count_mut(ticket.get_precedence()) -= 1;
         let claims = &mut function.claims;
         let position = claims
             .iter()
@@ -102,7 +103,9 @@ impl Scheduler {
             batch_binding: batch_binding.map(Into::into),
         };
         self.granted_count += 1;
-        self.get_function_mut(index).grants.push_back(grant);
+        let function = self.get_function_mut(index);
+        *function.get_claimed_count_mut(grant.precedence) += 1;
+        function.grants.push_back(grant);
     }
 
     pub fn record_claim_latency(&mut self, latency: Duration) {
@@ -112,9 +115,10 @@ impl Scheduler {
 
     pub fn remove_grant(&mut self, index: usize, key: Key) {
         self.granted_count -= 1;
-        let grants = &mut self.get_function_mut(index).grants;
-        let position = grants.iter().position(|grant| grant.key == key);
-        grants.remove(position.expect("the job has a grant"));
+        let function = self.get_function_mut(index);
+        let position = function.grants.iter().position(|grant| grant.key == key);
+        let grant = position.and_then(|position| function.grants.remove(position));
+        *function.get_claimed_count_mut(grant.expect("the job has a grant").precedence) -= 1;
     }
 
     pub fn find_expired_grant(&self, now: Time) -> Option<Key> {

@@ -1,6 +1,6 @@
 //! One function's jobs on their way to a worker: queued, claiming, granted and running.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use nearfield_membership::function::{FunctionClass, FunctionConfig, FunctionKind};
@@ -88,6 +88,8 @@ pub(super) struct FunctionState {
     pub slot_holds: Vec<SlotHold>,
     /// Oldest first.
     pub grants: VecDeque<Grant>,
+    /// The number of `claims` and `grants` of each precedence. A busy batch function has hundreds.
+    claimed_counts: BTreeMap<Precedence, usize>,
     pub runs: Vec<Run>,
     pub estimator: RuntimeEstimator,
     pub last_requested_at: Option<Time>,
@@ -119,6 +121,7 @@ impl FunctionState {
             claims: Vec::new(),
             slot_holds: Vec::new(),
             grants: VecDeque::new(),
+            claimed_counts: BTreeMap::new(),
             runs: Vec::new(),
             estimator: RuntimeEstimator::new(warm_up_count),
             last_requested_at: None,
@@ -205,12 +208,13 @@ impl FunctionState {
 
     /// Counts the claiming, granted and succeeding jobs that would start before a new one of `precedence`.
     pub fn count_claimed_jobs(&self, precedence: Precedence) -> usize {
-        let grants = self.grants.iter().map(|grant| &grant.precedence);
-        grants
-            .chain(&self.claims)
-            .filter(|other| **other >= precedence)
-            .count()
-            + self.count_successors()
+        let counts = self.claimed_counts.iter();
+        let counts = counts.filter_map(|(other, count)| (*other >= precedence).then_some(count));
+        counts.sum::<usize>() + self.count_successors()
+    }
+
+    pub fn get_claimed_count_mut(&mut self, precedence: Precedence) -> &mut usize {
+        self.claimed_counts.entry(precedence).or_default()
     }
 
     /// Counts the running batches and those that [`Self::count_claimed_jobs`] will form.
