@@ -16,7 +16,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nearfield_membership::ClusterMap;
-use nearfield_package::{Assignment, FileScanner, LocalDeclaration, Origin, plan_functions};
+use nearfield_package::{
+    Assignment, FileScanner, FunctionPlan, LocalDeclaration, Origin, plan_functions,
+};
 use nearfield_transport::{Reactor, spawn_task};
 use tokio::sync::oneshot;
 
@@ -79,19 +81,19 @@ impl FunctionHost {
         while self.get_map().is_none() {
             changed.notified().await;
         }
-        let mut declarations = self.scan_declarations().await;
+        let mut declarations = Arc::new(self.scan_declarations().await);
         let (mut installations, mut reporter) = (BTreeMap::new(), ReadinessReporter::default());
         loop {
-            let differs = self
-                .get_map()
-                .is_some_and(|map| self.apply_map(&map, &declarations, &mut installations));
+            let map = self.get_map().expect("the node keeps its last map");
+            let plan = self.compute_plan(map.clone(), declarations.clone()).await;
+            let differs = self.apply_plan(&map, plan, &mut installations);
             let change = reporter.report_until_change(&self, &changed);
             if !differs {
                 change.await;
             } else if tokio::time::timeout(RESCAN_INTERVAL, change).await.is_err() {
                 // An edit must not stop the workers of a version that matched when they started.
-                for (known, scanned) in declarations.iter_mut().zip(self.scan_declarations().await)
-                {
+                let scans = self.scan_declarations().await;
+                for (known, scanned) in Arc::make_mut(&mut declarations).iter_mut().zip(scans) {
                     let is_running =
                         |installation: &ActiveInstallation| installation.assignment.is_from(known);
                     if !installations.values().any(is_running) {
@@ -127,15 +129,29 @@ impl FunctionHost {
         .await
     }
 
+    /// Decoding the declarations of 60 functions takes milliseconds, and a deployment changes the map
+    /// several times.
+    async fn compute_plan(
+        &self,
+        map: Arc<ClusterMap>,
+        declarations: Arc<Vec<LocalDeclaration>>,
+    ) -> FunctionPlan {
+        let (node, nodes) = (self.context.node.clone(), self.context.config.nodes.clone());
+        run_blocking(move || {
+            let mut plan = plan_functions(&map, &node, &declarations);
+            plan.restrict_unconfirmed_placements(&map, &nodes);
+            plan
+        })
+        .await
+    }
+
     /// Starts and stops installations, by ID. Returns whether the node differs from `map`.
-    fn apply_map(
+    fn apply_plan(
         self: &Rc<Self>,
         map: &ClusterMap,
-        declarations: &[LocalDeclaration],
+        plan: FunctionPlan,
         installations: &mut BTreeMap<u64, ActiveInstallation>,
     ) -> bool {
-        let mut plan = plan_functions(map, &self.context.node, declarations);
-        plan.restrict_unconfirmed_placements(map, &self.context.config.nodes);
         installations.retain(|id, ActiveInstallation { assignment, .. }| {
             let newest_offer =
                 (self.reactor).inspect(|driver| driver.functions.find_newest_offer(*id));
