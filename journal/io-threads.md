@@ -77,7 +77,7 @@ These runs have no lanes.
 Longer batches save 4% to 13% of the protocol thread and never leave it idle, so they stay, although the results at 3,750/s vary too much
 to rank them. Sleeping gave the best runs on the saturated host, but a higher p99 at the normal load, and the threads' own load does not tell
 the two apart: the busiest protocol thread is 73% busy at 1,875/s and 85% at 3,750. The commit "Let busy threads sleep between their wake-ups" has it,
-and the next one reverts it.
+and the next one reverts it. An interval that follows the load [was kept later](paced-event-loop.md).
 
 ### Placement
 

@@ -64,3 +64,26 @@ In the series that compared these rules, other tenants took 8% to 21% of the CPU
 | 1,875/s | None | 33 | 45 |
 
 Those are single runs, and the only evidence for the lane.
+
+## Less work per request
+
+These are shares of the protocol thread's samples, in one local profile each on a busy Intel host.
+
+| Change | Load | Before | After |
+|---|---|---|---|
+| Claims and grants are counted as they change, where each request scanned them about six times | 9,000 crops/s on one process | Scheduler 9.1% | 6.1% |
+| That, and a cheap bound shows when the pool cannot limit a function | 60 functions, 1,875/s | Scheduler 16.1% | 10.0% |
+| The map is compared with the declarations on another thread | The same, with three deployments a second | 2.5%, in stalls of 2 ms | 0.8% |
+
+The rest of the profile is flat and looks like cache misses: `memmove` into cold buffers has 9%, and no other function 3%. These remain:
+
+| Candidate | Share | Why it was not built |
+|---|---|---|
+| The acceptor on a thread of its own | About 22%, and its links | The coordinator, repair and jobs read its state synchronously. Each such read would become a message, in the model check too. |
+| The exchange with workers on another thread | 12% | The runner and the gateway share state without locks. |
+| A commit that does not read and write the whole result again | 5% | It changes the log's format. A flush also compresses both copies before it drops one. |
+| A write buffer that outgrows twice its size is copied | One stall of 13 ms | It needs a flush that lags, and was seen only on the busy host. |
+| Sending part of the busiest zone's 44% to another zone | Up to a quarter of its load | An edge router has no link to another zone's nodes, and a hand-off would cost the busy node more than the request. |
+
+A closed loop of crops against one process reached 0.56 and 0.60 of one core's SHA-256 rate with pacing, and 0.57 and 0.61 without, on that busy host.
+Pacing should cost most where a few callers wait for each cached reply from a busy router. That was not measured.

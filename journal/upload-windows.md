@@ -69,7 +69,10 @@ host, at 3,750 first-seen requests/s per node, which saturated the busiest node:
 
 The second always ran after the first, so the order may explain part of the losses. At 1,500/s on a busy host, four runs each in mixed order
 showed no difference beyond the noise (93 to 740 ms against 74 to 388). Results count for more than a saturated node's p99, so the window
-still follows the link. It deserves another run on a quiet host below saturation, where frames' p99 is near its target.
+followed the link. It deserved another run on a quiet host below saturation, where frames' p99 is near its target.
+
+That run came once the node lost no requests at this load. With equal seeds the upload's p99 was 60, 61 and 57 ms with the whole frame, against 100, 81 and 291,
+and crops were no slower ([paced event loop](paced-event-loop.md#options)). The whole frame is now the window.
 
 ## Overlapping the claim with the upload's end
 
