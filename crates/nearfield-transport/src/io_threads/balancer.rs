@@ -4,10 +4,14 @@ use std::time::Duration;
 
 use nearfield_wire::Time;
 
-/// Below this load a message rarely waits for the protocol thread, and a second thread would only
-/// add its wake-ups.
+/// Below this sustained load a message rarely waits for the protocol thread, and a second thread would
+/// only add its wake-ups.
 const START_LOAD: f32 = 0.5;
-/// The connections return once the load of all threads together has been below this for `STOP_DELAY`.
+/// One interval at this load suffices. A few frames take a lightly loaded node above `START_LOAD`.
+const BURST_START_LOAD: f32 = 0.85;
+/// The weight of one interval in the sustained load, which thus covers about 100 ms.
+const SUSTAINED_WEIGHT: f32 = 0.25;
+/// The connections return once the sustained load has been below this for `STOP_DELAY`.
 const STOP_LOAD: f32 = 0.4;
 const STOP_DELAY: Duration = Duration::from_secs(1);
 /// An I/O thread is filled to this load before the next is used, since a busy thread needs fewer wake-ups.
@@ -39,6 +43,8 @@ pub(super) struct Balancer {
     gather_time: Time,
     /// Of all I/O threads together.
     average_load: f32,
+    /// Of those and the protocol thread.
+    sustained_load: f32,
 }
 
 impl Balancer {
@@ -59,7 +65,13 @@ impl Balancer {
         let io_load: f32 = thread_loads.iter().sum();
         self.average_load += AVERAGE_WEIGHT * (io_load - self.average_load);
         let total_load = protocol_load + io_load;
-        if protocol_load >= START_LOAD || now < self.stop_time && total_load >= STOP_LOAD {
+        self.sustained_load += SUSTAINED_WEIGHT * (total_load - self.sustained_load);
+        let min_load = match now < self.stop_time {
+            true => STOP_LOAD,
+            false => START_LOAD,
+        };
+        // After an idle period, which is one long interval, the sustained load is outdated.
+        if protocol_load >= BURST_START_LOAD || self.sustained_load.min(total_load) >= min_load {
             self.stop_time = now + STOP_DELAY;
         }
         if now >= self.stop_time {
@@ -123,18 +135,34 @@ mod tests {
     }
 
     #[test]
-    fn threads_are_used_from_a_busy_interval_until_the_total_load_has_stayed_low() {
-        let balancer = &mut Balancer::default();
-        for (now_ms, protocol_load, connection, is_used) in [
-            (100, 0.45, (None, 0.3), false),
-            (200, 0.55, (None, 0.3), true),
-            (1100, 0.2, (Some(0), 0.3), true),
-            (2000, 0.1, (Some(0), 0.1), true),
-            (2200, 0.1, (Some(0), 0.1), false),
-            (2300, 0.45, (Some(0), 0.3), false),
+    fn threads_are_used_from_a_sustained_load_until_the_total_load_has_stayed_low() {
+        let (balancer, mut now_ms) = (&mut Balancer::default(), 0);
+        for (interval_count, protocol_load, connection, is_used) in [
+            (40, 0.45, (None, 0.3), false),
+            (4, 0.55, (None, 0.3), true),
+            (80, 0.2, (Some(0), 0.3), true),
+            (36, 0.1, (Some(0), 0.1), true),
+            (8, 0.1, (Some(0), 0.1), false),
+            (1, 0.7, (None, 0.6), false),
+            (1, 0.9, (None, 0.8), true),
         ] {
-            let threads = assign_threads(balancer, now_ms, protocol_load, &[connection]);
+            let intervals = (0..interval_count).map(|_| {
+                now_ms += 25;
+                assign_threads(balancer, now_ms, protocol_load, &[connection])
+            });
+            let threads = Vec::from_iter(intervals).pop().flatten();
             assert_eq!(threads.is_some(), is_used, "at {now_ms} ms");
+        }
+    }
+
+    #[test]
+    fn brief_bursts_do_not_keep_the_threads_in_use() {
+        let balancer = &mut Balancer::default();
+        assert!(assign_threads(balancer, 0, 1.0, &[]).is_some());
+        for index in 1..200 {
+            let protocol_load = if index % 8 == 0 { 0.6 } else { 0.1 };
+            let threads = assign_threads(balancer, 25 * index, protocol_load, &[]);
+            assert_eq!(threads.is_some(), index < 40, "in interval {index}");
         }
     }
 
