@@ -74,11 +74,10 @@ fn a_removed_node_does_not_count_and_a_growing_store_has_a_forecast() -> Result<
     let mut seeds = 0..;
     wait_until("status shows the days of disk left", TIMEOUT, || {
         for seed in seeds.by_ref().take(20) {
-            cluster.call(
-                "edge-0",
-                OCR_FUNCTION,
-                &build_ocr_params(seed, 1).to_string(),
-            )?;
+            // The store grows in steps of about 1 MiB, and saves the parameters with each result.
+            let mut params = build_ocr_params(seed, 1);
+            params["model_version"] = "1".repeat(8192).into();
+            cluster.call("edge-0", OCR_FUNCTION, &params.to_string())?;
         }
         Ok(cluster
             .run_command(&["status"])?
