@@ -4,7 +4,7 @@ use std::fs;
 
 use anyhow::Result;
 use nearfield_testkit::local::FaultAction::{Kill, Restart};
-use nearfield_testkit::local::harness::{LocalCluster, OCR_FUNCTION, build_ocr_params, wait_until};
+use nearfield_testkit::local::harness::{LocalCluster, wait_until};
 
 use crate::{BINARY, TIMEOUT};
 
@@ -68,16 +68,16 @@ fn a_full_disk_fails_the_wait() -> Result<()> {
 
 #[test]
 fn a_removed_node_does_not_count_and_a_growing_store_has_a_forecast() -> Result<()> {
-    let cluster = LocalCluster::start(BINARY, &["--compute-nodes=4"])?;
+    let functions = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/faults/functions.toml");
+    let cluster = LocalCluster::start(BINARY, &["--compute-nodes=4", "--functions", functions])?;
     cluster.run_command(&["node", "remove", "compute-3"])?;
     assert!(is_healthy(&cluster, "60s"));
     let mut seeds = 0..;
     wait_until("status shows the days of disk left", TIMEOUT, || {
         for seed in seeds.by_ref().take(20) {
-            // The store grows in steps of about 1 MiB, and saves the parameters with each result.
-            let mut params = build_ocr_params(seed, 1);
-            params["model_version"] = "1".repeat(8192).into();
-            cluster.call("edge-0", OCR_FUNCTION, &params.to_string())?;
+            // The store's size changes only when it has filled a log segment.
+            let params = format!(r#"{{"seed":{seed},"result_bytes":100000}}"#);
+            cluster.call("edge-0", "/test/fault", &params)?;
         }
         Ok(cluster
             .run_command(&["status"])?
