@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use libfuzzer_sys::arbitrary::{self, Arbitrary};
 use nearfield_forwarder::{Forwarder, ForwarderConfig};
-use nearfield_wire::link::{Announcement, FunctionClass, FunctionRoute, LinkMessage};
+use nearfield_wire::link::{Announcement, FunctionRoute, LinkMessage};
 use nearfield_wire::{
     BlobReference, Endpoint, FaceId, FunctionName, IdentityRef, InterestFlags, MemoryOutbox,
     OutgoingInterest, Peer, Role, Time, compute_parameters_digest, tlv,
@@ -80,21 +80,7 @@ fn encode_event(event: Event, function: &FunctionName) -> Option<Vec<u8>> {
 }
 
 fn encode_announcement(function: &FunctionName) -> Vec<u8> {
-    let route = FunctionRoute {
-        lineage: Default::default(),
-        deletion_number: 0,
-        is_unconfirmed: false,
-        was_confirmed: false,
-        qualified_versions: Default::default(),
-        function: function.clone(),
-        version: "1".into(),
-        epoch: 1,
-        class: FunctionClass::Short,
-        cost: Some(0),
-        retention: None,
-        other_versions: Vec::new(),
-        calls: Default::default(),
-    };
+    let route = FunctionRoute::new(function.clone(), "1");
     let mut frame = Vec::new();
     LinkMessage::Announcement(Announcement {
         functions: vec![route],
