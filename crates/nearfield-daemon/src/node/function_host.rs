@@ -57,7 +57,16 @@ fn create_sandbox(context: &NodeContext) -> anyhow::Result<Sandbox> {
     ];
     read_only_paths.extend(find_authority_file(context));
     read_only_paths.extend(find_gateway_authority_file(context));
+    read_only_paths.extend(config.router.https.certificate_file.clone());
+    let configuration_paths = [
+        &config.credentials,
+        &config.router.https.key_file,
+        &config.compute.secrets_directory,
+    ];
     Ok(Sandbox {
+        configuration_directories: (configuration_paths.into_iter().flatten())
+            .filter_map(|path| Some(path.parent()?.into()))
+            .collect(),
         hidden_paths,
         read_only_paths,
         secrets_directory: config.compute.secrets_directory.clone(),

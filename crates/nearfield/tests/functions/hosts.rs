@@ -1,6 +1,7 @@
 //! A function behaves as it does outside a node, on the hosts that operators have.
 
 use std::fs;
+use std::os::unix::fs::symlink;
 use std::path::Path;
 
 use anyhow::Result;
@@ -248,6 +249,84 @@ fn a_replaced_hosts_file_reaches_workers_and_causes_no_saved_error() -> Result<(
     replace_file("/etc/hosts", "third")?;
     fs::write(runner.get_path("replaced"), "")?;
     assert_error_contains(runner.wait_for_result(id), "transient: ");
+    Ok(())
+}
+
+/// Publishes the files as Kubernetes does: a new directory, and a renamed link.
+fn refresh_volume(volume: &Path, revision: u32, mut check_keys: impl FnMut()) -> Result<()> {
+    let name = format!("..{revision}");
+    create_sandbox(&volume.join(&name), None)?;
+    fs::write(volume.join(&name).join("settings"), "settings")?;
+    check_keys();
+    symlink(name, volume.join("..data_tmp"))?;
+    fs::rename(volume.join("..data_tmp"), volume.join("..data"))?;
+    let _ = fs::remove_dir_all(volume.join(format!("..{}", revision - 1)));
+    check_keys();
+    Ok(())
+}
+
+#[test]
+fn replaced_configuration_stays_hidden_and_ends_no_worker() -> Result<()> {
+    for mechanism in [SandboxMechanism::Namespace, SandboxMechanism::Landlock] {
+        let directory = TempDir::new()?;
+        let [volume, installed] = ["volume", "installed"].map(|name| directory.path().join(name));
+        let mut sandbox = create_sandbox(&installed, Some(mechanism))?;
+        refresh_volume(&volume, 1, || {})?;
+        for name in ["credentials", "settings"] {
+            symlink(format!("..data/{name}"), volume.join(name))?;
+        }
+        sandbox.hidden_paths.push(volume.join("credentials"));
+        sandbox.read_only_paths.push(volume.join("settings"));
+        sandbox.configuration_directories = vec![volume.clone(), installed.clone()];
+        let startup = format!(
+            "set -- {:?}; cat $1/volume/settings || exit",
+            directory.path()
+        );
+        let handler =
+            r#"send_result "$$ $(cat $1/*/credentials*/key $1/volume/..?*/credentials/key)""#;
+        let script = build_worker_script(&startup, handler);
+        let mut runner = TestRunner::with_sandbox(
+            Worker,
+            &script,
+            |function| function.concurrency = Some(1),
+            sandbox,
+        );
+        let expected = runner.run_execution("{}").unwrap();
+        assert!(!expected.contains("key"), "{mechanism:?}");
+        let mut check_keys = || {
+            assert_eq!(
+                runner.run_execution("{}").unwrap(),
+                expected,
+                "{mechanism:?}"
+            )
+        };
+
+        refresh_volume(&volume, 2, &mut check_keys)?;
+        fs::rename(
+            installed.join("credentials"),
+            installed.join("credentials.old"),
+        )?;
+        create_sandbox(&installed, None)?;
+        check_keys();
+        // The reaper checks the paths once a second.
+        std::thread::sleep(std::time::Duration::from_millis(1500));
+        check_keys();
+    }
+    Ok(())
+}
+
+#[test]
+fn a_directory_with_other_files_beside_the_credentials_stays_visible() -> Result<()> {
+    let directory = TempDir::new()?;
+    let mut sandbox = create_sandbox(directory.path(), None)?;
+    sandbox.configuration_directories = vec![directory.path().into()];
+    fs::write(directory.path().join("model"), "model")?;
+    let script = format!(
+        "cat {0:?}/credentials/key; cat {0:?}/model",
+        directory.path()
+    );
+    let mut runner = TestRunner::with_sandbox(Program, &script, |_| {}, sandbox);
+    assert_eq!(runner.run_execution("{}").unwrap(), "model");
     Ok(())
 }
 
