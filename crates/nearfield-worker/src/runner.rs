@@ -45,7 +45,28 @@ struct Function {
     /// Only a multiplexed function has one.
     rerun_pool: Option<Rc<RerunPool>>,
     /// Dropping them kills the function's workers.
-    _tasks: Vec<Task<()>>,
+    tasks: Vec<Task<()>>,
+}
+
+impl Function {
+    /// Sends the idle workers end of file and kills the others. The future ends once those have exited,
+    /// and dropping it kills them.
+    fn stop_workers(self) -> impl Future<Output = ()> {
+        let mut tasks = self.tasks.into_iter();
+        let mut worker_tasks = match &self.implementation {
+            Implementation::Workers(pool) => pool.close(&mut tasks),
+            _ => Vec::new(),
+        };
+        worker_tasks.extend(self.rerun_pool.iter().flat_map(|pool| pool.close()));
+        // A worker may need its secrets to clean up.
+        let other_tasks = (!worker_tasks.is_empty()).then_some(tasks);
+        async move {
+            for task in worker_tasks {
+                let _ = task.await;
+            }
+            drop(other_tasks);
+        }
+    }
 }
 
 /// Runs executions as tasks of the current local runtime. Its processes end with that runtime.
@@ -133,7 +154,7 @@ impl Runner {
             rerun_pool,
             context,
             implementation,
-            _tasks: tasks,
+            tasks,
         };
         self.functions.insert(function_index, function);
         Ok(())
@@ -148,9 +169,29 @@ impl Runner {
         }
     }
 
-    /// Kills the workers of a function, all of whose executions must have ended.
+    /// Stops the workers of a function, all of whose executions must have ended.
     pub fn remove_function(&mut self, function_index: usize) {
-        self.functions.remove(&function_index);
+        if let Some(function) = self.functions.remove(&function_index) {
+            spawn_task(function.stop_workers());
+        }
+    }
+
+    /// Removes all functions, and returns a future that ends once their workers have exited. It returns
+    /// `None` and does nothing if an execution has not ended.
+    pub fn remove_idle_functions(&mut self) -> Option<impl Future<Output = ()> + use<>> {
+        if !self.context.is_cancelled_by_id.borrow().is_empty() {
+            return None;
+        }
+        let exits = Vec::from_iter(
+            self.functions
+                .drain()
+                .map(|(_, function)| function.stop_workers()),
+        );
+        Some(async {
+            for exit in exits {
+                exit.await;
+            }
+        })
     }
 
     /// Kills the function's processes, idle ones too, as the node's death would. Returns false for a

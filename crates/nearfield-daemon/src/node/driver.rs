@@ -23,6 +23,9 @@ use crate::node::kill_timer::KillTimer;
 use crate::node::store::{SyncStatus, quarantine_store};
 use crate::node::supervisor::{FATAL_EXIT_CODE, REFUSED_EXIT_CODE};
 
+/// How long a drained node waits for its workers, which a hung disk can keep from dying.
+const WORKER_EXIT_TIMEOUT: Duration = Duration::from_secs(2);
+
 pub(crate) struct Driver {
     pub node: ComputeNode<DiskStorage>,
     pub syncs: Arc<SyncStatus>,
@@ -107,8 +110,21 @@ impl Driver {
                     let _ = sender.send(result);
                 }
             }
+            Action::Exit(ExitReason::Drained) => self.exit_after_workers(),
             Action::Exit(reason) => exit_process(&reason, &self.node_directory),
         }
+    }
+
+    /// Lets idle workers clean up. The node has left the cluster, and handles no more frames.
+    fn exit_after_workers(&mut self) {
+        let directory = self.node_directory.clone();
+        let Some(worker_exits) = self.runner.remove_idle_functions() else {
+            exit_process(&ExitReason::Drained, &directory)
+        };
+        spawn_task(async move {
+            let _ = tokio::time::timeout(WORKER_EXIT_TIMEOUT, worker_exits).await;
+            exit_process(&ExitReason::Drained, &directory)
+        });
     }
 }
 

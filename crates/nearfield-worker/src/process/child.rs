@@ -13,17 +13,20 @@ use anyhow::{Context, Result, bail, ensure};
 use nix::errno::Errno;
 use nix::libc;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
-use nix::sys::signal::{SigSet, Signal};
+use nix::sys::signal::{SigSet, Signal, kill};
 use nix::sys::signalfd::SignalFd;
 use nix::unistd::{ForkResult, Pid, fork, getppid};
 use procfs::process::{FDTarget, Process};
-use rustix::process::{WaitOptions, wait};
+use rustix::process::{WaitOptions, WaitStatus, wait};
 
 use super::environment::restore_variables;
 use super::groups::{self, ProcessGroups};
 use super::helper::HelperProcess;
 use super::output_pipe::{OutputPipe, PipeState};
-use super::reaper::{KILL_REQUEST, exit_after_start_failure, print_error};
+use super::reaper::{
+    CLEANUP_TIMEOUT, KILL_REQUEST, STOP_REQUEST, exit_after_start_failure, print_error,
+    read_children,
+};
 use super::seccomp::{CallAction, CallListener, CallRules};
 use super::sentinel::Sentinel;
 use crate::file_limit::set_soft_limit;
@@ -37,6 +40,15 @@ const MAX_NICE_VALUE: i32 = 19;
 const STDOUT_CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 /// That timeout counts ticks, so that a pause of the host costs only one.
 const TICK: Duration = Duration::from_millis(100);
+const CLEANUP_INTERVAL_MS: u16 = 10;
+
+/// Why the reaper ends the function's processes.
+enum End {
+    Exit(WaitStatus),
+    StopRequest,
+    /// Also the node's death.
+    KillRequest,
+}
 
 #[derive(clap::Args)]
 pub struct ResourceOptions {
@@ -58,7 +70,7 @@ pub(super) struct Child {
     guard_process: Option<HelperProcess>,
     sentinel: Sentinel,
     is_stopped: bool,
-    exit_code: Option<u8>,
+    exit_status: Option<WaitStatus>,
 }
 
 impl Child {
@@ -102,60 +114,122 @@ impl Child {
             mode_guard,
             sentinel,
             is_stopped: false,
-            exit_code: None,
+            exit_status: None,
         })
     }
 
-    /// Returns the code that the process exited with, or `None` if the node died or requested a
-    /// kill. With `is_stdout_result`, code 0 also means that every writer has closed stdout.
+    /// Returns the code that the process exited with, or `None` if the node died or ended it. With
+    /// `is_stdout_result`, code 0 also means that every writer has closed stdout.
     pub fn wait(
         mut self,
         node_pid: Pid,
         signals: &SignalFd,
         is_stdout_result: bool,
     ) -> Result<Option<u8>> {
+        let end = self.wait_for_end(node_pid, signals, is_stdout_result)?;
+        if matches!(end, End::KillRequest) {
+            return Ok(None);
+        }
+        // The outcome is the process's, whatever becomes of the cleanup.
+        let _ = self.wait_for_cleanup(signals);
+        let End::Exit(status) = end else {
+            return Ok(None);
+        };
+        if let Some(number) = status.terminating_signal() {
+            bail!("killed by {}", format_signal(number));
+        }
+        Ok(status.exit_status().map(|code| code as u8))
+    }
+
+    fn wait_for_end(
+        &mut self,
+        node_pid: Pid,
+        signals: &SignalFd,
+        is_stdout_result: bool,
+    ) -> Result<End> {
         (self.groups.add_group(self.pid)).context("cannot watch the process group")?;
         let stdout = (is_stdout_result.then(OutputPipe::take_stdout).transpose())
             .context("cannot watch stdout")?;
         let mut remaining_time = STDOUT_CLOSE_TIMEOUT;
         loop {
-            let awaited_pipe = stdout.as_ref().filter(|_| self.exit_code.is_some());
+            let awaited_pipe = stdout.as_ref().filter(|_| self.exit_status.is_some());
             let start_time = Instant::now();
             let has_call = self.wait_for_event(signals, awaited_pipe)?;
-            while let Some(signal) = signals.read_signal()? {
+            while let Some(info) = signals.read_signal()? {
+                let signal = Signal::try_from(info.ssi_signo.cast_signed())?;
                 // The node is the sender of its death signal. The parent changes only once the node's
                 // last thread has exited, which a hung disk can delay beyond the lease.
-                let sender_pid = Pid::from_raw(signal.ssi_pid.cast_signed());
-                if sender_pid == node_pid || getppid() != node_pid {
-                    return Ok(None);
+                let sender_pid = Pid::from_raw(info.ssi_pid.cast_signed());
+                if getppid() != node_pid || (sender_pid == node_pid && signal != STOP_REQUEST) {
+                    return Ok(End::KillRequest);
+                } else if sender_pid == node_pid {
+                    return Ok(End::StopRequest);
                 }
                 ensure!(
-                    signal.ssi_signo != KILL_REQUEST as u32,
-                    "process {sender_pid} sent {KILL_REQUEST} to its reaper"
+                    ![KILL_REQUEST, STOP_REQUEST].contains(&signal),
+                    "process {sender_pid} sent {signal} to its reaper"
                 );
                 self.reap_children()?;
             }
-            match (self.exit_code, &stdout) {
+            match (self.exit_status, &stdout) {
                 (None, _) => {}
-                (Some(0), Some(stdout)) => match stdout.get_state()? {
-                    PipeState::Closed => return Ok(Some(0)),
-                    PipeState::Empty if !self.is_stopped => {
-                        remaining_time =
-                            remaining_time.saturating_sub(start_time.elapsed().min(TICK));
-                        ensure!(
-                            !remaining_time.is_zero(),
-                            "a descendant kept stdout open for {STDOUT_CLOSE_TIMEOUT:?} after the \
+                (Some(status), Some(stdout)) if status.exit_status() == Some(0) => {
+                    match stdout.get_state()? {
+                        PipeState::Closed => return Ok(End::Exit(status)),
+                        PipeState::Empty if !self.is_stopped => {
+                            remaining_time =
+                                remaining_time.saturating_sub(start_time.elapsed().min(TICK));
+                            ensure!(
+                                !remaining_time.is_zero(),
+                                "a descendant kept stdout open for {STDOUT_CLOSE_TIMEOUT:?} after the \
                              program had exited; wait for it, or redirect its stdout"
-                        );
+                            );
+                        }
+                        PipeState::Empty | PipeState::Unread => {}
                     }
-                    PipeState::Empty | PipeState::Unread => {}
-                },
-                (exit_code, _) => return Ok(exit_code),
+                }
+                (Some(status), _) => return Ok(End::Exit(status)),
             }
             if has_call {
                 self.answer_call()?;
             }
         }
+    }
+
+    /// Kills the process and its descendants, but lets those that ignore SIGTERM exit by themselves,
+    /// as Python's resource tracker does once it has removed the others' shared memory. A pause of the
+    /// node, its death or its kill request ends the wait.
+    fn wait_for_cleanup(&mut self, signals: &SignalFd) -> Result<()> {
+        let deadline = Instant::now() + CLEANUP_TIMEOUT;
+        let helper_pids = [
+            Some(self.sentinel.get_pid()),
+            self.guard_process.as_ref().map(|process| process.pid),
+        ];
+        while !self.is_stopped && Instant::now() < deadline {
+            // A killed child's children become children of this process for the next pass. Scanning all
+            // of `/proc`, for kernels without this list, could delay a kill request.
+            let mut pids = read_children()?;
+            pids.retain(|&pid| !helper_pids.contains(&Some(pid)));
+            if pids.is_empty() {
+                break;
+            }
+            for pid in pids {
+                if pid == self.pid || !ignores_termination(pid) {
+                    kill(pid, Signal::SIGKILL)?;
+                }
+            }
+            poll(
+                &mut [PollFd::new(signals.as_fd(), PollFlags::POLLIN)],
+                CLEANUP_INTERVAL_MS,
+            )?;
+            while let Some(info) = signals.read_signal()? {
+                if ![Signal::SIGCHLD as u32, STOP_REQUEST as u32].contains(&info.ssi_signo) {
+                    return Ok(());
+                }
+            }
+            self.reap_children()?;
+        }
+        Ok(())
     }
 
     /// Waits for a signal or a system call, and with `pipe` for its closing or a [`TICK`]. Returns
@@ -186,7 +260,7 @@ impl Child {
         outcome.context("cannot watch a new process group")
     }
 
-    /// Relays the sentinel's stops and records `exit_code`. Fails if a signal killed the process.
+    /// Relays the sentinel's stops and records `exit_status`.
     fn reap_children(&mut self) -> Result<()> {
         let options = WaitOptions::NOHANG | WaitOptions::UNTRACED | WaitOptions::CONTINUED;
         let guard_pid = self.guard_process.as_ref().map(|process| process.pid);
@@ -209,14 +283,17 @@ impl Child {
                 "killed because its sandbox cannot be maintained"
             );
             // Another descendant may get the ID of the process after its exit.
-            if pid == self.pid && self.exit_code.is_none() {
-                if let Some(number) = status.terminating_signal() {
-                    bail!("killed by {}", format_signal(number));
-                }
-                self.exit_code = status.exit_status().map(|code| code as u8);
+            if pid == self.pid {
+                self.exit_status.get_or_insert(status);
             }
         }
     }
+}
+
+/// Python's resource tracker blocks the signal from its start until it ignores it.
+fn ignores_termination(pid: Pid) -> bool {
+    let status = Process::new(pid.as_raw()).and_then(|process| process.status());
+    status.is_ok_and(|status| (status.sigign | status.sigblk) & 1 << (libc::SIGTERM - 1) != 0)
 }
 
 /// Returns `None` if the host has the one listener that Linux allows, and `sandbox` works without one.

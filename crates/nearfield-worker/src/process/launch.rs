@@ -13,10 +13,12 @@ use nearfield_membership::function::{
     FunctionClass, FunctionConfig, FunctionKind, SECRETS_VARIABLE,
 };
 use nix::sys::resource::{UsageWho, getrusage};
+use nix::sys::signal::kill;
 use nix::sys::time::TimeValLike;
 use nix::unistd::{Pid, getpgrp};
 use tokio::process::{Child, Command};
 use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::time::timeout;
 
 use super::environment::defer_variables;
 use super::resource_monitor::TreeUsage;
@@ -200,9 +202,17 @@ impl ProcessTree {
         .await
     }
 
+    /// Unlike dropping the tree, this lets a process such as Python's resource tracker clean up.
     pub async fn kill_and_wait(&mut self) {
-        self.reaper.request_kill();
-        let _ = self.wait_for_exit().await;
+        let Some(pid) = self.reaper.get_pid() else {
+            return;
+        };
+        let _ = kill(pid, reaper::STOP_REQUEST);
+        // A stopped reaper obeys only a kill request.
+        if (timeout(reaper::CLEANUP_TIMEOUT, self.wait_for_exit()).await).is_err() {
+            self.reaper.request_kill();
+            let _ = self.wait_for_exit().await;
+        }
     }
 
     /// Returns why the node has killed the tree for its use of memory, if it has.

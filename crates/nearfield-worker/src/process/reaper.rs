@@ -29,6 +29,9 @@ use crate::sandbox::Sandbox;
 pub(super) const SUBCOMMAND: &str = "reap-function";
 pub(super) const PROBE_SUBCOMMAND: &str = "probe-sandbox";
 pub(super) const KILL_REQUEST: Signal = Signal::SIGTERM;
+/// Like [`KILL_REQUEST`], but processes that clean up after the others get [`CLEANUP_TIMEOUT`] to exit.
+pub(super) const STOP_REQUEST: Signal = Signal::SIGUSR1;
+pub(super) const CLEANUP_TIMEOUT: Duration = Duration::from_secs(1);
 /// This signal wakes the reaper even if it has been stopped.
 const NODE_DEATH_SIGNAL: Signal = Signal::SIGCONT;
 /// Precedes a program's input, for `--wait-for-stdin`.
@@ -127,7 +130,12 @@ pub(super) fn request_kill(reaper_pid: Pid) {
 
 /// Makes this process a reaper, and returns the signals that it awaits.
 fn prepare_process(node_pid: Pid, directory: &Path) -> anyhow::Result<SignalFd> {
-    let signals = SigSet::from_iter([Signal::SIGCHLD, KILL_REQUEST, NODE_DEATH_SIGNAL]);
+    let signals = SigSet::from_iter([
+        Signal::SIGCHLD,
+        KILL_REQUEST,
+        STOP_REQUEST,
+        NODE_DEATH_SIGNAL,
+    ]);
     signals.thread_block()?;
     set_child_subreaper(true)?;
     set_pdeathsig(NODE_DEATH_SIGNAL)?;
@@ -176,8 +184,21 @@ pub fn kill_descendants() {
     }
 }
 
-/// Reads every process's parent, because not all kernels have `/proc/PID/task/TID/children`.
-fn list_children() -> impl Iterator<Item = Pid> {
+fn list_children() -> Vec<Pid> {
+    read_children().unwrap_or_else(|_| find_children().collect())
+}
+
+/// Fails on a kernel without `/proc/PID/task/TID/children`.
+pub(super) fn read_children() -> procfs::ProcResult<Vec<Pid>> {
+    let mut pids = Vec::new();
+    for task in procfs::process::Process::myself()?.tasks()? {
+        pids.extend((task?.children()?.iter()).map(|pid| Pid::from_raw(pid.cast_signed())));
+    }
+    Ok(pids)
+}
+
+/// Reads the parent of every process of the host.
+fn find_children() -> impl Iterator<Item = Pid> {
     let own_pid = std::process::id().to_string();
     let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
     entries.filter_map(move |entry| {

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
+use nearfield_transport::{Task, spawn_scoped_task};
 use tokio::sync::{Mutex, Notify};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -65,6 +66,12 @@ impl RerunPool {
                 worker.retire().await;
             }
         }
+    }
+
+    /// Returns a task for each idle worker, which ends once that has exited.
+    pub fn close(&self) -> impl Iterator<Item = Task<()>> {
+        let workers = self.idle_workers.take().into_iter();
+        workers.map(|(mut worker, ..)| spawn_scoped_task(async move { worker.retire().await }))
     }
 
     pub async fn run_execution(self: Rc<Self>, run: Run) {

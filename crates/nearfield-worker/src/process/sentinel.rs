@@ -24,6 +24,10 @@ impl Sentinel {
         Ok(Self(process))
     }
 
+    pub fn get_pid(&self) -> Pid {
+        self.0.pid
+    }
+
     /// Returns the signal for the function if `status` is a stop or continuation of the sentinel.
     pub fn find_relayed_signal(&self, pid: Pid, status: WaitStatus) -> Option<Signal> {
         match pid == self.0.pid {

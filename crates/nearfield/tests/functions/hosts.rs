@@ -7,14 +7,16 @@ use std::path::Path;
 use anyhow::Result;
 use nearfield_membership::function::FunctionKind::{self, Program, Worker};
 use nearfield_membership::function::ProgressMode;
-use nearfield_testkit::local::harness::LocalCluster;
+use nearfield_testkit::local::harness::{LocalCluster, wait_until};
 use nearfield_worker::{Sandbox, SandboxMechanism};
 use nix::libc;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::{Signal, kill};
 use tempfile::TempDir;
 
-use crate::fixture::{TestRunner, assert_error_contains, build_worker_script};
+use crate::fixture::{
+    TIMEOUT, TestRunner, assert_error_contains, build_worker_script, is_process_alive,
+};
 
 const PRIVATE_MOUNTS: &[&str] = &["unshare", "--user", "--map-root-user", "--mount"];
 
@@ -328,6 +330,113 @@ fn a_directory_with_other_files_beside_the_credentials_stays_visible() -> Result
     let mut runner = TestRunner::with_sandbox(Program, &script, |_| {}, sandbox);
     assert_eq!(runner.run_execution("{}").unwrap(), "model");
     Ok(())
+}
+
+#[test]
+fn a_replaced_read_only_file_stays_readable_under_landlock() -> Result<()> {
+    let directory = TempDir::new()?;
+    let path = directory.path().join("settings");
+    fs::write(&path, "first")?;
+    let sandbox = Sandbox {
+        mechanism: Some(SandboxMechanism::Landlock),
+        read_only_paths: vec![path.clone()],
+        ..Sandbox::default()
+    };
+    let script = build_worker_script(
+        "",
+        &format!(r#"send_result "$(: >> {path:?} && echo writable)$(cat {path:?})""#),
+    );
+    let mut runner = TestRunner::with_sandbox(
+        Worker,
+        &script,
+        |function| function.concurrency = Some(1),
+        sandbox,
+    );
+    assert_eq!(runner.run_execution("{}").unwrap(), "first");
+    replace_file(&path, "second")?;
+    assert_eq!(runner.run_execution("{}").unwrap(), "second");
+    Ok(())
+}
+
+#[test]
+fn a_crashed_or_killed_process_leaks_no_shared_memory() {
+    for (ending, is_cancelled) in [("os.abort()", false), ("time.sleep(120)", true)] {
+        // The forked child holds the resource tracker's pipe.
+        let script = format!(
+            r#"python3 -c '
+import os, pathlib, time
+from multiprocessing import shared_memory
+block = shared_memory.SharedMemory(create=True, size=4096)
+pathlib.Path("name").write_text(block.name)
+if not os.fork():
+    time.sleep(120)
+pathlib.Path("program.pid").write_text(str(os.getpid()))
+{ending}'"#
+        );
+        let mut runner = TestRunner::new(Program, &script, |_| {});
+        let id = runner.start_execution("{}", Vec::new());
+        runner.wait_for_pid("program.pid");
+        if is_cancelled {
+            runner.runner.cancel(id);
+        }
+        runner.wait_for_result(id).unwrap_err();
+        let name = fs::read_to_string(runner.get_path("name")).unwrap();
+        assert!(
+            fs::remove_file(format!("/dev/shm/{name}")).is_err(),
+            "{ending}"
+        );
+    }
+}
+
+#[test]
+fn a_crash_is_reported_only_after_a_process_that_ignores_sigterm_is_dead() {
+    let startup = format!("trap '' TERM; {}", crate::fixture::START_DAEMON);
+    let script = build_worker_script(&startup, "cp daemon.pid first.pid; kill -9 $$");
+    let mut runner = TestRunner::new(Worker, &script, |function| function.concurrency = Some(1));
+    assert_error_contains(runner.run_execution("{}"), "crashed: ");
+    assert!(!is_process_alive(&runner.get_path("first.pid")));
+}
+
+#[test]
+fn workers_clean_up_when_their_version_is_retired_and_when_their_node_drains() -> Result<()> {
+    let (code, markers) = (TempDir::new()?, TempDir::new()?);
+    let script = build_worker_script("touch $1/$$", "send_result done")
+        + "sleep 0.1; echo exiting; rm $1/$$";
+    fs::write(code.path().join("worker.sh"), script)?;
+    let write_functions = |version: &str| -> Result<String> {
+        let (directory, path) = (
+            markers.path().join(version),
+            code.path().join("functions.toml"),
+        );
+        fs::create_dir(&directory)?;
+        let declaration = format!(
+            r#"[[function]]
+            name = "/test/worker"
+            version = "{version}"
+            kind = "worker"
+            concurrency = 1
+            command = ["sh", "worker.sh", {directory:?}]"#
+        );
+        fs::write(&path, declaration)?;
+        Ok(path.to_string_lossy().into())
+    };
+    let wait_for_markers = |version: &str, count| {
+        wait_until(
+            &format!("version {version} has {count} markers"),
+            TIMEOUT,
+            || Ok(fs::read_dir(markers.path().join(version))?.count() == count),
+        )
+    };
+    let cluster = LocalCluster::start(env!("CARGO_BIN_EXE_nearfield"), &["--compute-nodes", "4"])?;
+    for version in ["1", "2"] {
+        cluster.run_command(&["function", "deploy", &write_functions(version)?])?;
+        wait_for_markers(version, 4)?;
+    }
+    cluster.run_command(&["function", "activate", "/test/worker", "2"])?;
+    cluster.run_command(&["function", "retire", "/test/worker", "1"])?;
+    wait_for_markers("1", 0)?;
+    cluster.terminate_node("compute-0")?;
+    wait_for_markers("2", 3)
 }
 
 mod known_issues {

@@ -99,7 +99,9 @@ fn a_function_reads_only_its_own_secrets_and_cannot_change_them() -> Result<()> 
         }
 
         let copies = PathBuf::from(copies);
-        owner.runner.remove_function(0);
+        owner
+            .runtime
+            .block_on(async { owner.runner.remove_function(0) });
         owner.wait_until(|_| !copies.exists());
     }
     Ok(())

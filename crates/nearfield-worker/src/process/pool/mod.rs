@@ -60,10 +60,12 @@ pub(crate) struct WorkerPool {
     batch_delayed: Notify,
     /// One worker at a time waits for the node's startup limiter, so that functions take turns.
     startup_turn: Mutex<()>,
+    /// The runner has removed the function.
+    is_closed: Cell<bool>,
 }
 
 impl WorkerPool {
-    /// Returns the pool, and the tasks that own its workers.
+    /// Returns the pool, and its tasks. The first of those own its workers, by their index.
     pub fn start(function: Rc<FunctionContext>) -> (Rc<Self>, Vec<Task<()>>) {
         let worker_count = function.config.get_max_workers() as usize;
         // Even without `min_workers`, one start shows whether the version works on this node.
@@ -87,6 +89,7 @@ impl WorkerPool {
             batch_added: Notify::new(),
             batch_delayed: Notify::new(),
             startup_turn: Mutex::new(()),
+            is_closed: Cell::new(false),
         });
         if pool.function.config.follows_demand() {
             pool.function.runner.idle_workers.add_pool(&pool);
@@ -142,6 +145,21 @@ impl WorkerPool {
         self.resize_signals[index].notify_one();
     }
 
+    /// Stops the pool, whose tasks are `tasks`. Returns those of its idle workers, which end once these
+    /// have exited. It kills the other workers.
+    pub fn close(&self, tasks: impl Iterator<Item = Task<()>>) -> Vec<Task<()>> {
+        self.is_closed.set(true);
+        let mut idle_tasks = Vec::new();
+        for (index, task) in (0..self.resize_signals.len()).zip(tasks) {
+            if self.states.borrow()[index] == WorkerState::Idle {
+                self.set_state(index, WorkerState::Stopped);
+                self.resize_signals[index].notify_one();
+                idle_tasks.push(task);
+            }
+        }
+        idle_tasks
+    }
+
     pub(super) fn uses_gpus(&self) -> bool {
         self.function.config.gpus > 0
     }
@@ -172,7 +190,7 @@ impl WorkerPool {
     /// Keeps one worker running whenever its state is not `Stopped`.
     async fn maintain_worker(self: Rc<Self>, index: usize) {
         let mut restart_delay = MIN_RESTART_DELAY;
-        loop {
+        while !self.is_closed.get() {
             (self.wait_for_resize(index, WorkerState::Stopped)).await;
             self.report_status();
             self.run_workers(index, &mut restart_delay).await;
@@ -484,7 +502,9 @@ impl WorkerPool {
     }
 
     pub(super) fn report_status(&self) {
-        self.function.set_status(self.compute_status());
+        if !self.is_closed.get() {
+            self.function.set_status(self.compute_status());
+        }
     }
 
     pub fn compute_status(&self) -> WorkerStatus {
