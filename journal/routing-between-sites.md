@@ -55,6 +55,7 @@ They get `missing-blob`, with a message that names the cause.
 - With all of a site's compute processes paused, calls failed over for 8 s and then timed out again, up to 59% of them. The likely cause, which a test of the forwarder reproduces: the zone routers had lost those links and
   so no longer reported the function as unserved, while the edge routers' direct links stayed open. After the fix, only the calls of the first 0.5 s failed.
 - An independent tester (a model) found that a call whose work had reported progress before a cut waited 2.8 s, not 2 s. Such entries had been spared on purpose.
+- Seed 118 of a later sweep got `unknown-function` during a cut: a paused zone router's routes had expired, but it still counted as knowing the home's functions.
 - A site with no function of its own reported that it could not serve, because its nodes report no load.
 
 ## Measurements
@@ -88,5 +89,5 @@ slowest after 1.75 s. Results resumed within 2 s of the repair.
 
 Only the zone routers do more: each probes the 18 of the other sites five times a second.
 
-The `sites` suite passed 2,000 seeds. Its mutation `DropSites` removes the site from the identities in the history, not from the product, and fails
+The `sites` suite then passed 2,500 seeds. Its mutation `DropSites` removes the site from the identities in the history, not from the product, and fails
 at the first seed with `changed_result` and `duplicate_execution`.

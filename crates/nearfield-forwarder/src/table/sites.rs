@@ -68,7 +68,7 @@ impl SiteList {
         let knows_site = |hop: &NextHop, site: &String| {
             let (routes, status) = (&hop.announcement.functions, &hop.announcement.sites);
             match hop.locality {
-                _ if !hop.has_announced || hop.is_unreachable => false,
+                _ if !hop.has_announced || hop.is_unreachable || hop.is_expired => false,
                 Locality::Direct => {
                     *site == self.own && !routes.iter().any(|route| route.is_unconfirmed)
                 }

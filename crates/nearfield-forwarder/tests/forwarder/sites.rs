@@ -2,7 +2,7 @@
 
 use nearfield_wire::config::NodeConfig;
 use nearfield_wire::link::{Announcement, CANNOT_SERVE, DeviceOrigin, LinkMessage, VersionScope};
-use nearfield_wire::{ErrorCode, InterestFlags, Method, Outbox, Role};
+use nearfield_wire::{ErrorCode, InterestFlags, Method, Outbox, Peer, Role};
 
 use crate::network::{Network, parse_link_message};
 use crate::peers::*;
@@ -336,4 +336,21 @@ fn running_call_gets_unavailable_within_2_s_of_the_loss_of_its_home() {
         network.advance_ms(600);
         network.assert_failure(south.devices[0], ErrorCode::Unavailable);
     }
+}
+
+#[test]
+fn silent_zone_router_does_not_make_an_unreachable_function_unknown() {
+    let (mut network, [north, south]) = create_sites(VersionScope::Site);
+    let peer = Peer::new_node("second-router", Role::ZoneRouter, "south");
+    let router = network.add_peer(peer, &[north.routers[0], south.edges[0]]);
+    network.set_paused(router, true);
+    let remote_face = *network.list_faces(south.routers[0]).last().unwrap();
+    network.close_link(remote_face);
+    network.advance_ms(10_000);
+    assert_refused(
+        &mut network,
+        &south,
+        &Call::new_long(1),
+        ErrorCode::Unavailable,
+    );
 }
