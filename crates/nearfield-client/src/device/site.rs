@@ -70,12 +70,13 @@ impl SiteAffinity {
         self.departure_time = self.departure_time.map(|_| now + DEPARTURE_DELAY);
     }
 
-    /// Decides whether the connections to other sites may take calls.
+    /// Decides whether the connections to other sites may take calls. A return has no delay, unlike one within a
+    /// site, because the other site refuses some functions meanwhile.
     pub fn update_connections(&mut self, now: Time, pool: &mut Pool) {
         let is_usable = |(_, open): (usize, &Connection)| {
             !(open.is_remote || open.is_isolated || open.is_draining || open.silence.is_suspected())
                 && open.last_sample.is_some()
-                && (!self.has_departed || open.is_ready && now >= open.avoid_until)
+                && (!self.has_departed || open.is_ready)
         };
         let has_remote_edge = pool.iter_connections().any(|(_, open)| open.is_remote);
         if !has_remote_edge || pool.iter_connections().any(is_usable) {

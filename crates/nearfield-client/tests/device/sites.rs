@@ -77,6 +77,16 @@ fn leaves_a_lost_site_and_returns_to_any_of_its_edges() {
 }
 
 #[test]
+fn returns_from_another_site_as_soon_as_its_first_edge_is_ready() {
+    let (mut harness, remote) = close_first_edge();
+    harness.device.cancel(1, &mut harness.out);
+    harness.advance_responsively_to(remote, 1_000);
+    assert_eq!(harness.complete_call(), remote);
+    let first = harness.accept_dial("a");
+    assert_eq!(harness.complete_call(), first);
+}
+
+#[test]
 fn leaves_a_site_whose_edge_is_isolated_but_not_one_that_is_only_not_ready() {
     for is_isolated in [false, true] {
         let (mut harness, first) = Harness::start_with_edges(&["a", "b"]);
