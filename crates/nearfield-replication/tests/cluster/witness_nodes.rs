@@ -160,3 +160,23 @@ fn one_room_takes_over_every_shard_while_only_the_link_between_the_rooms_is_cut(
     assert_eq!(cluster.get_map().count_unavailable_shards(), 0);
     cluster.expect_outcomes(Call::Claim, 0, 100..200);
 }
+
+mod known_issues {
+    use super::*;
+
+    /// The first room's observers record the second room's gap reports. They cannot know that their
+    /// acknowledgements were lost, and that no outcome was saved without the first room.
+    #[test]
+    #[should_panic(expected = "shards wait for the evicted room")]
+    fn one_room_takes_over_every_shard_while_only_its_messages_to_the_other_are_lost() {
+        let mut cluster = start_layout(&parse_layout(LAYOUT));
+        disconnect_rooms(&mut cluster);
+        (cluster.network.blocked_links).retain(|(sender, _)| ROOMS[0].contains(sender));
+        for request in 0..100 {
+            cluster.start_call(Call::Claim, ROOMS[request as usize % 2].start, request);
+            cluster.run_for_millis(150);
+        }
+        let shard_count = cluster.get_map().count_unavailable_shards();
+        assert_eq!(shard_count, 0, "shards wait for the evicted room");
+    }
+}
