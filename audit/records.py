@@ -8,7 +8,7 @@ import secrets
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, fields
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, ClassVar, Protocol, TypeVar
 
 
 @dataclass(slots=True)
@@ -213,9 +213,12 @@ class LinkSample:
     window_limited_for: float = 0  # Seconds in which the peer's receive window blocked sending.
 
 
-ExecutionRecord = Start | Stall | Finish | Heartbeat
-OperatorRecord = Phase | WorkerFault | Removal | Deployment
-Record = Call | ExecutionRecord | OperatorRecord | Probe | ProbeAttempt | LinkSample
+class Record(Protocol):
+    """Any dataclass of JSON values. Its class name is the prefix of its files."""
+
+    __dataclass_fields__: ClassVar[dict[str, Any]]
+
+
 RecordType = TypeVar("RecordType", bound=Record)
 
 

@@ -1,0 +1,1 @@
+"""Audits two sites, and two rooms with a witness, on hosts in separate network namespaces."""
