@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Type-checks the examples, and runs both through a cluster.
 # Needs: build-release build-wheel
+# Session: own
 set -euo pipefail
 
 python3 -m venv target/examples-venv
