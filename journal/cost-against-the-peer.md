@@ -74,7 +74,8 @@ The frame mix at 1,875 first-seen requests/s per node, on the quiet machine, in 
 ## Why a run had become slower
 
 Stopping the benchmark's 1,152 workers took 12.5 s on the quiet machine, against 4.7 s for release 0.6.0. Deleting the directory took 0.1 s. A reaper whose killed
-child had not yet exited read the parent of every process of the host, which is quadratic in the workers.
+child had not yet exited read the parent of every process of the host, which is quadratic in the workers. Since the changes to a [worker's clean-up](worker-cleanup.md), a local stop
+takes 1.4 s, where it took 6.6 s and release 0.6.0 takes 2.4 to 3.8 s.
 
 ## Clients and workers
 

@@ -34,6 +34,8 @@ First-seen results per second of the surge, by send time, on a busy Intel host w
 | 8,000/s | Before | 3,795, 1,218, 1,741, 2,699, 1,425, 2,458, 1,691, 2,540 | 477 | 1,029 | 590; 1,698 |
 | | After | 3,254, 2,257, 2,935, 2,472, 3,259, 2,881, 2,280, 3,128 | 688 | 0 | 147; 864 |
 
+With [paced event loops](paced-event-loop.md), one later run served all of 4,000/s. It served 4,420/s of 6,000 and 4,300/s of 9,000, and 3,450 and 3,740 in their worst seconds.
+
 In every run the light load had its normal latency again in the second second after the surge.
 
 ## What remains
