@@ -4,14 +4,15 @@
 use std::sync::Arc;
 
 use nearfield_membership::Deletion;
-use nearfield_wire::{IdentityRef, OutcomeClass, Selector, Sha256Digest, Shard};
+use nearfield_wire::{IdentityRef, Key, OutcomeClass, Selector, Sha256Digest, Shard};
 use serde::{Deserialize, Serialize};
 
 use crate::age::Age;
 use crate::lifetimes::Lifetimes;
 use crate::message::ShardSet;
 use crate::outcome::{OutcomeRecord, Stamp};
-use crate::{Ballot, OutcomeKind, StoredResult};
+use crate::stored_result::{compute_digest, get_window};
+use crate::{Ballot, OutcomeKind, StoredResult, Window};
 
 /// A file of results spans about this fraction of their retention, and is not rewritten for results
 /// that have expired more recently, since the rest of it soon follows.
@@ -34,21 +35,16 @@ pub struct ResultGroup {
 }
 
 impl ResultGroup {
-    /// Returns an empty group for the version of `result`.
-    pub fn new(result: &StoredResult) -> Self {
-        let identity = result.get_identity();
-        Self::with_name(identity.function.into(), identity.version.into())
-    }
-
     /// Returns an empty group for the same version.
     pub fn to_empty(&self) -> Self {
-        Self::with_name(self.function.clone(), self.version.clone())
+        Self::new(&self.function, &self.version)
     }
 
-    fn with_name(function: Box<[u8]>, version: Box<[u8]>) -> Self {
+    /// Returns an empty group.
+    pub fn new(function: &[u8], version: &[u8]) -> Self {
         Self {
-            function,
-            version,
+            function: function.into(),
+            version: version.into(),
             min_saved_at: u64::MAX,
             max_saved_at: 0,
             min_map_version: u64::MAX,
@@ -64,8 +60,9 @@ impl ResultGroup {
         self.max_saved_at = self.max_saved_at.max(result.saved_at);
         self.min_map_version = self.min_map_version.min(result.map_version);
         self.max_map_version = self.max_map_version.max(result.map_version);
-        self.min_expires_at = self.min_expires_at.min(result.expires_at);
-        self.max_expires_at = self.max_expires_at.max(result.expires_at);
+        let expires_at = result.expires_at.unwrap_or(u64::MAX);
+        self.min_expires_at = self.min_expires_at.min(expires_at);
+        self.max_expires_at = self.max_expires_at.max(expires_at);
         self.max_counter = self.max_counter.max(result.ballot.counter);
     }
 
@@ -100,13 +97,13 @@ impl ResultGroup {
 }
 
 /// What a [`ResultGroup`] needs of one result.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ResultFacts {
     pub is_repeated: bool,
     pub saved_at: u64,
     pub content_length: u32,
-    map_version: u64,
-    expires_at: u64,
+    pub map_version: u64,
+    expires_at: Option<u64>,
     ballot: Ballot,
     is_committed: bool,
 }
@@ -119,10 +116,19 @@ impl ResultFacts {
             saved_at: result.get_saved_at(),
             content_length: result.record.get_content_length() as u32,
             map_version: header.stamp.map_version,
-            expires_at: header.stamp.expires_at.unwrap_or(u64::MAX),
+            expires_at: header.stamp.expires_at,
             ballot: header.ballot,
             is_committed: header.is_committed,
         }
+    }
+
+    pub fn get_window(&self) -> Window {
+        get_window(self.saved_at)
+    }
+
+    /// Equals [`StoredResult::compute_digest`].
+    pub fn compute_digest(&self, key: Key) -> u64 {
+        compute_digest(key, self.ballot)
     }
 
     /// Of two copies of an identity's result, a read prefers the one with the higher rank.

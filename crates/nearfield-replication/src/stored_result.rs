@@ -6,7 +6,7 @@ use nearfield_wire::{IdentityRef, Key};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::outcome::{Body, OutcomeRecord};
-use crate::{OutcomeKind, SliceSummary, Window};
+use crate::{Ballot, OutcomeKind, SliceSummary, Window};
 
 pub const RESULT_KEY_BYTES: usize = 55;
 const WINDOW_SECONDS: u64 = 3600;
@@ -31,20 +31,31 @@ impl OutcomeRecord {
     }
 
     pub(crate) fn encode_result_key(&self, key: Key, is_repeated: bool) -> [u8; RESULT_KEY_BYTES] {
-        let ballot = self.header.ballot;
         let state = match (is_repeated, self.header.is_committed) {
             (true, _) => State::Repeated,
             (false, true) => State::Committed,
             (false, false) => State::Uncommitted,
         };
-        let mut encoded = [state as u8; RESULT_KEY_BYTES];
-        encoded[..32].copy_from_slice(&key.0);
-        encoded[32..40].copy_from_slice(&ballot.configuration.to_be_bytes());
-        encoded[40..48].copy_from_slice(&ballot.counter.to_be_bytes());
-        encoded[48..50].copy_from_slice(&ballot.owner.node.0.to_be_bytes());
-        encoded[50..54].copy_from_slice(&ballot.owner.generation.to_be_bytes());
-        encoded
+        encode_entry_key(key, self.header.ballot, state)
     }
+}
+
+fn encode_entry_key(key: Key, ballot: Ballot, state: State) -> [u8; RESULT_KEY_BYTES] {
+    let mut encoded = [state as u8; RESULT_KEY_BYTES];
+    encoded[..32].copy_from_slice(&key.0);
+    encoded[32..40].copy_from_slice(&ballot.configuration.to_be_bytes());
+    encoded[40..48].copy_from_slice(&ballot.counter.to_be_bytes());
+    encoded[48..50].copy_from_slice(&ballot.owner.node.0.to_be_bytes());
+    encoded[50..54].copy_from_slice(&ballot.owner.generation.to_be_bytes());
+    encoded
+}
+
+pub(crate) fn compute_digest(key: Key, ballot: Ballot) -> u64 {
+    xxh3_64(&encode_entry_key(key, ballot, State::Uncommitted)[..RESULT_KEY_BYTES - 1])
+}
+
+pub(crate) fn get_window(saved_at: u64) -> Window {
+    Window::try_from(saved_at / WINDOW_SECONDS).unwrap_or(Window::MAX)
 }
 
 #[derive(Clone, Debug)]
@@ -79,7 +90,7 @@ impl StoredResult {
 
     /// Hashes the key and the ballot.
     pub fn compute_digest(&self) -> u64 {
-        xxh3_64(&self.encode_entry_key()[..RESULT_KEY_BYTES - 1])
+        compute_digest(self.key, self.record.header.ballot)
     }
 
     /// Returns the summary of a slice that has only this entry, stored in `byte_count` bytes.
@@ -108,7 +119,7 @@ impl StoredResult {
     }
 
     pub fn get_window(&self) -> Window {
-        Window::try_from(self.get_saved_at() / WINDOW_SECONDS).unwrap_or(Window::MAX)
+        get_window(self.get_saved_at())
     }
 
     pub fn get_content_length(&self) -> usize {

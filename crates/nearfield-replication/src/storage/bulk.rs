@@ -6,12 +6,11 @@ use bytes::Bytes;
 use nearfield_wire::Shard;
 
 use super::StorageError;
-use crate::StoredResult;
 
 /// An hour of the age counter. A result has the same one on every replica.
 pub type Window = u32;
 
-/// Bounds the results in an exported chunk, which also has 2 KiB for each of their dictionaries.
+/// About the most that an exported chunk has of results. It also has 2 KiB for each of their dictionaries.
 pub const CHUNK_BYTES: usize = 384 << 10;
 
 /// The results of one shard and one window.
@@ -22,7 +21,7 @@ pub struct SliceSummary {
     pub result_count: u64,
     /// About the length of its export.
     pub byte_count: u64,
-    /// The wrapping sum of [`StoredResult::compute_digest`]. Equal digests imply equal results. Unequal
+    /// The wrapping sum of [`StoredResult::compute_digest`](crate::StoredResult::compute_digest). Equal digests imply equal results. Unequal
     /// ones may also come from a duplicate, or from ended results that only one store has discarded.
     pub digest: u64,
 }
@@ -93,13 +92,12 @@ pub struct ImportSummary {
 }
 
 impl ImportSummary {
-    pub fn add_result(&mut self, result: &StoredResult) {
-        let shard = result.key.get_shard();
+    pub fn add_result(&mut self, shard: Shard, map_version: u64) {
         if self.result_count == 0 {
             self.shards = shard..shard;
         }
         self.shards = self.shards.start.min(shard)..self.shards.end.max(shard + 1);
         self.result_count += 1;
-        self.max_map_version = self.max_map_version.max(result.get_map_version());
+        self.max_map_version = self.max_map_version.max(map_version);
     }
 }

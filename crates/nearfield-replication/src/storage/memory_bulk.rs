@@ -93,7 +93,8 @@ impl ResultImporter for MemoryImporter {
         for (key, value) in entries {
             let result = StoredResult::decode_entry(&key, &value)
                 .ok_or_else(|| build_error("a result does not decode"))?;
-            self.summary.add_result(&result);
+            self.summary
+                .add_result(result.key.get_shard(), result.get_map_version());
             self.entries.push((key, value));
         }
         Ok(())

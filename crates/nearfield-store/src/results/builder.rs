@@ -10,10 +10,11 @@ use nearfield_replication::{
 };
 
 use super::Results;
+use super::description::{Description, GroupIndexes, GroupName, describe_result};
 use super::directory::FileKind;
 use super::file::{Footer, ResultFile, ShardBitmap};
 use super::index::{IndexEntry, MAX_OFFSET, Prefix, Run, build_filter, compute_prefix, write_run};
-use super::params_filter::{ParamsHash, truncate_digest, write_filter};
+use super::params_filter::{ParamsHash, write_filter};
 use super::partition::Partition;
 use super::record::Record;
 use super::slices::{GroupCount, Slice, append_record, write_slices};
@@ -47,9 +48,7 @@ pub(crate) struct Builder {
     items: Vec<Item>,
     /// Each with the length of its records.
     groups: Vec<(ResultGroup, u64)>,
-    /// By the function's name, its length and the version.
-    group_indexes: HashMap<Vec<u8>, u32>,
-    group_name: Vec<u8>,
+    group_indexes: GroupIndexes,
     is_background: bool,
 }
 
@@ -75,26 +74,40 @@ impl Builder {
             dictionary_id,
             frame,
         };
-        let (group_index, facts) = (self.find_group(result), ResultFacts::new(result));
+        let (group_name, description) = describe_result(result);
+        self.add_record(record, group_name, description);
+    }
+
+    pub(super) fn add_record(
+        &mut self,
+        record: Record,
+        group_name: GroupName,
+        Description { facts, params_hash }: Description,
+    ) {
+        let add_group = || {
+            self.groups
+                .push((ResultGroup::new(group_name[0], group_name[1]), 0))
+        };
+        let group_index = self.group_indexes.find_index(group_name, add_group);
         let (group, length) = &mut self.groups[group_index as usize];
         group.add_result(&facts);
         *length += record.get_stored_length() as u64;
         self.items.push(Item {
-            window: result.get_window(),
-            prefix: compute_prefix(&result.key.0),
-            digest: result.compute_digest(),
+            window: facts.get_window(),
+            prefix: compute_prefix(&record.key.0),
+            digest: facts.compute_digest(record.key),
             offset: self.records.len(),
             group_index,
             partition_index: 0,
-            params_hash: truncate_digest(result.get_identity().compute_params_sha256()),
+            params_hash,
             facts,
         });
         record.encode(&mut self.records);
     }
 
-    /// Writes and syncs the files. No result may be selected by a deletion up to `deletion_number`.
+    /// Writes and syncs the files, and empties the builder. No result may be selected by a deletion up to `deletion_number`.
     pub fn write_files(
-        mut self,
+        &mut self,
         results: &Results,
         rules: &DiscardRules,
         deletion_number: u64,
@@ -112,26 +125,10 @@ impl Builder {
         if !files.is_empty() {
             results.directory.sync_entries()?;
         }
+        self.records.clear();
+        self.items.clear();
+        (self.groups, self.group_indexes) = Default::default();
         Ok(files)
-    }
-
-    fn find_group(&mut self, result: &StoredResult) -> u32 {
-        let identity = result.get_identity();
-        self.group_name.clear();
-        for part in [
-            &identity.function.len().to_le_bytes(),
-            identity.function,
-            identity.version,
-        ] {
-            self.group_name.extend_from_slice(part);
-        }
-        *self
-            .group_indexes
-            .entry_ref(&self.group_name[..])
-            .or_insert_with(|| {
-                self.groups.push((ResultGroup::new(result), 0));
-                self.groups.len() as u32 - 1
-            })
     }
 
     /// Orders the items as in the files, and drops those that another makes redundant.

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Results;
+use super::description::{GroupIndexes, describe_result};
 use super::directory::STEP_BYTES;
 use super::file::ResultFile;
 use super::slices::Slice;
@@ -22,13 +23,15 @@ use crate::error::Result;
 /// An export completes this many shards before the next, which bounds what an importer must remember.
 const SHARDS_PER_BLOCK: Shard = 64;
 
-/// A chunk is a checksum, this header and records.
+/// A chunk is a checksum, this header and records. An index in `group_names` and a
+/// [`Description`](super::description::Description) follow each record.
 #[derive(Serialize, Deserialize)]
 pub(super) struct ChunkHeader {
     pub window: Window,
     /// The block that has all of the chunk's records.
     pub shards: Range<Shard>,
     pub dictionaries: Vec<(DictionaryId, Bytes)>,
+    pub group_names: Vec<[Bytes; 2]>,
 }
 
 /// A file, and a range of its records.
@@ -143,13 +146,19 @@ fn read_chunk(
     extents: &mut Vec<Extent>,
 ) -> Result<Bytes> {
     let (mut records, mut dictionary_ids) = (Vec::new(), BTreeSet::new());
-    while records.len() < CHUNK_BYTES - STEP_BYTES
+    let (mut group_names, mut group_indexes) = (Vec::new(), GroupIndexes::default());
+    while records.len() < CHUNK_BYTES - STEP_BYTES * 5 / 4
         && let Some((file, range)) = extents.last_mut()
     {
         file.visit_next_records(&results.damage, range, |record| {
             if !record.is_repeated {
                 dictionary_ids.insert(record.dictionary_id);
                 record.encode(&mut records);
+                let (result, _) = results.decode_record(record)?;
+                let (name, description) = describe_result(&result);
+                let add_group = || group_names.push(name.map(Bytes::copy_from_slice));
+                let group_index = group_indexes.find_index(name, add_group);
+                postcard::to_io(&(group_index, description), &mut records).expect("a vector grows");
             }
             Ok(())
         })?;
@@ -168,6 +177,7 @@ fn read_chunk(
             .into_iter()
             .map(read_dictionary)
             .collect::<Result<_>>()?,
+        group_names,
     };
     let mut chunk = postcard::to_extend(&header, vec![0; 8]).expect("a vector grows");
     chunk.extend_from_slice(&records);

@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use hashbrown::{HashMap, HashSet};
 use nearfield_replication::{
-    Import, ImportError, ImportSummary, ResultImporter, StorageError, StoredResult, Window,
+    Import, ImportError, ImportSummary, ResultFacts, ResultImporter, StorageError, Window,
 };
-use nearfield_wire::Shard;
+use nearfield_wire::{Key, Shard};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::description::{Description, GroupName};
 use super::export::{ChunkHeader, list_extents};
 use super::index::{Prefix, compute_prefix};
 use super::partition::FULL_FILE_BYTES;
@@ -41,7 +42,8 @@ impl DiskImporter {
         Self {
             results,
             space,
-            builder: Builder::default(),
+            // The pages are touched only as it fills.
+            builder: Builder::for_background(FULL_FILE_BYTES + MAX_RECORD_BYTES as u64),
             files: Vec::new(),
             summary: ImportSummary::default(),
             block: None,
@@ -54,18 +56,15 @@ impl DiskImporter {
         self.results.dictionaries.adopt_dictionary(content)
     }
 
-    pub(super) fn add_result(
+    /// `record` must name a dictionary of this store.
+    pub(super) fn add_record(
         &mut self,
-        result: &StoredResult,
-        dictionary_id: DictionaryId,
-        frame: &[u8],
+        record: Record,
+        group_name: GroupName,
+        description: Description,
     ) -> JobResult<()> {
-        if self.builder.get_length() == 0 {
-            // A buffer that grows would be copied, and would end at twice this length.
-            self.builder = Builder::for_background(FULL_FILE_BYTES + MAX_RECORD_BYTES as u64);
-        }
-        self.summary.add_result(result);
-        self.builder.add_result(result, dictionary_id, frame);
+        (self.summary).add_result(record.key.get_shard(), description.facts.map_version);
+        self.builder.add_record(record, group_name, description);
         match self.builder.get_length() < FULL_FILE_BYTES {
             true => Ok(()),
             false => self.write_files(),
@@ -73,9 +72,8 @@ impl DiskImporter {
     }
 
     fn write_files(&mut self) -> JobResult<()> {
-        let (builder, rules) = (std::mem::take(&mut self.builder), self.results.get_rules());
-        self.files
-            .extend(builder.write_files(&self.results, &rules, 0)?);
+        let rules = self.results.get_rules();
+        (self.files).extend(self.builder.write_files(&self.results, &rules, 0)?);
         Ok(())
     }
 
@@ -88,8 +86,10 @@ impl DiskImporter {
         for (file, range) in blocks.into_iter().flat_map(|(_, extents)| extents) {
             file.visit_records(&self.results.damage, range, |record| {
                 let (result, _) = self.results.decode_record(record)?;
-                self.stored_results
-                    .extend((!result.is_repeated).then(|| identify_result(&result)));
+                self.stored_results.extend(
+                    (!result.is_repeated)
+                        .then(|| identify_result(result.key, &ResultFacts::new(&result))),
+                );
                 Ok(())
             })?;
         }
@@ -98,8 +98,16 @@ impl DiskImporter {
     }
 }
 
-fn identify_result(result: &StoredResult) -> (Prefix, u64) {
-    (compute_prefix(&result.key.0), result.compute_digest())
+fn identify_result(key: Key, facts: &ResultFacts) -> (Prefix, u64) {
+    (compute_prefix(&key.0), facts.compute_digest(key))
+}
+
+/// Removes the first record from `bytes`, with the index of its group's name and its description.
+fn take_record<'a>(bytes: &mut &'a [u8]) -> Option<(Record<'a>, u32, Description)> {
+    let record = Record::decode(bytes)?;
+    let ((group_index, description), remainder) = postcard::take_from_bytes(bytes).ok()?;
+    *bytes = remainder;
+    Some((record, group_index, description))
 }
 
 impl ResultImporter for DiskImporter {
@@ -115,35 +123,26 @@ impl ResultImporter for DiskImporter {
             return Err(ImportError::OutOfSpace);
         }
         self.load_block(header.window, header.shards.clone())?;
-        let mut dictionaries = HashMap::new();
+        let mut local_ids = HashMap::new();
         for (id, content) in &header.dictionaries {
-            let local_id = self.adopt_dictionary(content)?;
-            dictionaries.insert(
-                *id,
-                (
-                    local_id,
-                    self.results.dictionaries.load_dictionary(local_id)?,
-                ),
-            );
+            local_ids.insert(*id, self.adopt_dictionary(content)?);
         }
         while !records.is_empty() {
-            let record =
-                Record::decode(&mut records).ok_or_else(|| build_error("a record is truncated"))?;
-            let (local_id, dictionary) = (dictionaries.get(&record.dictionary_id))
+            let (mut record, group_index, description) =
+                take_record(&mut records).ok_or_else(|| build_error("a record is truncated"))?;
+            record.dictionary_id = *(local_ids.get(&record.dictionary_id))
                 .ok_or_else(|| build_error("a dictionary is missing"))?;
-            let value = dictionary
-                .decompress_frame(record.frame)
-                .map_err(build_error)?;
-            let result = StoredResult::decode(record.key, false, &value)
-                .filter(|result| {
-                    result.get_window() == header.window
-                        && header.shards.contains(&result.key.get_shard())
-                })
-                .ok_or_else(|| {
-                    build_error("a record is no result of the chunk's window and shards")
-                })?;
-            if !self.stored_results.contains(&identify_result(&result)) {
-                self.add_result(&result, *local_id, record.frame)?;
+            let [function, version] = (header.group_names.get(group_index as usize))
+                .ok_or_else(|| build_error("a version is missing"))?;
+            if description.facts.get_window() != header.window
+                || !header.shards.contains(&record.key.get_shard())
+            {
+                return Err(build_error(
+                    "a record is no result of the chunk's window and shards",
+                ));
+            }
+            if !(self.stored_results).contains(&identify_result(record.key, &description.facts)) {
+                self.add_record(record, [function, version], description)?;
             }
         }
         Ok(())

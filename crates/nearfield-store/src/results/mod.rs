@@ -6,6 +6,7 @@
 mod builder;
 mod catalog;
 mod damage;
+mod description;
 mod directory;
 mod duplicates;
 mod export;

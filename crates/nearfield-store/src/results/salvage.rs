@@ -5,8 +5,9 @@ use std::path::Path;
 
 use nearfield_replication::{ResultImporter, Storage, StorageError, StoredResult};
 
+use super::description::describe_result;
 use super::directory::{DIRECTORY_NAME, FileKind, list_files};
-use super::record::iter_intact_records;
+use super::record::{Record, iter_intact_records};
 use crate::DiskStorage;
 use crate::compression::Dictionaries;
 use crate::damaged_file::read_damaged_file;
@@ -45,7 +46,15 @@ pub(crate) fn salvage_result_files(
                 continue;
             };
             let dictionary_id = importer.adopt_dictionary(&dictionary.content)?;
-            importer.add_result(&result, dictionary_id, record.frame)?;
+            let (group_name, description) = describe_result(&result);
+            importer.add_record(
+                Record {
+                    dictionary_id,
+                    ..record
+                },
+                group_name,
+                description,
+            )?;
             result_count += u64::from(!record.is_repeated);
         }
         let import = importer
