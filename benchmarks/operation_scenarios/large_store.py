@@ -8,10 +8,10 @@ import argparse
 import http.client
 import json
 import math
+import multiprocessing
 import os
 import statistics
 import subprocess
-import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -219,7 +219,7 @@ def run_scenario(arguments: argparse.Namespace) -> None:
         cluster = FilledCluster(started.binary, started.data_directory, arguments.rates)
         cluster.wait_until_replicated()
         if arguments.cold:
-            threading.Thread(target=cluster.evict_result_files, daemon=True).start()
+            multiprocessing.Process(target=cluster.evict_result_files, daemon=True).start()
         if "load" in arguments.steps:
             print("load, before the fill")
             measure_load(cluster)
