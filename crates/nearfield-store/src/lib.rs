@@ -11,6 +11,7 @@ mod bloom;
 mod checkpoint;
 mod compression;
 mod damaged_file;
+mod deleted_file;
 mod directory;
 mod disk_storage;
 mod error;
@@ -29,6 +30,7 @@ mod tree;
 mod work_queue;
 mod write_buffer;
 
+pub use deleted_file::RetainedFile;
 pub use directory::allocate_for_overwrites;
 pub use disk_storage::DiskStorage;
 pub use results::{

@@ -13,7 +13,7 @@ pub(super) fn run_merges(maintenance: &Maintenance) -> Result<()> {
     let Maintenance { results, space, .. } = maintenance;
     let (mut merger, mut rules) = (Merger::new(results), Arc::<DiscardRules>::default());
     maintenance.run_steps(Job::Merge, || {
-        results.delete_unused_files()?;
+        results.delete_unused_files(space.get_usage().free_bytes > 0)?;
         if let Some(synced_rules) = maintenance.take_synced_rules() {
             rules = synced_rules;
         }

@@ -188,7 +188,7 @@ impl Maintenance {
 
     fn recover_from_full_disk(&self, job: Job, error: &StorageError) -> Result<()> {
         self.report_full_disk(job, error);
-        self.retry_while_full(job, || self.results.delete_unused_files())?;
+        self.retry_while_full(job, || self.results.delete_unused_files(false))?;
         let duration = self.reopen_engine(job, None)?;
         self.wait_while(
             SPACE_CHECK_INTERVAL.max(RETRY_DELAY_FACTOR * duration),

@@ -19,6 +19,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::RetainedFile;
 use crate::directory::{read_with_diagnosis, try_resync_directory};
 use crate::error::{JobError, JobResult, PathContext, Result, build_corruption_error};
 use crate::threads::NO_PANIC;
@@ -173,25 +174,28 @@ impl Directory {
         try_resync_directory(&self.path).map_err(convert_error)
     }
 
-    pub fn delete_unused_files(&self) -> JobResult<()> {
+    /// Deletes one file, and returns whether there was any.
+    pub fn delete_unused_file(&self, is_paced: bool) -> JobResult<bool> {
         // `get_mut` also orders the last user's accesses before the check of the flag.
         let is_unused = |file: &mut Arc<StoredFile>| {
             Arc::get_mut(file).is_some_and(|file| !*file.is_cataloged.get_mut())
         };
-        loop {
-            let file = (self.files.lock().expect(NO_PANIC).extract_if(.., is_unused)).next();
-            let Some(file) = file else {
-                return Ok(());
-            };
-            match fs::remove_file(&file.path) {
-                Err(error) if error.kind() != ErrorKind::NotFound => {
-                    let error = JobError::from_engine(error, &file.path);
-                    self.files.lock().expect(NO_PANIC).push(file);
-                    return Err(error);
-                }
-                _ => {}
-            }
+        let file = (self.files.lock().expect(NO_PANIC).extract_if(.., is_unused)).next();
+        let Some(file) = file else {
+            return Ok(false);
+        };
+        let retained_file = is_paced.then(|| RetainedFile::open(&file.path)).flatten();
+        if let Err(error) = fs::remove_file(&file.path)
+            && error.kind() != ErrorKind::NotFound
+        {
+            let error = JobError::from_engine(error, &file.path);
+            self.files.lock().expect(NO_PANIC).push(file);
+            return Err(error);
         }
+        retained_file
+            .into_iter()
+            .for_each(RetainedFile::free_blocks);
+        Ok(true)
     }
 
     pub fn sum_lengths(&self) -> u64 {

@@ -203,8 +203,13 @@ impl Results {
         changes.append(&mut self.lock_state().changes);
     }
 
-    pub fn delete_unused_files(&self) -> JobResult<()> {
-        self.directory.delete_unused_files()
+    /// If it `is_paced`, it leaves the disk to log syncs for most of the time.
+    pub fn delete_unused_files(&self, is_paced: bool) -> JobResult<()> {
+        while self
+            .directory
+            .delete_unused_file(is_paced && !self.is_stopped())?
+        {}
+        Ok(())
     }
 
     fn is_stopped(&self) -> bool {

@@ -6,9 +6,11 @@ use std::process::ExitStatus;
 
 use anyhow::{Context, Result};
 use nearfield_daemon::config::ClusterConfig;
+use nearfield_store::RetainedFile;
 use nearfield_wire::Role;
 use nearfield_wire::config::NodeConfig;
 use rustix::process::Signal;
+use walkdir::WalkDir;
 
 use crate::local::control::Request;
 use crate::local::isolation::{Isolation, LinkAddresses};
@@ -121,7 +123,7 @@ impl RunningCluster {
                 self.kill_node(name);
                 let directory = self.config.get_node_directory(name);
                 if action == FaultAction::RestartEmpty && directory.exists() {
-                    std::fs::remove_dir_all(&directory)
+                    erase_directory(&directory)
                         .with_context(|| format!("cannot delete {}", directory.display()))?;
                 }
                 self.start_node(name)?;
@@ -227,4 +229,16 @@ impl Drop for RunningCluster {
         self.processes.values_mut().for_each(NodeProcess::kill);
         let _ = std::fs::remove_file(Inventory::get_path(&self.data_directory));
     }
+}
+
+/// Deletes `directory` at once, and frees its large files in the background. The other nodes share
+/// the disk, which would otherwise stall their syncs, as no lost disk does.
+fn erase_directory(directory: &Path) -> std::io::Result<()> {
+    const MAX_RETAINED_FILE_COUNT: usize = 512;
+    let entries = WalkDir::new(directory).into_iter().flatten();
+    let files = entries.filter_map(|entry| RetainedFile::open(entry.path()));
+    let files = Vec::from_iter(files.take(MAX_RETAINED_FILE_COUNT));
+    std::fs::remove_dir_all(directory)?;
+    std::thread::spawn(|| files.into_iter().for_each(RetainedFile::free_blocks));
+    Ok(())
 }
