@@ -12,6 +12,6 @@ tracker together with the worker, and a removed version's workers got SIGKILL.
 | SIGKILL to all but those that ignore SIGTERM, which get 1 s | Chosen. The tracker ignores it for this purpose. A first version still leaked when a new worker crashed at once: a tracker that is starting only blocks the signal, so that counts too. |
 
 Run-once holds because the node ends a run only when the reaper has exited, and the wait ends at the node's death, pause or kill request. The
-last needed a second signal, so that a lease's end stays immediate. A kill for `memory_bytes` stays immediate too, and still leaks.
+last needed a second signal, so that a lease's end stays immediate. That kill, and the one at a node's death, still leak. A tree that exceeds `memory_bytes` again at the next sample gets it too.
 
 Stopped versions and drained nodes now use the end of file that idle workers already got. A drained node waits for it only if it has no run left.

@@ -13,7 +13,6 @@ use nearfield_membership::function::{
     FunctionClass, FunctionConfig, FunctionKind, SECRETS_VARIABLE,
 };
 use nix::sys::resource::{UsageWho, getrusage};
-use nix::sys::signal::kill;
 use nix::sys::time::TimeValLike;
 use nix::unistd::{Pid, getpgrp};
 use tokio::process::{Child, Command};
@@ -207,8 +206,7 @@ impl ProcessTree {
         let Some(pid) = self.reaper.get_pid() else {
             return;
         };
-        let _ = kill(pid, reaper::STOP_REQUEST);
-        // A stopped reaper obeys only a kill request.
+        reaper::request_stop(pid);
         if (timeout(reaper::CLEANUP_TIMEOUT, self.wait_for_exit()).await).is_err() {
             self.reaper.request_kill();
             let _ = self.wait_for_exit().await;

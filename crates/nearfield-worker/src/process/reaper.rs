@@ -128,6 +128,11 @@ pub(super) fn request_kill(reaper_pid: Pid) {
     }
 }
 
+/// Sends [`STOP_REQUEST`] to a reaper, which the caller has not reaped. A stopped reaper does not obey.
+pub(super) fn request_stop(reaper_pid: Pid) {
+    let _ = kill(reaper_pid, STOP_REQUEST);
+}
+
 /// Makes this process a reaper, and returns the signals that it awaits.
 fn prepare_process(node_pid: Pid, directory: &Path) -> anyhow::Result<SignalFd> {
     let signals = SigSet::from_iter([

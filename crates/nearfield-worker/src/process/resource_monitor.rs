@@ -70,14 +70,20 @@ impl TreeUsage {
     }
 
     fn handle_sample(&self, sample: Sample) {
-        if self.reaper_pid.get().is_none() {
+        let Some(reaper_pid) = self.reaper_pid.get() else {
             return;
-        }
+        };
         self.record_usage(sample.cpu_time, sample.resident_bytes);
         if let Some((used_bytes, max_bytes)) = sample.excess_memory_bytes.zip(self.get_limit()) {
-            self.kill_tree(format!(
+            let reason = format!(
                 "its processes used {used_bytes} bytes, which exceeds its memory_bytes of {max_bytes}"
-            ));
+            );
+            // A second excess comes from a process that the stop request has spared.
+            if self.kill_reason.borrow().is_some() {
+                return self.kill_tree(reason);
+            }
+            self.kill_reason.replace(Some(reason));
+            reaper::request_stop(reaper_pid);
         }
     }
 

@@ -358,12 +358,11 @@ fn a_replaced_read_only_file_stays_readable_under_landlock() -> Result<()> {
     Ok(())
 }
 
-#[test]
-fn a_crashed_or_killed_process_leaks_no_shared_memory() {
-    for (ending, is_cancelled) in [("os.abort()", false), ("time.sleep(120)", true)] {
-        // The forked child holds the resource tracker's pipe.
-        let script = format!(
-            r#"python3 -c '
+/// Returns whether a program leaks its shared memory if it ends with `last_statement` or by `end_run`.
+fn leaks_shared_memory(last_statement: &str, end_run: impl FnOnce(&TestRunner, u64)) -> bool {
+    // The forked child holds the resource tracker's pipe.
+    let script = format!(
+        r#"python3 -c '
 import os, pathlib, time
 from multiprocessing import shared_memory
 block = shared_memory.SharedMemory(create=True, size=4096)
@@ -371,21 +370,29 @@ pathlib.Path("name").write_text(block.name)
 if not os.fork():
     time.sleep(120)
 pathlib.Path("program.pid").write_text(str(os.getpid()))
-{ending}'"#
-        );
-        let mut runner = TestRunner::new(Program, &script, |_| {});
-        let id = runner.start_execution("{}", Vec::new());
-        runner.wait_for_pid("program.pid");
-        if is_cancelled {
-            runner.runner.cancel(id);
-        }
-        runner.wait_for_result(id).unwrap_err();
-        let name = fs::read_to_string(runner.get_path("name")).unwrap();
-        assert!(
-            fs::remove_file(format!("/dev/shm/{name}")).is_err(),
-            "{ending}"
-        );
-    }
+{last_statement}'"#
+    );
+    let mut runner = TestRunner::new(Program, &script, |function| {
+        function.memory_bytes = Some(100 << 20)
+    });
+    let id = runner.start_execution("{}", Vec::new());
+    runner.wait_for_pid("program.pid");
+    end_run(&runner, id);
+    runner.wait_for_result(id).unwrap_err();
+    let name = fs::read_to_string(runner.get_path("name")).unwrap();
+    fs::remove_file(format!("/dev/shm/{name}")).is_ok()
+}
+
+#[test]
+fn a_crashed_or_killed_process_leaks_no_shared_memory() {
+    assert!(!leaks_shared_memory("os.abort()", |_, _| {}));
+    assert!(!leaks_shared_memory("time.sleep(120)", |runner, id| runner
+        .runner
+        .cancel(id)));
+    assert!(!leaks_shared_memory(
+        r#"excess = b"x" * (200 << 20); time.sleep(120)"#,
+        |_, _| {}
+    ));
 }
 
 #[test]
@@ -441,6 +448,16 @@ fn workers_clean_up_when_their_version_is_retired_and_when_their_node_drains() -
 
 mod known_issues {
     use super::*;
+
+    /// The kill at a lease's end must stay immediate, so a fix cannot rely on the resource tracker.
+    #[test]
+    #[should_panic(expected = "the block has leaked")]
+    fn the_end_of_a_lease_leaks_no_shared_memory() {
+        let has_leaked = leaks_shared_memory("time.sleep(120)", |runner, _| {
+            runner.runner.kill_processes(0, "the lease has ended");
+        });
+        assert!(!has_leaked, "the block has leaked");
+    }
 
     #[test]
     #[should_panic(expected = "the call was interrupted")]
