@@ -10,10 +10,10 @@ With a 10 ms interval timer, 10 to 13 of 2,000 calls failed (three runs). The ke
 |---|---|
 | Stop suspending `setsid` and `setpgid` | Exact, but the kernel would no longer kill a daemon whose reaper has got SIGKILL, and it could run beside its rerun. `function-processes.md` has why nothing else does that. Rejected. |
 | Skip the calls that create no group | The filter sees only the arguments, and `setpgid(0, 0)` is both kinds. |
-| `SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV`, with `SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP` | Chosen. 0 of 2,000 in three runs on a busy host. The two were not measured apart. |
+| `SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV`, with `SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP` | Chosen. 0, 0, 0 and 1 of 2,000 in four runs on a busy host. The two were not measured apart. |
 
-The first flag protects a call only once the reaper has received it, and the second shortens the time until then. I expected a few
-failures to remain in the measurement. They remain possible: an expected-failure test stops the reaper and gets one.
+The first flag protects a call only once the reaper has received it, and the second shortens the time until then. So failures
+are rarer, and remain possible: an expected-failure test stops the reaper and gets one.
 
 ## The others
 
