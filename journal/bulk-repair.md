@@ -96,3 +96,22 @@ No request failed. The repair's time includes the node's start, and under 2 s of
 | Until the deleted older half has returned its space, s | 2.5, 3.2, 4.1 | About 7 |
 | p99 during that, against 24.5 ms before | 33.8, 28.5, 27.8 | 29.4 |
 | A stored result of 8 or 64 MiB, as a share of a plain verified stream | 0.16, 0.20, 0.21 | 0.2 |
+
+## An importer that does not decompress
+
+The importer needs each result's date, ballot, version and digest of its parameters.
+
+| Option | Verdict |
+|---|---|
+| Store them beside each compressed record | About 20 bytes, or 6% of every disk, for a rare event. Not built. |
+| More scans at once | 50 MB of memory for each |
+| The source decompresses, and sends them with each record | Chosen. The work is the same, but it is spread over the peers and overlaps the import. |
+
+On a busy host, the importers of 3 million results kept 2.2 threads running for 6.9 s before, and 0.8 for 5.3 s after, of which the middle ran at 240 MB/s against the limit of 268.
+Reusing their buffers cut the node's peak from 513 to 384 MiB. On a quiet machine, 30 million results were repaired at 171 MB/s under 5,600 requests a second, with sources that read a cold
+disk and all three nodes on that disk. p99 rose from 28.8 to 35.0 ms, or 22%. **Both miss their aims.**
+
+Serializing the importers' writes, `O_DIRECT`, smaller steps and longer pauses were tried in one run, but a mistake in the script lost most of its output. What remained showed rates down to
+a half and no better p99. It also showed that the slow requests of a short repair come in its first 0.3 s. `fault restart-empty` deleted the old store at once, and the discards stalled the other nodes' syncs. It now frees
+the blocks in steps. A plain restart, which copies nothing, has a p99 of 30.2 ms in its window of 3 s against 24.9 before, so a repair of 2 s cannot stay within 20% until a crash itself costs less.
+Three such repairs had 31.6, 31.3 and 33.8.

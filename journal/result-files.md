@@ -127,3 +127,72 @@ The last three rows used stores that were filled offline with copies of real res
 A node of the port gains 350 million results a week, which has not been tested. By extrapolation, its repair would take
 38 hours.
 
+
+## Filling clusters offline
+
+Requests fill a store at 30,000 results a second, so 30 million would take 17 minutes. The store's benchmark imports them in 67 s for three nodes, under the
+stand-in's real identities. The first version named the version `1`, and every request ran again: between nodes a version has its digest. The check of the
+returned bytes found that. `docs/performance.md` has the figures. The run with 3 million results, for comparison, was lost: other tenants took 395 s of the
+machine's CPU time during it.
+
+**A new request's p99 is 12 to 13% above an empty store's at 30 million, and the aim was 5%.** CPU time is equal at 11,000 a second. The cause was not established. The
+candidates are the scrub, the few percent of keys that pass a filter and read a cold disk, and the script's own eviction of the files.
+
+## Counting each result once
+
+A recovery stores a result again, an import repeats what the node has just received directly, and a rerun may leave an earlier copy with another date.
+
+| Option | Verdict |
+|---|---|
+| The replica flags a write that has an earlier copy | Misses every import that races with a write |
+| Compare only files whose dates overlap | Cheap, but misses a rerun's copy |
+| Probe the index for each new file's keys | A second read for each result, at a billion |
+| Scan the index for equal prefixes during the count | Chosen, since it depends on no path. A bit in each entry spares the reads of repeated commits. |
+
+The count of 100 million results from a cold disk rose from 0.35 s to 3.8 s. So `function list`, which stops after 2.5 s, becomes an estimate at a tenth of the earlier size.
+A conversion could duplicate a whole store that had first been imported, which would also have made the count slow. It now skips such results.
+
+## Deleting by age
+
+Four polls of 1 s became wake-ups: 1.7 s in one run, against 2.5, 3.2 and 4.1 s before. p99 did not improve (31.5 ms against 24.6), and the slow requests were all within
+0.3 s of the deletion. The file system is mounted with `discard`, and three nodes freed 300 MB each at once:
+
+| Deleting a version, one run each | p99 of 3 s, ms | Requests over 28 ms |
+|---|---|---|
+| Unlink | 33.5 | 84 |
+| Truncate by 2 MiB, and pause 2 ms | 26.4 | 7 |
+| Unlink, then truncate the open file, and pause three times as long as each step (chosen) | 27.7 | 13 |
+
+Truncating after the unlink leaves a backup's hard link alone. The price is time: half of 100 million results return their space in 13 s instead of 5.3.
+
+## Large results stay in the tree
+
+Files would let us delete nothing. Errors, tombstones and jobs need the expiry index and the sweep, which is also the conversion. Jobs' inputs are segments, which need
+reclamation. The limit on copies by key serves short absences. And their repair is not slow: 138 MB/s for results of 40 kB, and 269 MB/s for 1 MB.
+What they lack is repair of damage in place, and digests.
+
+The measurement did find a bug. A batch of deletions ended with the first outcome that had segments, so a node removed about 300 a second, and a function that produced more would have filled
+the disk despite its retention. A batch now ends after 128 segments. Deleting 5,000 results of 40 kB took 16 s on a busy host, and 8,000 now take 0.5 s on a quiet one.
+
+Reading one spent half of its time waiting for reader threads. A window of 8 segments and a read-ahead of 32 cut that phase from about 18 ms to between 5 and 8 for 8 MiB, on a busy host. The rest
+is three steps in a row: the node's hash, the transfer with the router's hash, and HTTP. Hashing during the download would save a further 5 ms, by estimate.
+
+## Where the written bytes go
+
+I had blamed the change log for the 15% over format 3. By thread, for each of 6 million results:
+
+| Log | Flush | Merge | Tree compaction | Index |
+|---|---|---|---|---|
+| 806 | 371 | 308 | 68 | 59 |
+
+The change log is about 120 of those bytes. The merge is the difference, and without it a billion results would have 100,000 files. In a cluster the log's whole pages bring
+the total to between 3,100 and 3,800, so we left both.
+
+## Conversion
+
+Three stores of release 0.6.0 with 1.5 million results each were ready 1.5 s after the new release's start, and converted in 89 s under 600 requests a second, on a host with a load average of over 100.
+No request failed, and the node's peak memory was 348 MiB. The fill was meant to reach 3 million, but that host refused half of its requests.
+
+A node that returns with an unconverted disk delays a recovery that follows at once. Its peers' cursors name a generation that the disk never had, so they scan it. Digests cover only result
+files, so both list every key: 1.2 MB for 16,000 results in a test, against 2 kB for a converted disk. A fix would let a cursor begin at the start of an incarnation that
+joined from a quorum, which changes what a cursor asserts. It has an expected-failure test instead.
