@@ -60,20 +60,20 @@ They get `missing-blob`, with a message that names the cause.
 
 ## Measurements
 
-Network namespaces on one busy host (load average 40 to 70 on 32 cores), an unoptimized build, TLS, three hosts for each site, 20 ms of work:
+Network namespaces on one busy host (load average 25 to 100 on 32 cores), a debug build, TLS, three hosts for each site, 20 ms of work:
 
 | Situation | Without a result | p99 in the worst 5 s |
 |---|---|---|
 | One of three sites is cut off for 60 s, and loses a host meanwhile | 0.00% in each site | 284 ms |
 | Either of two sites loses power, with `failover` | 0.00% from 15 s on, and under 0.5% in every 5 s | 732 ms |
 
-First-seen latency at 600 requests/s, in three alternating runs. The host's load decides the p99, and no difference shows through it:
+First-seen latency at 600 requests/s, in five alternating runs. The host's load decides the p99, so these runs cannot show a difference of 10% either way:
 
 | | p50, ms | p99, ms |
 |---|---|---|
-| A lone cluster | 29.9, 29.9, 23.0 | 43.4, 54.7, 91.1 |
-| Three sites, 40 ms apart | 29.1, 30.2, 23.2 | 40.3, 50.8, 70.3 |
-| Three sites, 200 ms apart | 29.7, 27.4, 25.7 | 42.2, 97.5, 52.4 |
+| A lone cluster | 29.9, 29.9, 23.0, 22.9, 23.0 | 43.4, 54.7, 91.1, 56.8, 37.3 |
+| Three sites, 40 ms apart | 29.1, 30.2, 23.2, 23.1, 22.9 | 40.3, 50.8, 70.3, 120.7, 45.1 |
+| Three sites, 200 ms apart | 29.7, 27.4, 25.7, 25.2, 22.7 | 42.2, 97.5, 52.4, 58.4, 37.9 |
 
 A home that is 300 ms away answered 64 KiB images with a p50 of 336 ms and no failure. After a cut, every call got `unavailable`, the
 slowest after 1.75 s. Results resumed within 2 s of the repair.
