@@ -102,13 +102,45 @@ I expected smaller code and huge pages to help a process that wakes with cold ca
 cache lines that nodes on one host share. `const-hex` would save under 1% by the profile, but it accepts and writes a `0x` prefix, so it is
 no replacement for `hex`. On ext4 without a journal, a fifth of the sync thread writes the inode's modification time, which no flag avoids.
 
-Half of the peer's CPU is about the [roofline](../docs/performance.md#against-a-peer) with idle cores. What remains within reach is the
+Half of the peer's CPU is about the [roofline](#the-manuals-figures-for-that-release) with idle cores. What remains within reach is the
 syncs' hand-off, 10% to 13%, which needs an event loop that another thread can take over during a sync. That was not built.
 
 ## The release
 
-[The manual](../docs/performance.md#against-a-peer) has three alternating runs of 833d649. Its server CPU is 2% to 3% above 0.4.0's in each, and its client's 15% to 18% below.
+[The manual](#the-manuals-figures-for-that-release) had three alternating runs of 833d649. Its server CPU is 2% to 3% above 0.4.0's in each, and its client's 15% to 18% below.
 The p99 and the highest rate differ more between runs than between those releases. On one host the whole port's p99 was 40 to 54 ms in each 10 s, with 30.4 of 32 cores busy.
 
 HTTPS added 115 to 222 ms at p99 in runs of 6 s, although its median is the native client's. The generator starts without connections, so I suspect their handshakes.
 On a heavily loaded host its p99 was 172 over 6 s and 59 over 40 s, against the native client's 43 and 48. That fits, but proves little.
+
+## The manual's figures for that release
+
+The peer is three nats-server processes, with Valkey and one replica for claims and synced results. It has no failover,
+progress or authentication. Servers and workers have four quiet cores and the generator four others, with data on ext4,
+in three alternating runs of:
+
+```sh
+taskset -c 0-7 benchmarks/images/compare.py --seconds 6 --find-max-rate
+```
+
+| | Nearfield | Peer | Ratio of medians |
+|---|---|---|---|
+| p99 beyond the 20 ms of work | 6.2, 6.0, 13.3 | 14.6, 14.2, 16.1 | 0.42 |
+| Server CPU per first-seen request at 2,400/s, µs | 1,807, 1,621, 1,738 | 2,090, 1,933, 2,062 | 0.84 |
+| Client CPU with `Client::new_on_runtime`, µs | 497, 482, 496 | 447, 426, 467 | 1.11 |
+| Highest rate with 99.9% results, thousands/s | 8.2, 8.2, 6.3 | 6.8, 7.5, 5.7 | 1.20 |
+
+Earlier releases alternated with those runs, through `--sides baseline`:
+
+| | 0.4.0 | 0.3.0 |
+|---|---|---|
+| p99 beyond the work | 27.3, 5.6, 11.4 | 7.1, 7.7, 7.2 |
+| Server CPU, µs | 1,754, 1,568, 1,708 | 2,022, 1,907, 1,911 |
+| Client CPU, µs | 607, 565, 586 | 649, 632, 608 |
+| Highest rate, thousands/s | 8.2, 6.8, 6.8 | 7.5, 5.7, 7.5 |
+
+Over HTTPS the request took 1.13 times the server CPU, and 3.3 to 3.6 ms beyond the work at the median. Its p99 was 115
+to 222, which includes opening a connection for each concurrent request.
+
+Hashing, encryption, twelve messages and four syncs
+put the limit at about 960 µs when each message wakes an idle core, and at 250 µs when cores are busy and share syncs.
