@@ -12,6 +12,8 @@ use nearfield_wire::{Channel, ErrorCode, Role, encode_message};
 use crate::support::*;
 
 const REVOKE: [&str; 3] = ["credentials", "revoke", "crane-17"];
+/// With direct links, an edge router would also get the revocations from the compute nodes.
+const ONE_NEXT_HOP: [&str; 2] = ["--zone-routers=1", "--set=router.max_direct_links=0"];
 
 fn assert_revoked(cluster: &SecureCluster, token: &str) -> Result<()> {
     assert_failure(
@@ -136,7 +138,7 @@ fn wait_until_refused(cluster: &SecureCluster, node: &str, token: &str) -> Resul
 
 #[test]
 fn a_restarted_edge_admits_no_device_before_it_has_the_revocations() -> Result<()> {
-    let cluster = SecureCluster::start(&["--zone-routers=1"])?;
+    let cluster = SecureCluster::start(&ONE_NEXT_HOP)?;
     let local = &cluster.local;
     let token = cluster.issue_token("crane-17", "--prefix=/test")?;
     local.apply_fault(Kill, EDGE)?;
@@ -158,7 +160,7 @@ fn a_restarted_edge_admits_no_device_before_it_has_the_revocations() -> Result<(
 
 #[test]
 fn an_edge_without_the_revocations_does_not_block_a_deletion() -> Result<()> {
-    let cluster = SecureCluster::start(&["--zone-routers=1"])?;
+    let cluster = SecureCluster::start(&ONE_NEXT_HOP)?;
     let local = &cluster.local;
     local.apply_fault(Kill, EDGE)?;
     local.apply_fault(Kill, "zone-router-0")?;
