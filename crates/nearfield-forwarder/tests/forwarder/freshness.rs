@@ -184,3 +184,26 @@ fn restarted_zone_routers_have_no_vote_for_a_node_that_has_missed_an_activation(
         );
     }
 }
+
+mod known_issues {
+    use super::*;
+
+    /// The compute nodes are only half of the zone, and an activation may have reached the other half.
+    #[test]
+    #[should_panic(expected = "the restarted edge router is unconfirmed")]
+    fn a_partitioned_zone_of_two_hosts_serves_after_both_zone_routers_restart() {
+        let (mut network, zone) = create_configured_zone(2, 2, |config| config.zone_size = 4);
+        for &router in zone.routers.iter().chain(&zone.edges) {
+            network.disconnect_node(router);
+        }
+        let nodes = &zone.computes;
+        let first = start_router(&mut network, Role::ZoneRouter, "first", &[], nodes);
+        let second = start_router(&mut network, Role::ZoneRouter, "second", &[first], nodes);
+        let edge = start_router(&mut network, Role::Edge, "edge", &[first, second], nodes);
+        network.advance_ms(TTL_MS);
+        assert!(
+            is_ready(&network, edge),
+            "the restarted edge router is unconfirmed"
+        );
+    }
+}
