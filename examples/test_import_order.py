@@ -93,6 +93,9 @@ PINNED_FILES = {
     "sdk.pth": "sdk",
     "own.py": PINNED,
     "tariff-2.0.data/scripts/tariff-command": COMMAND.format("pinned"),
+    "tariff-2.0.data/scripts/tariff-source": (
+        "#!python\nimport sys, redirected\nprint(redirected.SOURCE, *sys.argv[1:])"
+    ),
 }
 BACKPORTS = {"fractions.py": "raise ImportError('a backport')", "dataclasses/__init__.py": ""}
 # Stands for a tracing tool, whose `sitecustomize` runs no other.
@@ -176,6 +179,8 @@ def cluster(
         ("read_source('sitecustomize')", "host"),
         ("importlib.metadata.version('tariff')", "2.0"),
         ("subprocess.getoutput('tariff-command')", "pinned"),
+        ("subprocess.getoutput('env -u PYTHONPATH tariff-source 1')", "pinned 1"),
+        ("subprocess.getoutput('python $(command -v tariff-source) 1')", "pinned 1"),
         ("str(sys.modules['fractions'].Fraction(2, 4))", "1/2"),
         ("importlib.import_module('dataclasses').is_dataclass(0)", False),
     ],

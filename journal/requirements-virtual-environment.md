@@ -45,3 +45,8 @@ A cluster of release 0.6.0 restarted with this change after its wheel's index ha
 The hope was to delete the check of the command's text. It stays, because `#!/opt/venv/bin/python -I` still never enters the environment. For the same
 reason, a script with the host's path gets the host's packages if the function drops `PYTHONPATH` for it, and the import order of 0.6.0 under a wrapper whose
 `sitecustomize` runs no other. Both have expected-failure tests. Closing them would take a mount over the host's interpreter, which the Landlock sandbox cannot make.
+
+We argued that no system could close them. An independent reviewer (a model) agreed for a script that is started without `PYTHONPATH`, which is
+also how a host's tool is run. It disagreed for a wheel's own commands, whose `#!` line the node's installer wrote. Those now have wrappers in the
+environment. A wrapper runs the original with `runpy`, because a copy would change `__file__`, and it is also valid Python, for `python $(which COMMAND)`.
+The case of a tracing wrapper around the function's own script remains a bug.

@@ -86,8 +86,14 @@ impl Interpreter {
         // No virtual environment applies to a `#!` line or a script that has the host's path.
         prepend_path(config, "PYTHONPATH", &modules_directory);
         prepend_path(config, "PYTHONPATH", &environment.get_startup_directory());
-        if installation.join("bin").is_dir() {
-            prepend_path(config, "PATH", &installation.join("bin"));
+        let scripts_directory = installation.join("bin");
+        if scripts_directory.is_dir() {
+            prepend_path(config, "PATH", &scripts_directory);
+            prepend_path(
+                config,
+                "PATH",
+                &environment.wrap_scripts(&scripts_directory)?,
+            );
         }
         if !is_launcher {
             prepend_path(config, "PATH", &environment.get_interpreters_directory());

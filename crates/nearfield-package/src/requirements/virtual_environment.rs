@@ -3,7 +3,8 @@
 //! It holds only links and generated text. A node repairs it whenever it sets up a version, so it needs no sync.
 
 use std::fs;
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use nearfield_wire::compute_sha256;
@@ -16,6 +17,13 @@ use crate::{Package, PackageError, describe_io, format_short_digest};
 const STARTUP_SOURCE: &str = include_str!("sitecustomize.py");
 const STARTUP_MODULE: &str = "_nearfield_startup";
 const CONFIG_FILE_NAME: &str = "pyvenv.cfg";
+/// Valid as a shell script and as Python. Unlike a `#!` line, it allows any path of the environment.
+const COMMAND_HEADER: &str = r#"#!/bin/sh
+'''exec' "${0%/*}/../bin/python" "$0" "$@"
+' '''
+"#;
+/// Covers a script's `#!` line, and the start of its second line.
+const SCRIPT_HEADER_BYTES: u64 = 512;
 
 pub(super) struct VirtualEnvironment {
     directory: PathBuf,
@@ -56,6 +64,24 @@ impl VirtualEnvironment {
     /// Returns the directory for `PYTHONPATH`, which holds only `sitecustomize`.
     pub fn get_startup_directory(&self) -> PathBuf {
         self.directory.join("startup")
+    }
+
+    /// Returns a directory for `PATH`, in which each Python script of `scripts_directory` has a command that
+    /// runs it in this environment. The installer has given the scripts the host's interpreter.
+    pub fn wrap_scripts(&self, scripts_directory: &Path) -> Result<PathBuf, PackageError> {
+        let directory = self.directory.join("commands");
+        for script in list_directory(scripts_directory).filter(|path| is_python_script(path)) {
+            let command = directory.join(script.file_name().unwrap_or_default());
+            let source = format!(
+                "{COMMAND_HEADER}import runpy, sys\nsys.path[0] = {}\nrunpy.run_path({}, run_name='__main__')\n",
+                json!(scripts_directory.to_string_lossy()),
+                json!(script.to_string_lossy()),
+            );
+            write_file(&command, &source)
+                .and_then(|()| fs::set_permissions(&command, fs::Permissions::from_mode(0o755)))
+                .map_err(describe_io(&command))?;
+        }
+        Ok(directory)
     }
 
     fn write_files(&self, interpreter: &Interpreter, modules_directory: &Path) -> io::Result<()> {
@@ -107,6 +133,20 @@ impl VirtualEnvironment {
         }
         Ok(())
     }
+}
+
+/// Recognizes both forms that an installer writes: a `#!` line, and a shell command for an unusual path.
+fn is_python_script(path: &Path) -> bool {
+    let mut header = Vec::new();
+    let _ = fs::File::open(path)
+        .and_then(|file| file.take(SCRIPT_HEADER_BYTES).read_to_end(&mut header));
+    let header = String::from_utf8_lossy(&header);
+    let first_line = header
+        .lines()
+        .next()
+        .and_then(|line| line.strip_prefix("#!"));
+    header.starts_with("#!/bin/sh\n'''exec' ")
+        || (first_line.and_then(|line| line.rsplit('/').next())).is_some_and(is_interpreter_name)
 }
 
 /// Keeps an existing `link`, so the name of one of its directories must determine `target`.
