@@ -232,3 +232,39 @@ the limit, and the CPU time is 2.7 times the higher limit at the target. The res
 **What stands in the way.** The slowest requests still wait before the node has read them. The busiest node's protocol thread is idle for 8% of the time, so a burst
 queues in front of it. It needs less work per request or a second thread, and its [profile is flat](io-threads.md#what-limits-it-now). The edge routers' I/O threads are the
 largest CPU cost, at 630 µs a request against a limit of 313.
+
+## After pacing and a larger inbox share (commit b6fe6a44)
+
+[Paced event loop](paced-event-loop.md) has each change's own gain. The same kind of machine ran three runs that alternated with 35e7f2e0, each side with its own generator and with equal seeds.
+No run had a violation. "Stolen" is the share of CPU time that other tenants took, and it decides the first two pairs at 3,750/s, so only the third compares like with like.
+
+| First-seen/s per node | Build | Results, % | Crops' p99 | ÷ floor | Frames' p99 | ÷ floor | Compute and edge CPU, µs | Stolen, % |
+|---|---|---|---|---|---|---|---|---|
+| 1,875 | Before | 100 | 33, 36, 32 | 1.39, 1.43, 1.36 | 47, 52, 46 | 1.86, 1.99, 1.79 | 1,645; 1,696; 1,651 | 0, 1, 0 |
+| 1,875 | After | 100 | 34, 35, 33 | 1.41, 1.43, 1.37 | 45, 48, 44 | 1.70, 1.82, 1.72 | 1,597; 1,568; 1,565 | 0, 0, 0 |
+| 3,750 | Before | 99.3, 99.6, 100 | Infinite, 132, 76 | Infinite, 4.7, 3.0 | Infinite, 808, 171 | Infinite, 28, 6.2 | 1,375; 1,366; 1,383 | 8, 6, 0 |
+| **3,750** | After | 100 | 66, 109, 53 | **2.7, 3.7, 2.1** | 107, 223, 85 | **4.2, 7.4, 3.2** | 1,335; 1,337; 1,339 | 0, 8, 0 |
+
+Pacing adds about 1 ms to the median at both loads. This is the third pair at 3,750/s:
+
+| Phase, ms | Before: p50 | p99 | After: p50 | p99 |
+|---|---|---|---|---|
+| Crops: to the node | 1.9 | **39** | 1.6 | 13 |
+| Queue | 1.1 | 4.0 | 1.1 | 4.1 |
+| Claim | 2.1 | 8.4 | 3.3 | 8.5 |
+| Hand-off | 1.2 | 5.9 | 1.5 | 5.4 |
+| Store | 2.1 | 8.4 | 3.1 | 8.5 |
+| Reply | 2.1 | 14 | 2.4 | 10 |
+| Frames: upload | 6.4 | **111** | 7.0 | **39** |
+
+| Busiest thread of | Before: user, kernel, waiting for a core | After | µs per request, before | After |
+|---|---|---|---|---|
+| Compute protocol threads | 60%, 19%, 11% | 56%, 13%, 6% | 197 | 175 |
+| Compute I/O threads | 43%, 18%, 10% | 38%, 18%, 8% | 263 | 242 |
+| Edge I/O threads | 37%, 19%, 11% | 36%, 18%, 7% | 599 | 582 |
+
+**What stands in the way.** The aim of 1.5 and 2 times the floor is still missed. No phase now dominates a slow crop, and the median of 34 ms leaves 3 ms below the aim of 37. So the
+aim needs a shorter claim and store, which means a protocol thread with so little work per request that it needs no pacing. Frames still wait in their upload, on the two threads of one link.
+
+One process on eight cores, offered 16,000 crops/s with as many duplicates, served 97.2%, 83.7% and 93.9% before (0%, 4% and 0% stolen), and 81.6%, 97.3% and 97.0% after (11%, 0% and 0%). The rest
+got `busy`, and before some also failed. Its protocol thread is still the limit, with 74% of a core in user space.
