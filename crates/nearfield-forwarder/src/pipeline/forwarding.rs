@@ -43,7 +43,10 @@ impl<O: Observer> Forwarder<O> {
         }
         let expects_routes = self.route_changes.expects_routes(now);
         let entry = self.pit.get_mut(id);
-        if expects_routes && entry.get_last_refusal().is_none() {
+        // The sender has already waited for the silent site, whose withdrawal is the last change.
+        let is_cut_off = entry.target.remote_site.is_some()
+            && self.fib.iter_hops().any(|(_, hop)| hop.is_unreachable);
+        if expects_routes && !is_cut_off && entry.get_last_refusal().is_none() {
             entry.awaits_first_route = true;
             self.pit.set_hop(id, None);
             self.schedule_expiry(now, id);

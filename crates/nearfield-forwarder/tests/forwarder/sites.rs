@@ -103,6 +103,19 @@ fn home_serves_every_site_and_only_its_own_routers_cache() {
 }
 
 #[test]
+fn call_that_crosses_the_withdrawal_of_a_silent_home_waits_for_no_route() {
+    let (mut network, [north, south]) = create_sites(VersionScope::Site);
+    network.set_paused(north.routers[0], true);
+    network.advance_ms(1400);
+    network.set_paused(south.edges[0], true);
+    network.send_call(south.devices[0], &Call::new_long(1));
+    network.advance_ms(500);
+    network.set_paused(south.edges[0], false);
+    network.advance_ms(50);
+    network.assert_failure(south.devices[0], ErrorCode::Unavailable);
+}
+
+#[test]
 fn silent_home_gives_unavailable_until_it_answers() {
     let (mut network, [north, south]) = create_sites(VersionScope::Site);
     network.set_paused(north.routers[0], true);
