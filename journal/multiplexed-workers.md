@@ -28,11 +28,25 @@ Only the last was built. Waiting reruns hold no claim, since a crash of the node
 ## Stopping one request
 
 Killing the worker for each timeout would turn a database outage into thousands of isolated reruns. Draining it first would take it out of service for up to `max_runtime`
-each time. So the node asks the worker to cancel, and accepts its reply as proof that the work has ended, as it does for any reply.
+each time. So the first design asked the worker to cancel, and accepted its reply as proof that the work has ended, as it does for any reply.
 
-`Task.cancel` alone is no such proof: `to_thread`, a shielded task and a subprocess all continue. The Python worker therefore records them in a context variable, and stays silent unless all
-have ended. Silence falls back to draining and killing. A first version shielded each executor call in order to wait for it. That would also have run calls that the handler had cancelled before they
-began, so an abandoned call now simply counts as unobservable.
+`Task.cancel` alone is no such proof: `to_thread`, a shielded task and a subprocess all continue. The Python worker therefore recorded them in a context variable, and stayed silent unless all
+had ended. Silence fell back to draining and killing. A first version shielded each executor call in order to wait for it. That would also have run calls that the handler had cancelled before they
+began, so an abandoned call then counted as unobservable.
+
+**That design broke the run-once promise.** An independent reviewer (a model) awaited `asyncio.wrap_future(pool.submit(work))` on a `ThreadPoolExecutor` whose thread already existed. No hook saw
+the work, the reply came at once, and the next run overlapped the first for 1.2 s. A library that owns a thread, or a queue to a batching task, passes work on in the same way. The wrong guess was
+that a process can list a request's work. The gap was known, and P4 had been reworded around it instead of the design being changed.
+
+| Option | Outcome |
+|---|---|
+| Also track `Executor.submit` | Closes one case of an open set. Not built. |
+| Wait for the worker's death only after a cancel | The overlap remains after a timeout that is transient, or whose saved error has expired. Not built. |
+| **A stopped request ends only when its worker is dead** | Chosen. The node withholds the reply, drains the worker and kills it. The Python worker's task factory, audit hook and executor wrapper are gone, and P4 has its earlier wording. |
+| The same, with a replacement that starts during the drain | Not built. Two live processes would share a `NEARFIELD_WORKER_INDEX`, and repeated cancels would need a new limit on the processes beyond `concurrency`. |
+
+The price is the one that the first design avoided: each stop takes a worker out of service for up to `max_runtime`, and a cancel beside a request that runs for over 2 s more gets `unavailable`,
+although it takes effect. Throughput under a steady share of timeouts was not measured. The `cancel` line remains, since it ends most work early and its reply says whether the loop was blocked.
 
 A blocked event loop makes the oldest request time out first, and that one is probably innocent. The node can see that its `cancel` line is still in the socket, and then saves no timeout. The same
 count shows which requests the worker never read, and those use no attempt. If the loop was blocked only for a while, the worker measures that and marks the timeout as transient.

@@ -39,7 +39,6 @@ import weakref
 from collections import Counter, OrderedDict, deque
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
-from contextvars import ContextVar
 from dataclasses import dataclass, field
 from decimal import Decimal
 from functools import cache, partial
@@ -64,14 +63,6 @@ _STEP_REPORT_INTERVAL = 0.1
 _LOOP_CHECK_INTERVAL = 0.1
 # A request's timeout is not saved if the event loop was blocked for this share of its duration.
 _MAX_BLOCKED_SHARE = 0.25
-# Audit events that start something which the cancellation of a task does not end.
-_SPAWN_EVENTS = {
-    "_thread.start_joinable_thread",
-    "_thread.start_new_thread",
-    "os.fork",
-    "os.posix_spawn",
-    "subprocess.Popen",
-}
 # A longer request line is decoded with progress reports.
 _MAX_SHORT_LINE_LENGTH = 64 << 10
 _FRACTIONS_PER_REPORT = 10_000
@@ -1070,81 +1061,23 @@ class _Connection:
 
 
 class _Execution:
-    """One request of an ``async def`` handler, and the work that it has started."""
+    """One request of an ``async def`` handler."""
 
-    __slots__ = (
-        "blocked_time",
-        "futures",
-        "has_untracked_work",
-        "is_stopping",
-        "start_time",
-        "task",
-    )
+    __slots__ = ("blocked_time", "is_stopping", "start_time", "task")
     task: asyncio.Task[None]
 
     def __init__(self, blocked_time: float) -> None:
         self.start_time = time.monotonic()
         # The event loop's total at the start.
         self.blocked_time = blocked_time
-        # Its unfinished tasks, and its calls in executors.
-        self.futures: set[asyncio.Future[Any]] = set()
-        # It has started a thread, a process or a call whose end this module cannot observe.
-        self.has_untracked_work = False
         self.is_stopping = False
-
-
-_current_execution: ContextVar[_Execution | None] = ContextVar("execution", default=None)
-
-
-def _track_future(future: asyncio.Future[_Result]) -> asyncio.Future[_Result]:
-    if execution := _current_execution.get():
-        execution.futures.add(future)
-        future.add_done_callback(execution.futures.discard)
-    return future
-
-
-def _track_spawn(event: str, _arguments: object) -> None:
-    if event in _SPAWN_EVENTS and (execution := _current_execution.get()):
-        execution.has_untracked_work = True
-
-
-def _track_abandoned_call(future: asyncio.Future[Any]) -> None:
-    """An executor's call continues after the cancellation of its future."""
-    if future.cancelled() and (execution := _current_execution.get()):
-        execution.has_untracked_work = True
-
-
-def _track_started_work(loop: asyncio.AbstractEventLoop) -> None:
-    """Records each task, executor call, thread and process in the execution that starts it."""
-    import asyncio
-
-    task_factory, run_in_executor = loop.get_task_factory(), loop.run_in_executor
-
-    def create_task(loop: asyncio.AbstractEventLoop, coroutine: Any, **options: Any) -> Any:
-        if task_factory is None:
-            return _track_future(asyncio.Task(coroutine, loop=loop, **options))
-        return _track_future(task_factory(loop, coroutine, **options))
-
-    def run_tracked_call(*arguments: Any) -> asyncio.Future[Any]:
-        # A thread that the executor adds belongs to no request.
-        token = _current_execution.set(None)
-        try:
-            future = run_in_executor(*arguments)
-        finally:
-            _current_execution.reset(token)
-        future.add_done_callback(_track_abandoned_call)
-        return _track_future(future)
-
-    loop.set_task_factory(create_task)
-    loop.run_in_executor = run_tracked_call  # type: ignore[method-assign, assignment]
-    sys.addaudithook(_track_spawn)
 
 
 class _AsyncServer:
     """Runs each request as a task.
 
-    The reply to a request that the node has cancelled allows another run of it. So it is sent only
-    once all of the request's work has ended. Without it, the node replaces this process.
+    A ``cancel`` line cancels only the request's task. The node withholds the reply until it has
+    killed this process, which ends the request's threads, other tasks and child processes.
     """
 
     def __init__(
@@ -1161,7 +1094,6 @@ class _AsyncServer:
         self._check_time: float | None = None
 
     async def serve(self) -> None:
-        _track_started_work(self._loop)
         await self._connection.receive_messages(self._start_request, self._stop_request)
 
     def _start_request(self, message: _RequestMessage) -> None:
@@ -1179,7 +1111,6 @@ class _AsyncServer:
     async def _run_request(self, message: _RequestMessage, execution: _Execution) -> None:
         import asyncio
 
-        _current_execution.set(execution)
         outcome: object
         try:
             outcome = await self._handler(self._connection.create_request(message))
@@ -1194,11 +1125,6 @@ class _AsyncServer:
             os._exit(1)
         if execution.is_stopping:
             outcome = self._create_stop_error(execution)
-            while execution.futures:
-                with suppress(asyncio.CancelledError):
-                    await asyncio.wait(execution.futures)
-            if execution.has_untracked_work:
-                return
         else:
             outcome = _encode_outcome(outcome)
         del self._executions[message.request_id]

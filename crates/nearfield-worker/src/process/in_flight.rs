@@ -1,7 +1,8 @@
 //! The requests that one multiplexed worker runs at once. Each has its own progress and timeout.
 //!
-//! A request ends only with the worker's reply or death. To stop one, the node sends a `cancel` line.
-//! A worker that does not reply to that gets no new request, and is killed after its others have ended.
+//! A request ends only with the worker's reply or death. One that the node has stopped ends only with
+//! its death, since a thread may continue the work after the reply. The node sends a `cancel` line and no
+//! new request, and kills the worker after its other requests have ended.
 //! See `journal/multiplexed-workers.md`.
 
 use std::cell::{Cell, RefCell};
@@ -23,6 +24,9 @@ use super::shared_memory::LentExtents;
 use super::watchdog::{Assignment, describe_timeout};
 use crate::ExecutionResult;
 use crate::run::Run;
+
+/// Why the node replaces a worker after it has stopped one of its requests.
+pub(super) const STOP_REASON: &str = "one of its requests was cancelled or exceeded max_runtime";
 
 /// How long a worker has to reply to a `cancel` line.
 const STOP_TIMEOUT: Duration = Duration::from_secs(1);
@@ -56,15 +60,17 @@ struct Stop {
     /// Where its `cancel` line begins.
     stream_offset: Option<u64>,
     elapsed: Duration,
+    /// The worker's reply, which the node withholds until the worker is dead.
+    reply: Option<ExecutionResult>,
 }
 
 impl Request {
-    fn has_timed_out(&self) -> bool {
-        self.stop.as_ref().is_some_and(|stop| stop.is_timeout)
+    fn has_withheld_reply(&self) -> bool {
+        self.stop.as_ref().is_some_and(|stop| stop.reply.is_some())
     }
 
     fn find_overdue_stop(&self) -> Option<&Stop> {
-        (self.stop.as_ref()).filter(|stop| stop.elapsed >= STOP_TIMEOUT)
+        (self.stop.as_ref()).filter(|stop| stop.reply.is_none() && stop.elapsed >= STOP_TIMEOUT)
     }
 }
 
@@ -183,15 +189,20 @@ impl<'a, S: RequestSource> InFlightRequests<'a, S> {
     ) -> Result<Infallible, ProtocolError> {
         loop {
             let reply = read_reply(reader, self.extents, self).await?;
-            let mut request = self.take_request(reply.id);
+            let mut requests = self.requests.borrow_mut();
+            let request = (requests.get_mut(&reply.id)).expect("the request is in flight");
             request.run.has_local_fault = reply.has_local_fault;
-            let execution_result = match reply.execution_result {
-                ExecutionResult::Error(_) if request.has_timed_out() => {
-                    ExecutionResult::Error(describe_timeout(self.config.max_runtime))
-                }
-                execution_result => execution_result,
-            };
-            self.source.end_run(request.run, execution_result);
+            if let Some(stop) = &mut request.stop {
+                stop.reply = Some(match reply.execution_result {
+                    ExecutionResult::Error(_) if stop.is_timeout => {
+                        ExecutionResult::Error(describe_timeout(self.config.max_runtime))
+                    }
+                    execution_result => execution_result,
+                });
+            } else {
+                drop(requests);
+                (self.source).end_run(self.take_request(reply.id).run, reply.execution_result);
+            }
         }
     }
 
@@ -218,9 +229,12 @@ impl<'a, S: RequestSource> InFlightRequests<'a, S> {
             let is_own_timeout = (request.find_overdue_stop()).is_some_and(|stop| {
                 stop.is_timeout && (is_alone || self.has_read(stop.stream_offset))
             });
-            let execution_result = match is_own_timeout {
-                true => ExecutionResult::Error(describe_timeout(self.config.max_runtime)),
-                false => ExecutionResult::Crashed(reason.into()),
+            let execution_result = match request.stop.and_then(|stop| stop.reply) {
+                Some(execution_result) => execution_result,
+                None if is_own_timeout => {
+                    ExecutionResult::Error(describe_timeout(self.config.max_runtime))
+                }
+                None => ExecutionResult::Crashed(reason.into()),
             };
             (request.run, execution_result)
         });
@@ -249,7 +263,9 @@ impl<S: RequestSource> PendingRequests for InFlightRequests<'_, S> {
 
     fn check_reply_id(&self, id: u64) -> Result<(), ProtocolError> {
         match self.requests.borrow().get(&id) {
-            Some(request) if request.stream_offset.is_some() => Ok(()),
+            Some(request) if request.stream_offset.is_some() && !request.has_withheld_reply() => {
+                Ok(())
+            }
             _ => Err(ProtocolError::Violation(format!(
                 "it replied with id {id}, which no unanswered request has"
             ))),
@@ -278,12 +294,15 @@ impl<S: RequestSource> Assignment for InFlightRequests<'_, S> {
                     is_timeout,
                     stream_offset: None,
                     elapsed: Duration::ZERO,
+                    reply: None,
                 });
+                self.source.retire_worker(STOP_REASON);
                 self.unsent_stops.borrow_mut().push_back(*id);
                 self.writer_wakeup.notify_one();
             }
             // Most requests end before their second tick, and so need no report.
             if request.run.consume_heartbeat(elapsed)
+                || request.has_withheld_reply()
                 || self.config.progress == ProgressMode::Automatic && !is_first_tick
             {
                 request.run.report_progress(None);
@@ -294,10 +313,6 @@ impl<S: RequestSource> Assignment for InFlightRequests<'_, S> {
             request.stream_offset >= Some(read_bytes) && request.runtime >= Some(STALL_TIMEOUT)
         });
         self.source.set_stalled(is_stalled);
-        let has_overdue_stop = |request: &Request| request.find_overdue_stop().is_some();
-        if self.requests.borrow().values().any(has_overdue_stop) {
-            (self.source).retire_worker("it did not stop a request within 1 s");
-        }
     }
 
     /// Each request has its own timeout, so the process has none.
@@ -305,13 +320,15 @@ impl<S: RequestSource> Assignment for InFlightRequests<'_, S> {
         Duration::ZERO
     }
 
-    /// The worker must die if it has only requests that it does not stop. It also must if it reads
-    /// nothing after a timeout, since its other requests cannot advance then.
+    /// The worker must die if it has only stopped requests that have a reply or are overdue. It also
+    /// must if it reads nothing after a timeout, since its other requests cannot advance then.
     fn is_cancelled(&self) -> bool {
         let requests = self.requests.borrow();
-        let list_stops = || requests.values().map(Request::find_overdue_stop);
-        (!requests.is_empty() && list_stops().all(|stop| stop.is_some()))
-            || (list_stops().flatten())
+        let is_awaiting_exit = |request: &Request| {
+            request.has_withheld_reply() || request.find_overdue_stop().is_some()
+        };
+        (!requests.is_empty() && requests.values().all(is_awaiting_exit))
+            || (requests.values().filter_map(Request::find_overdue_stop))
                 .any(|stop| stop.is_timeout && !self.has_read(stop.stream_offset))
     }
 

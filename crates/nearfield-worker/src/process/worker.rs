@@ -19,7 +19,7 @@ use super::arena::Arena;
 use super::batch::PendingBatch;
 use super::calls::open_endpoint;
 use super::diagnostics::Diagnostics;
-use super::in_flight::{InFlightRequests, Interruption, RequestSource};
+use super::in_flight::{InFlightRequests, Interruption, RequestSource, STOP_REASON};
 use super::launch::{ProcessTree, describe_spawn_error};
 use super::protocol::{
     MessageReader, PROTOCOL_VERSION, ProtocolError, WorkerMessage, create_connection,
@@ -354,8 +354,7 @@ impl Worker {
             Err(error) = requests.read_replies(&mut self.reader) => Some(error),
             execution_result = watch_process(&function.config, self.process.reaper_pid, &requests) => {
                 Some(ProtocolError::Violation(match execution_result {
-                    ExecutionResult::Cancelled => "it did not stop a request that was cancelled or \
-                        had exceeded max_runtime".into(),
+                    ExecutionResult::Cancelled => STOP_REASON.into(),
                     execution_result => describe_execution_result(execution_result),
                 }))
             }

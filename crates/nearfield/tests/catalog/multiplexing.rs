@@ -123,18 +123,34 @@ fn a_request_that_crashes_its_worker_twice_exhausts_only_itself() -> Result<()> 
 
 #[test]
 fn cancelling_a_running_request_spares_its_neighbours() -> Result<()> {
-    let deployment = Deployment::start("max_requests_in_flight = 100")?;
-    let requests = list_waiting_requests(12);
-    let mut replies = deployment.run_together(&requests, || {
-        let params = requests[11].to_string();
-        let arguments = ["cancel", FUNCTION, "--params", &params];
-        deployment.cluster.run_command(&arguments)?;
-        deployment.create_file("released")
-    })?;
-    let code = replies.pop().unwrap().get_error_code();
-    assert_eq!(code.as_deref(), Some("cancelled"));
-    assert_own_results(&replies);
-    assert!(deployment.list_runs().values().all(|pids| pids.len() == 1));
+    for is_drain_slow in [false, true] {
+        let deployment = Deployment::start("max_requests_in_flight = 100")?;
+        let mut requests = list_waiting_requests(11);
+        requests.push(json!({"n": 11, "action": "use_thread_pool"}));
+        let mut replies = deployment.run_together(&requests, || {
+            let params = requests[11].to_string();
+            let arguments = ["cancel", FUNCTION, "--params", &params];
+            let run_cancel = || deployment.cluster.run_command(&arguments);
+            if is_drain_slow {
+                assert_fails_with(run_cancel(), "repeat the cancellation");
+                return deployment.create_file("released");
+            }
+            thread::scope(|scope| {
+                let cancellation = scope.spawn(run_cancel);
+                wait_until("the request's task is cancelled", TIMEOUT, || {
+                    Ok(deployment.project.get_path("output/cancelled").exists())
+                })?;
+                deployment.create_file("released")?;
+                cancellation.join().unwrap().map(drop)
+            })
+        })?;
+        let code = replies.pop().unwrap().get_error_code();
+        assert_eq!(code.as_deref(), Some("cancelled"));
+        assert_own_results(&replies);
+        let runs = deployment.list_runs();
+        assert!(runs.values().all(|pids| pids.len() == 1));
+        assert!(!fs::exists(format!("/proc/{}", runs["11"][0]))?);
+    }
     Ok(())
 }
 

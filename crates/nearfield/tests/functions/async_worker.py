@@ -4,16 +4,31 @@ import asyncio
 import contextlib
 import os
 import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import worker
 
 DIRECTORY = Path(os.environ.get("TEST_DIRECTORY", "."))
+# Its thread exists before the first request.
+THREAD_POOL = ThreadPoolExecutor(max_workers=1)
+THREAD_POOL.submit(os.getpid).result()
+
+
+@contextlib.contextmanager
+def record_cancellation() -> Iterator[None]:
+    try:
+        yield
+    except asyncio.CancelledError:
+        (DIRECTORY / "cancelled").touch()
+        raise
 
 
 async def wait_for_file(name: str) -> None:
-    while not (DIRECTORY / name).exists():
-        await asyncio.sleep(0.02)
+    with record_cancellation():
+        while not (DIRECTORY / name).exists():
+            await asyncio.sleep(0.02)
 
 
 @worker.function
@@ -42,6 +57,9 @@ async def handle_request(request: worker.Request) -> object:
                     await asyncio.sleep(3600)
         case "leave_thread":
             await asyncio.to_thread(time.sleep, 3600)
+        case "use_thread_pool":
+            with record_cancellation():
+                await asyncio.wrap_future(THREAD_POOL.submit(time.sleep, 3600))
         case "leave_task":
             await asyncio.shield(asyncio.sleep(3600))
         case "leave_process":

@@ -100,24 +100,41 @@ fn a_report_is_progress_only_of_its_own_request() {
 }
 
 #[test]
-fn a_request_that_hangs_or_is_cancelled_stops_without_its_worker() {
-    let mut runner = start_workers(|function| function.max_runtime = Duration::from_secs(3));
-    let pid = get_worker_pid(&mut runner);
-    let [hanging_id, cancelled_id] =
-        [(); 2].map(|()| start_request(&mut runner, json!({"action": "hang"})));
-    runner.runner.cancel(cancelled_id);
-    assert_error_contains(runner.wait_for_result(cancelled_id), "cancelled");
-    runner.run_for(Duration::from_millis(1500));
-    let neighbour_id = start_request(&mut runner, json!({"n": 1, "file": "released"}));
-    assert_error_contains(runner.wait_for_result(hanging_id), TIMEOUT_MESSAGE);
-    release_requests(&runner);
-    assert_eq!(runner.wait_for_result(neighbour_id).as_deref(), Ok("1"));
-    assert_eq!(get_worker_pid(&mut runner), pid);
+fn a_stopped_request_with_work_in_an_existing_thread_ends_only_after_its_worker_is_dead() {
+    for is_timeout in [false, true] {
+        let mut runner = start_workers(|function| function.max_runtime = Duration::from_secs(5));
+        let id = start_request(&mut runner, json!({"action": "use_thread_pool"}));
+        let pid = wait_for_runs(&mut runner, 1).remove(0);
+        if is_timeout {
+            runner.run_for(Duration::from_secs(3));
+        }
+        let neighbour_id = start_request(&mut runner, json!({"n": 1, "file": "released"}));
+        wait_for_runs(&mut runner, 2);
+        if !is_timeout {
+            runner.runner.cancel(id);
+        }
+        runner.wait_until(|runner| runner.get_path("cancelled").exists());
+        let later_id = start_request(&mut runner, json!({"action": "get_pid"}));
+        runner.run_for(Duration::from_millis(500));
+        assert!(runner.results.is_empty(), "{:?}", runner.results);
+
+        release_requests(&runner);
+        assert_eq!(runner.wait_for_result(neighbour_id).as_deref(), Ok("1"));
+        let expected_error = if is_timeout {
+            TIMEOUT_MESSAGE
+        } else {
+            "cancelled"
+        };
+        assert_error_contains(runner.wait_for_result(id), expected_error);
+        assert!(!fs::exists(format!("/proc/{pid}")).unwrap());
+        assert_ne!(runner.wait_for_result(later_id).unwrap(), pid);
+    }
 }
 
 #[test]
-fn a_request_whose_work_continues_ends_only_with_its_worker_and_after_its_neighbours() {
+fn a_cancelled_request_ends_only_with_its_worker_and_after_its_neighbours() {
     for action in [
+        "hang",
         "ignore_cancellation",
         "leave_thread",
         "leave_task",

@@ -69,7 +69,7 @@ impl<'a> MultiplexedService<'a> {
                 }
                 for (run, execution_result) in interruption.ended {
                     self.dispatcher.end_request(index);
-                    run.end(execution_result);
+                    run.end(self.lookup_files.get().classify_result(execution_result));
                 }
                 return Some(reason);
             }
