@@ -126,6 +126,8 @@ impl<S: Storage> Executor<S> {
         let process_id = self.jobs.get_process_id();
         let is_new_fence = (self.cancellations).record_fence(now, key, cancellation, process_id);
         if is_new_fence || lock_time.is_some() {
+            // A cancelled rerun that is still queued has no execution whose end would discard it.
+            self.checkpoints.take_checkpoint(key);
             self.apply_fence(now, key, fence, out);
         }
         self.release_cancellation_lock(now, key, cancellation, out);

@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use nearfield_executor::ExecutionResult;
 use nearfield_wire::limits::MAX_CHECKPOINT_BYTES;
-use nearfield_wire::{Identity, Selector};
+use nearfield_wire::link::RequestState;
+use nearfield_wire::{Identity, Method, Selector};
 
 use crate::cluster::*;
 use crate::deletion::apply_deletion;
@@ -102,6 +103,32 @@ fn every_end_but_a_crash_discards_all_copies() {
         cluster.end_execution(0, &identity, execution_result);
         assert_eq!(list_table_sizes(&cluster), [0; NODE_COUNT]);
     }
+}
+
+#[test]
+fn cancellation_of_a_queued_rerun_discards_all_copies() {
+    let (mut cluster, identity) = (Cluster::new(), create_json_identity(LONG, "{}"));
+    start_run(&mut cluster, 0, &identity);
+    report_checkpoint(&mut cluster, 0, &"1".into());
+    cluster.advance_time(DELAY_MS);
+    cluster.end_execution(0, &identity, create_crash());
+    assert!(!list_table_sizes(&cluster).contains(&0));
+
+    // The rerun of a long function starts 300 ms after the crash.
+    let call = Call {
+        method: Method::Cancel,
+        ..Call::new()
+    };
+    let token = cluster.send_call(2, &identity, call);
+    cluster.advance_time(DELAY_MS);
+    let expected_reply = Reply::Status(RequestState::Cancelled, None);
+    assert_eq!(cluster.get_reply(token), Some(expected_reply));
+    assert_eq!(cluster.count_executions(), 1);
+    assert_eq!(list_table_sizes(&cluster), [0; NODE_COUNT]);
+
+    start_run(&mut cluster, 0, &identity);
+    cluster.advance_time(DELAY_MS);
+    assert_eq!(get_rerun_checkpoint(&cluster), None);
 }
 
 #[test]
