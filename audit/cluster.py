@@ -20,7 +20,7 @@ from audit.host import NodeClocks
 from audit.load import STOP_FILE, LoadOptions, run_load
 from audit.node_crashes import serve_crash_requests
 from audit.process import Process
-from audit.records import Phase, Recorder
+from audit.records import Isolation, Phase, Recorder
 from audit.scenarios import run_scenario
 from audit.scenarios.scenario import ScenarioOptions
 from audit.transport import Target
@@ -122,9 +122,12 @@ class LocalCluster:
 
     @contextmanager
     def hold_fault(self, action: str, *nodes: str) -> Iterator[None]:
+        started_at = self._clock.get_time()
         self.inject_fault(action, *nodes)
         yield
         self.inject_fault({"pause": "resume", "isolate": "heal", "kill": "restart"}[action], *nodes)
+        for node in nodes if action == "isolate" else ():
+            self.recorder.append_record(Isolation(node, started_at, self._clock.get_time()))
 
     def restart_gracefully(self, name: str) -> None:
         self.stop_gracefully(name)

@@ -15,6 +15,7 @@ from audit.records import (
     Deployment,
     Finish,
     Heartbeat,
+    Isolation,
     LinkSample,
     Phase,
     Probe,
@@ -27,6 +28,8 @@ from audit.records import (
 )
 
 Item = TypeVar("Item")
+# A node that is cut off keeps its lease, and so its runs, for at least this long, in seconds.
+MIN_LEASE_REMAINDER = 8
 
 
 def group_items(items: Iterable[Item], get_key: Callable[[Item], str]) -> dict[str, list[Item]]:
@@ -47,6 +50,7 @@ class History:
     probes: list[Probe]
     link_samples: list[LinkSample]
     worker_faults: list[WorkerFault] = field(default_factory=list)
+    isolations: list[Isolation] = field(default_factory=list)
     removals: list[Removal] = field(default_factory=list)
     deployments: list[Deployment] = field(default_factory=list)
     probe_attempts: list[ProbeAttempt] = field(default_factory=list)
@@ -145,7 +149,21 @@ class History:
         """Returns the time until which no crash allows a rerun of `start`."""
         if self.has_worker_crashed(start):
             return max(self.worker_killed_at[start.worker], self.worker_alive_at[start.worker])
+        if start.worker in self._expired_workers:
+            return self.worker_alive_at[start.worker]
         return self.executor_alive_at[start.executor]
+
+    @cached_property
+    def _expired_workers(self) -> set[str]:
+        """The workers that died after their node had been cut off for the rest of its lease."""
+        return {
+            beat.worker
+            for beat in self.heartbeats
+            for isolation in self.isolations
+            if beat.node == isolation.node
+            and isolation.started_at + MIN_LEASE_REMAINDER < beat.alive_at + CLOCK_TOLERANCE
+            and beat.alive_at < isolation.ended_at + CLOCK_TOLERANCE
+        }
 
     @cached_property
     def executor_alive_at(self) -> dict[str, float]:
@@ -196,6 +214,7 @@ def load_history(directory: Path, *, is_shared_host: bool = False) -> History:
         probes=list(read_records(directory, Probe)),
         link_samples=list(read_records(directory, LinkSample)),
         worker_faults=list(read_records(directory, WorkerFault)),
+        isolations=list(read_records(directory, Isolation)),
         removals=list(read_records(directory, Removal)),
         deployments=list(read_records(directory, Deployment)),
         probe_attempts=list(read_records(directory, ProbeAttempt)),

@@ -124,6 +124,16 @@ class Heartbeat:
     existed_at: float = 0  # When it last had not exited; after `alive_at` if SIGKILL was pending.
     worker: str = ""
     function: str = ""
+    node: str = ""
+
+
+@dataclass(slots=True)
+class Isolation:
+    """The interval in which the audit cut `node` off from all others."""
+
+    node: str
+    started_at: float
+    ended_at: float
 
 
 @dataclass(slots=True)

@@ -169,6 +169,7 @@ class Worker:
         spawned_at = self._clock.convert_boot_time(self._executor.start_seconds)
         heartbeat = Heartbeat(self._executor.name, 0, spawned_at=spawned_at)
         heartbeat.worker, heartbeat.function = self._name, self._function
+        heartbeat.node = os.environ["NEARFIELD_NODE"]
         while True:
             # Reading the time first keeps `alive_at` a lower bound if this process is paused.
             now = self._clock.get_time()

@@ -17,6 +17,7 @@ from audit.records import (
     Call,
     Finish,
     Heartbeat,
+    Isolation,
     Phase,
     Probe,
     Stall,
@@ -204,6 +205,24 @@ class CheckTests(unittest.TestCase):
     def test_correct_history_passes(self) -> None:
         assert find_violated_checks(build_history()) == set()
         assert is_passing(build_history())
+
+    def test_a_live_node_allows_a_rerun_only_by_killing_the_worker_at_its_lease_end(self) -> None:
+        for isolation, worker_alive_at, is_allowed in [
+            (Isolation("compute-0", 42, 55), 51, True),
+            (Isolation("compute-0", 42, 55), 52.5, False),
+            (Isolation("compute-0", 45, 58), 51, False),
+            (Isolation("compute-0", 30, 43), 51, False),
+            (Isolation("compute-1", 42, 55), 51, False),
+        ]:
+            with self.subTest(isolation=isolation, worker_alive_at=worker_alive_at):
+                history = build_history()
+                history.isolations.append(isolation)
+                history.starts[2].worker = "killed"
+                history.heartbeats[0].alive_at = 54
+                history.heartbeats.append(
+                    Heartbeat("first", worker_alive_at, worker="killed", node="compute-0")
+                )
+                assert ("4a" not in find_violated_checks(history)) == is_allowed
 
     def test_each_defect_is_detected(self) -> None:
         for number, defect, mutate_history in DEFECTS:
