@@ -268,3 +268,16 @@ aim needs a shorter claim and store, which means a protocol thread with so littl
 
 One process on eight cores, offered 16,000 crops/s with as many duplicates, served 97.2%, 83.7% and 93.9% before (0%, 4% and 0% stolen), and 81.6%, 97.3% and 97.0% after (11%, 0% and 0%). The rest
 got `busy`, and before some also failed. Its protocol thread is still the limit, with 74% of a core in user space.
+
+The other aims have no figure from a quiet machine. These are single local runs at 1,875/s on a host with no idle core, where even the plain mix was at twice the floor. They show only that no run had a violation, and where to look.
+
+| Run | Crops' p99, ms | Frames' p99 | Results, % |
+|---|---|---|---|
+| Crops alone, at their rate in the mix | 53 | | 100 |
+| The mix, with four functions | 64 | 123 | 100 |
+| One function | 64 | 105 | 100 |
+| 60 functions, with 8 deployments | 107 | 247 | 100 |
+| The busiest zone is cut off for 5 of 15 s | 166; 268 in those 5 s | 382 | 99.8 |
+| Its compute node is killed, and restarts after 5 s | 203; infinite after the restart | 607 | 99.6 |
+
+At 800/s the cut still gave a p99 of 230 ms in its 5 s, nearly all before the node. That fits a failover after two timeouts of 80 ms, which affects over 1% of so short a period. The losses after the restart were not diagnosed.
