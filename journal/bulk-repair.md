@@ -113,5 +113,5 @@ disk and all three nodes on that disk. p99 rose from 28.8 to 35.0 ms, or 22%. **
 
 Serializing the importers' writes, `O_DIRECT`, smaller steps and longer pauses were tried in one run, but a mistake in the script lost most of its output. What remained showed rates down to
 a half and no better p99. It also showed that the slow requests of a short repair come in its first 0.3 s. `fault restart-empty` deleted the old store at once, and the discards stalled the other nodes' syncs. It now frees
-the blocks in steps. A plain restart, which copies nothing, has a p99 of 30.2 ms in its window of 3 s against 24.9 before, so a repair of 2 s cannot stay within 20% until a crash itself costs less.
-Three such repairs had 31.6, 31.3 and 33.8.
+the blocks in steps. A plain restart, which copies nothing, has a p99 of 30.2 ms in its window of 3 s against 24.9 before, and three repairs of 2 s had 31.6, 31.3 and 33.8. Other tenants
+disturbed that machine. On an undisturbed one, a repair of 900,000 results took 1.7 s (169 MB/s with the start) at a p99 of 28.8 ms against 24.5, in one run.

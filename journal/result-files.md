@@ -132,8 +132,8 @@ A node of the port gains 350 million results a week, which has not been tested. 
 
 Requests fill a store at 30,000 results a second, so 30 million would take 17 minutes. The store's benchmark imports them in 67 s for three nodes, under the
 stand-in's real identities. The first version named the version `1`, and every request ran again: between nodes a version has its digest. The check of the
-returned bytes found that. `docs/performance.md` has the figures. The run with 3 million results, for comparison, was lost: other tenants took 395 s of the
-machine's CPU time during it.
+returned bytes found that. `docs/performance.md` has the figures. The first run with 3 million results was lost, because other tenants took 395 s of the
+machine's CPU time during it. The second had another machine, and a later commit.
 
 **A new request's p99 is 12 to 13% above an empty store's at 30 million, and the aim was 5%.** CPU time is equal at 11,000 a second. The cause was not established. The
 candidates are the scrub, the few percent of keys that pass a filter and read a cold disk, and the script's own eviction of the files.
@@ -163,7 +163,7 @@ Four polls of 1 s became wake-ups: 1.7 s in one run, against 2.5, 3.2 and 4.1 s 
 | Truncate by 2 MiB, and pause 2 ms | 26.4 | 7 |
 | Unlink, then truncate the open file, and pause three times as long as each step (chosen) | 27.7 | 13 |
 
-Truncating after the unlink leaves a backup's hard link alone. The price is time: half of 100 million results return their space in 13 s instead of 5.3.
+With both changes, the older half of 900,000 results returned its space in 0.5 s, at a p99 of 27.0 ms against 24.3. Truncating after the unlink leaves a backup's hard link alone. The price is time: half of 100 million results return their space in 13 s instead of 5.3.
 
 ## Large results stay in the tree
 
@@ -175,7 +175,7 @@ The measurement did find a bug. A batch of deletions ended with the first outcom
 the disk despite its retention. A batch now ends after 128 segments. Deleting 5,000 results of 40 kB took 16 s on a busy host, and 8,000 now take 0.5 s on a quiet one.
 
 Reading one spent half of its time waiting for reader threads. A window of 8 segments and a read-ahead of 32 cut that phase from about 18 ms to between 5 and 8 for 8 MiB, on a busy host. The rest
-is three steps in a row: the node's hash, the transfer with the router's hash, and HTTP. Hashing during the download would save a further 5 ms, by estimate.
+is three steps in a row: the node's hash, the transfer with the router's hash, and HTTP. On a quiet machine the whole request showed no gain: 0.17 to 0.21 of a plain stream in four runs, against 0.16 to 0.21 before. Hashing during the download would save a further 5 ms, by estimate.
 
 ## Where the written bytes go
 
