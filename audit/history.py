@@ -28,8 +28,9 @@ from audit.records import (
 )
 
 Item = TypeVar("Item")
-# A node that is cut off keeps its lease, and so its runs, for at least this long, in seconds.
-MIN_LEASE_REMAINDER = 8
+# A node that is cut off keeps its runs for at least 8.5 s, and an idle worker's last heartbeat can
+# precede its death by 1.1 s.
+MIN_LEASE_REMAINDER = 7.4
 
 
 def group_items(items: Iterable[Item], get_key: Callable[[Item], str]) -> dict[str, list[Item]]:
