@@ -97,3 +97,8 @@ the eviction, so fencing takes a second lease. Cuts shorter than about 30 s ther
 It uses the production observers and lease groups, and the worst placement that spreads a shard over the zones. Using the actual map was
 rejected, since `init` has none and the answer would change with each move. Whole engines agree with it in 19 layouts, for every loss of each kind
 that it calls survivable and one of the next kind. That test has no routers, and its controller never fails.
+
+## A zone and a host, on a busy machine
+
+On the final code, one of four runs left 6% of the new requests `unavailable` for its remaining 45 s. It ran beside eleven other clusters, and the three others on an idle machine.
+An open gap of a surviving replica would explain it, since three zones still bypass a slow one. The cluster's state was not kept, so that is a guess.

@@ -281,3 +281,21 @@ The other aims have no figure from a quiet machine. These are single local runs 
 | Its compute node is killed, and restarts after 5 s | 203; infinite after the restart | 607 | 99.6 |
 
 At 800/s the cut still gave a p99 of 230 ms in its 5 s, nearly all before the node. That fits a failover after two timeouts of 80 ms, which affects over 1% of so short a period. The losses after the restart were not diagnosed.
+
+## The other aims on a quiet machine (commit 860f9873)
+
+The 32-core EPYC again, with at most 2% stolen. Each cell has three runs, as the p99 divided by the floor. Every request got a result, with no violation. Only the first two rows alternated.
+
+| Run | Crops | Frames |
+|---|---|---|
+| 3,750/s, commit 35e7f2e0 | 2.88, 2.61, 2.44 | 7.62, 5.83, 5.24 |
+| 3,750/s | 2.74, 2.27, 2.13 | 5.20, 3.33, 3.81 |
+| 1,875/s, one function | 1.51, 1.41, 1.41 | 1.96, 1.75, 1.92 |
+| Its crops alone | 1.52, 1.43, 1.37 | |
+| 1,875/s, 60 functions with deployments | 2.04, 1.49, 1.49 | 3.66, 1.92, 1.86 |
+| 1,875/s, with the busiest of three zones killed for the second third of 12 s | 1.96, 3.64, 2.40 | 2.53, 4.99, 3.23 |
+
+In milliseconds, crops beside frames took 1.05, 1.08 and 1.13 times as long as alone, and with 60 functions 1.39, 1.11 and 1.07 times as long as with one. The aim for both is 1.25.
+At 3,750/s, the crops' gain lies partly within the earlier range. The loss misses its aim of 2 and 2.5, although the p99 is of the whole run and not only of the fault. It is one zone of three, and no room with a witness.
+
+A GPU run of a batched model in the sandbox is still missing, because no GPU was available.

@@ -73,7 +73,9 @@ impl VirtualEnvironment {
         for script in list_directory(scripts_directory).filter(|path| is_python_script(path)) {
             let command = directory.join(script.file_name().unwrap_or_default());
             let source = format!(
-                "{COMMAND_HEADER}import runpy, sys\nsys.path[0] = {}\nrunpy.run_path({}, run_name='__main__')\n",
+                "{COMMAND_HEADER}import runpy, sys\n\
+                 if not getattr(sys.flags, 'safe_path', sys.flags.isolated): sys.path[0] = {}\n\
+                 runpy.run_path({}, run_name='__main__')\n",
                 json!(scripts_directory.to_string_lossy()),
                 json!(script.to_string_lossy()),
             );
