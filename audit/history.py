@@ -150,12 +150,12 @@ class History:
         """Returns the time until which no crash allows a rerun of `start`."""
         if self.has_worker_crashed(start):
             return max(self.worker_killed_at[start.worker], self.worker_alive_at[start.worker])
-        if start.worker in self._expired_workers:
+        if start.worker in self.expired_workers:
             return self.worker_alive_at[start.worker]
         return self.executor_alive_at[start.executor]
 
     @cached_property
-    def _expired_workers(self) -> set[str]:
+    def expired_workers(self) -> set[str]:
         """The workers that died after their node had been cut off for the rest of its lease."""
         return {
             beat.worker

@@ -82,6 +82,12 @@ def check_exhaustion(history: History) -> Iterator[Verdict]:
                 for fault in history.worker_faults
                 if fault.function == notice.function and not fault.stop_duration
             }
+            # The end of a lease ends every claim of a node, although its process remains.
+            died_at |= {
+                beat.executor: beat.alive_at
+                for beat in sorted(history.heartbeats, key=lambda beat: -beat.alive_at)
+                if beat.worker in history.expired_workers
+            }
             holders = find_crashed_holders(history, notice, died_at)
             is_justified = any(
                 can_hold_in_turn(history, earlier, later, holders)
