@@ -67,6 +67,13 @@ impl FunctionTable {
     pub fn observe_map(&mut self, map: &ClusterMap) {
         if std::mem::replace(&mut self.seen_map_version, map.get_version()) != map.get_version() {
             self.warm_versions.observe_map(map);
+            // Two activations can supersede a version between two checks of its workers.
+            for entry in self.entries.values_mut() {
+                let (function, version) = (&entry.status.function, &entry.status.version);
+                if self.warm_versions.contains_version(map, function, version) {
+                    entry.demanded_until = None;
+                }
+            }
             self.changed.notify_one();
         }
     }
