@@ -162,6 +162,7 @@ class History:
             for beat in self.heartbeats
             for isolation in self.isolations
             if beat.node == isolation.node
+            and beat.worker not in self.worker_killed_at
             and isolation.started_at + MIN_LEASE_REMAINDER < beat.alive_at + CLOCK_TOLERANCE
             and beat.alive_at < isolation.ended_at + CLOCK_TOLERANCE
         }

@@ -82,19 +82,29 @@ def check_exhaustion(history: History) -> Iterator[Verdict]:
                 for fault in history.worker_faults
                 if fault.function == notice.function and not fault.stop_duration
             }
-            # The end of a lease ends every claim of a node, although its process remains.
-            died_at |= {
-                beat.executor: beat.alive_at
-                for beat in sorted(history.heartbeats, key=lambda beat: -beat.alive_at)
-                if beat.worker in history.expired_workers
-            }
+            died_at |= find_lease_expiries(history, notice)
             holders = find_crashed_holders(history, notice, died_at)
             is_justified = any(
-                can_hold_in_turn(history, earlier, later, holders)
+                can_hold_in_turn(history, earlier, later, holders, died_at)
                 for earlier, later in combinations(holders, MAX_RUN_COUNT)
             )
             violation = "" if is_justified else "no two holders crashed in turn"
             yield Verdict(notice.ended_at, (notice, holders), violation)
+
+
+def find_lease_expiries(history: History, notice: Call) -> dict[str, float]:
+    """Maps an executor to when its lease ended, unless it ran the request of `notice` later."""
+    expired_at = {
+        beat.executor: beat.alive_at
+        for beat in sorted(history.heartbeats, key=lambda beat: -beat.alive_at)
+        if beat.worker in history.expired_workers
+    }
+    for start in history.starts_by_digest.get(notice.digest, []):
+        if start.time > expired_at.get(start.executor, start.time) and (
+            start.worker not in history.expired_workers
+        ):
+            del expired_at[start.executor]
+    return expired_at
 
 
 def find_crashed_holders(
@@ -132,11 +142,13 @@ def is_within(time: float, intervals: list[tuple[float, float]]) -> bool:
     return any(start_time < time < end_time for start_time, end_time in intervals)
 
 
-def can_hold_in_turn(history: History, earlier: str, later: str, has_run: dict[str, bool]) -> bool:
+def can_hold_in_turn(
+    history: History, earlier: str, later: str, has_run: dict[str, bool], died_at: dict[str, float]
+) -> bool:
     """A second attempt needs proof of the first node's death: a restart or an expired lease."""
     if earlier in history.worker_killed_at or later in history.worker_killed_at:
         return True
-    first_death, second_death = (history.executor_alive_at[name] for name in (earlier, later))
+    first_death, second_death = died_at[earlier], died_at[later]
     return (
         (has_run[earlier] and has_run[later])
         or second_death - first_death > SIMULTANEITY_WINDOW
