@@ -17,7 +17,7 @@ from audit.local import FAULTS, LocalAudit, Schedule
 from audit.node_crashes import serve_crash_requests
 from audit.operations import OPERATIONS
 from audit.probes import run_probes
-from audit.records import Phase, Recorder
+from audit.records import Isolation, Phase, Recorder
 from audit.replay import run_replay
 from audit.report import report_history
 from audit.scenarios import SCENARIOS, run_scenario
@@ -69,6 +69,9 @@ def build_parser() -> ArgumentParser:
     mark.add_argument("--no-reruns", action="store_true", help="every executor keeps its lease")
     mark.add_argument("--rerun-within", type=float, help="seconds until lost work must run again")
     mark.add_argument("--available-after", type=float, help="seconds until `unavailable` must end")
+    isolation = add_command("mark-isolation", "Record an isolation that has just ended", history)
+    isolation.add_argument("nodes", nargs="+", help="the names of the isolated compute nodes")
+    isolation.add_argument("--seconds", type=float, required=True, help="the isolation's duration")
     links = add_command("links", "Record the TCP counters of this machine's links", history)
     for role, port in (("zone-router", 7400), ("compute", 7500)):
         links.add_argument(f"--{role}-ports", type=int, nargs="+", default=[port], help="NDN ports")
@@ -128,6 +131,10 @@ def run_command(arguments: Namespace) -> bool:
             arguments.time = Clock(directory).get_time()
             values = {field.name: getattr(arguments, field.name) for field in fields(Phase)}
             Recorder(directory).append_record(Phase(**values))
+        case "mark-isolation":
+            now, recorder = Clock(directory).get_time(), Recorder(directory)
+            for node in arguments.nodes:
+                recorder.append_record(Isolation(node, now - arguments.seconds, now))
         case "links":
             ports = NdnPorts(arguments.zone_router_ports, arguments.compute_ports)
             record_links(directory, ports, arguments.edges, arguments.seconds)

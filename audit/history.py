@@ -150,15 +150,31 @@ class History:
         """Returns the time until which no crash allows a rerun of `start`."""
         if self.has_worker_crashed(start):
             return max(self.worker_killed_at[start.worker], self.worker_alive_at[start.worker])
-        if start.worker in self.expired_workers:
+        if start.worker in self._expired_workers:
             return self.worker_alive_at[start.worker]
         return self.executor_alive_at[start.executor]
 
+    def find_lease_expiry(self, start: Start) -> float | None:
+        """Returns when the executor's lease expired, if that ended the run `start`."""
+        if (isolation := self._expired_workers.get(start.worker)) is None:
+            return None
+        # An idle worker's heartbeat is up to 1.1 s old, so only the latest one dates the expiry.
+        expired_at = max(
+            beat.alive_at
+            for beat in self.heartbeats
+            if beat.executor == start.executor
+            and self._expired_workers.get(beat.worker) is isolation
+        )
+        finish = self.finish_by_id.get(start.execution_id)
+        has_finished_before = finish and finish.time < isolation.started_at - CLOCK_TOLERANCE
+        is_running = start.time < expired_at + CLOCK_TOLERANCE and not has_finished_before
+        return expired_at if is_running else None
+
     @cached_property
-    def expired_workers(self) -> set[str]:
-        """The workers that died after their node had been cut off for the rest of its lease."""
+    def _expired_workers(self) -> dict[str, Isolation]:
+        """Maps each worker that died at its node's lease expiry to the isolation that caused it."""
         return {
-            beat.worker
+            beat.worker: isolation
             for beat in self.heartbeats
             for isolation in self.isolations
             if beat.node == isolation.node

@@ -92,19 +92,23 @@ def check_exhaustion(history: History) -> Iterator[Verdict]:
             yield Verdict(notice.ended_at, (notice, holders), violation)
 
 
+def list_attempts(history: History, notice: Call) -> list[Start]:
+    """Returns the recorded runs of the request of `notice` that did not release their claim."""
+    return [
+        start
+        for start in history.starts_by_digest.get(notice.digest, [])
+        if start.get_request() == notice.get_request() and not has_released_claim(history, start)
+    ]
+
+
 def find_lease_expiries(history: History, notice: Call) -> dict[str, float]:
-    """Maps an executor to when its lease ended, unless it ran the request of `notice` later."""
-    expired_at = {
-        beat.executor: beat.alive_at
-        for beat in sorted(history.heartbeats, key=lambda beat: -beat.alive_at)
-        if beat.worker in history.expired_workers
+    """Maps an executor to the lease expiry that ended its run of the request before `notice`."""
+    return {
+        start.executor: expired_at
+        for start in list_attempts(history, notice)
+        if (expired_at := history.find_lease_expiry(start)) is not None
+        and expired_at < notice.ended_at + CLOCK_TOLERANCE
     }
-    for start in history.starts_by_digest.get(notice.digest, []):
-        if start.time > expired_at.get(start.executor, start.time) and (
-            start.worker not in history.expired_workers
-        ):
-            del expired_at[start.executor]
-    return expired_at
 
 
 def find_crashed_holders(
@@ -115,11 +119,7 @@ def find_crashed_holders(
     A claim precedes the function's start, so a crash between them uses an attempt without a Start
     record. That is possible only while the request is pending and no recorded execution holds it.
     """
-    starts = [
-        start
-        for start in history.starts_by_digest.get(notice.digest, [])
-        if start.get_request() == notice.get_request() and not has_released_claim(history, start)
-    ]
+    starts = list_attempts(history, notice)
     claims = [
         (start.time, history.get_holder_alive_at(start) - CLOCK_TOLERANCE) for start in starts
     ]

@@ -22,7 +22,6 @@ from audit.records import (
     Probe,
     Stall,
     Start,
-    WorkerFault,
 )
 from audit.report import report_history
 
@@ -224,28 +223,6 @@ class CheckTests(unittest.TestCase):
                     Heartbeat("first", worker_alive_at, worker="killed", node="compute-0")
                 )
                 assert ("4a" not in find_violated_checks(history)) == is_allowed
-
-    def test_the_end_of_a_lease_counts_as_one_crash_of_the_run_that_it_ends(self) -> None:
-        def build_expiry(expired_at: float) -> History:
-            history = build_history()
-            history.heartbeats[1].alive_at = 99
-            history.heartbeats.append(Heartbeat("second", expired_at, worker="w", node="n"))
-            history.isolations.append(Isolation("n", expired_at - 9, expired_at + 3))
-            return history
-
-        accepted = build_expiry(53)
-        accepted.starts[3].worker = "w"
-        assert "4c" not in find_violated_checks(accepted)
-
-        before_the_run = build_expiry(10)
-        simultaneous = build_expiry(51.1)
-        simultaneous.starts.pop()
-        counted_twice = build_expiry(53)
-        counted_twice.starts[3].worker = "w"
-        counted_twice.worker_faults.append(WorkerFault("w", SHORT_FUNCTION, 53))
-        del counted_twice.starts[2], counted_twice.heartbeats[0]
-        for history in (before_the_run, simultaneous, counted_twice):
-            assert "4c" in find_violated_checks(history)
 
     def test_each_defect_is_detected(self) -> None:
         for number, defect, mutate_history in DEFECTS:

@@ -1,0 +1,81 @@
+"""Check 4c counts a lease expiry as a crash only for a recorded run that it ended."""
+
+import unittest
+
+from audit.functions import SHORT_FUNCTION
+from audit.history import History
+from audit.records import Finish, Heartbeat, Isolation, WorkerFault
+from audit.tests.test_checks import build_history, find_violated_checks
+
+
+def add_expiry(history: History, executor: str, worker: str, expired_at: float) -> None:
+    """The process of `executor` survives the expiry, and `worker` does not."""
+    history.heartbeats.append(Heartbeat(executor, 99))
+    history.heartbeats.append(Heartbeat(executor, expired_at, worker=worker, node=executor))
+    history.isolations.append(Isolation(executor, expired_at - 9, expired_at + 3))
+
+
+def build_expiry_history(expired_at: float) -> History:
+    """Run 1 crashes at 51 s, run 2 starts at 52 s on "busy", and the notice arrives at 55 s."""
+    history = build_history()
+    history.starts[3].worker = "busy"
+    add_expiry(history, "second", "busy", expired_at)
+    return history
+
+
+def is_exhaustion_accepted(history: History) -> bool:
+    return "4c" not in find_violated_checks(history)
+
+
+class LeaseExpiryTests(unittest.TestCase):
+    def test_expiry_counts_only_between_the_run_and_the_notice(self) -> None:
+        for expired_at, is_accepted in ((53, True), (10, False), (90, False)):
+            with self.subTest(expired_at=expired_at):
+                assert is_exhaustion_accepted(build_expiry_history(expired_at)) == is_accepted
+
+    def test_earlier_expiry_does_not_count_if_the_worker_expires_later(self) -> None:
+        history = build_expiry_history(90)
+        add_expiry(history, "second", "earlier", 10)
+        assert not is_exhaustion_accepted(history)
+
+    def test_expiry_of_another_worker_does_not_count(self) -> None:
+        history = build_expiry_history(53)
+        history.starts[3].worker = "survivor"
+        assert not is_exhaustion_accepted(history)
+
+    def test_expiry_without_a_recorded_run_does_not_count(self) -> None:
+        history = build_expiry_history(53)
+        history.starts.pop()
+        assert not is_exhaustion_accepted(history)
+
+    def test_run_that_finished_before_the_isolation_does_not_count(self) -> None:
+        history = build_expiry_history(53)
+        history.starts[3].time = 42
+        history.finishes.append(Finish("crash-2", "body", 43))
+        assert not is_exhaustion_accepted(history)
+
+    def test_idle_heartbeat_does_not_hide_simultaneous_failures(self) -> None:
+        for crashed_at, is_accepted in ((51.1, False), (53, True)):
+            with self.subTest(crashed_at=crashed_at):
+                history = build_history()
+                history.starts.pop()
+                history.starts[2].worker = "busy"
+                add_expiry(history, "first", "busy", 51)
+                history.heartbeats.append(Heartbeat("first", 50, worker="idle", node="first"))
+                history.heartbeats[1].alive_at = crashed_at
+                assert is_exhaustion_accepted(history) == is_accepted
+
+    def test_idle_heartbeat_does_not_hide_simultaneous_expiries(self) -> None:
+        history = build_history()
+        history.starts.pop()
+        history.starts[2].worker = "busy"
+        add_expiry(history, "first", "busy", 51)
+        history.heartbeats.append(Heartbeat("first", 50, worker="idle", node="first"))
+        add_expiry(history, "second", "other", 51.1)
+        assert not is_exhaustion_accepted(history)
+
+    def test_killed_worker_does_not_also_count_as_an_expiry(self) -> None:
+        history = build_expiry_history(53)
+        history.worker_faults.append(WorkerFault("busy", SHORT_FUNCTION, 53))
+        del history.starts[2], history.heartbeats[0]
+        assert not is_exhaustion_accepted(history)
