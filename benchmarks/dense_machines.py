@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs the frame mix of `dense.py` on separate machines.
+"""Runs the frame mix of `dense.py`, or the image request, on separate machines.
 
 Run `prepare` once, and copy its directory to the same path on every machine. Then run `start`,
 `network` and `load` on all machines at once, and `merge` on one.
@@ -14,6 +14,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -22,8 +23,8 @@ from pathlib import Path
 from typing import Any
 
 import machine_server
-from dense import add_workload_arguments, build_bench_command, format_functions, wait_for_start
-from dense_tables import format_machines, format_summary, format_tables
+from dense import add_workload_arguments, format_functions, wait_for_start
+from dense_tables import format_load_machines, format_machines, format_summary, format_tables
 from thread_times import ThreadTimes, measure_host, measure_threads
 
 FLOOR_PORT = 5801
@@ -32,7 +33,8 @@ NETWORK_SECONDS = 5
 NETWORK_FAN_OUT = 8
 NEXT_TIERS = {"load": "edge", "edge": "compute"}
 BOOTSTRAP_TIMEOUT_S = 60
-SUBCOMMANDS = {"compute": "compute", "controller": "controller"}
+RESTART_DELAY_S = 1
+NON_ROUTER_ROLES = ("compute", "controller", "witness")
 
 
 @dataclass(frozen=True)
@@ -40,6 +42,7 @@ class Machine:
     index: int
     host: str
     tier: str
+    zone: str
 
 
 @dataclass(frozen=True)
@@ -61,9 +64,13 @@ class Installation:
     def served_directory(self) -> Path:
         return self.data_directory / "served"
 
-    def list_machines(self, tier: str | None = None) -> list[Machine]:
-        machines = [Machine(**machine) for machine in self.settings["machines"]]
-        return [machine for machine in machines if tier in (None, machine.tier)]
+    def list_machines(self, tier: str | None = None, zone: str | None = None) -> list[Machine]:
+        machines = (Machine(**machine) for machine in self.settings["machines"])
+        return [
+            machine
+            for machine in machines
+            if tier in (None, machine.tier) and zone in (None, machine.zone)
+        ]
 
     def list_nodes(self, host: str) -> Iterator[str]:
         for unit in (self.directory / "cluster/hosts" / host).glob("nearfield-*.service"):
@@ -83,6 +90,10 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     prepare.add_argument("directory", type=Path)
     for tier in ("compute", "edge", "load"):
         prepare.add_argument(f"--{tier}-hosts", nargs="+", required=True, metavar="HOST")
+    prepare.add_argument("--witness-hosts", nargs=1, default=[], metavar="HOST", help="for 2 zones")
+    prepare.add_argument(
+        "--workload", choices=("port-frames", "port-images"), default="port-frames"
+    )
     prepare.add_argument("--zones", type=int, default=2, help="each tier's hosts take them in turn")
     prepare.add_argument("--edges-per-host", type=int, default=2)
     prepare.add_argument("--listen-ip", help="such as 0.0.0.0 [default: each host's address]")
@@ -98,10 +109,12 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     for name, description in descriptions.items():
         command = commands.add_parser(name, help=description, allow_abbrev=False)
         command.add_argument("directory", type=Path, help="written by `prepare`")
-        command.add_argument("index", type=int, help="among all hosts: compute, edge, then load")
+        command.add_argument("host", help="this machine, as given to `prepare`")
         command.add_argument("data_directory", type=Path)
         if name in ("network", "load", "merge"):
             command.add_argument("--start-at", type=int, required=True, help="Unix time")
+        if name == "network":
+            command.add_argument("--zone", help="use only its servers, as if the others were lost")
         if name == "load":
             command.add_argument("--node-rate", type=int, default=1875, help="first-seen/s")
             command.add_argument("--seconds", type=int, default=20)
@@ -117,20 +130,28 @@ def prepare_directory(arguments: argparse.Namespace) -> None:
     shutil.copy(arguments.binary or arguments.bench_binary, directory / "server")
     arguments.bench_binary = Path(shutil.copy(arguments.bench_binary, directory / "generator"))
     (directory / "functions").mkdir()
-    (directory / "functions/functions.toml").write_text(format_functions(arguments))
-    roles = {"compute": "compute", "edge": f"edge*{arguments.edges_per_host}"}
+    if arguments.workload == "port-images":
+        arguments.functions, arguments.workers = 1, 8
+        functions = Path(__file__).with_name("port-images.toml").read_text()
+        functions = functions.replace('"nearfield"', json.dumps(str(arguments.bench_binary)))
+    else:
+        functions = format_functions(arguments)
+    (directory / "functions/functions.toml").write_text(functions)
+    roles = {"compute": "compute", "edge": f"edge*{arguments.edges_per_host}", "witness": "witness"}
     machines: list[Machine] = []
     lines = []
-    for tier in ("compute", "edge", "load"):
+    for tier in ("compute", "edge", "load", "witness"):
         for position, host in enumerate(getattr(arguments, f"{tier}_hosts")):
-            machines.append(Machine(len(machines), host, tier))
+            zone = f"zone-{position % arguments.zones}" if tier in ("compute", "edge") else tier
+            machines.append(Machine(len(machines), host, tier, zone))
             if tier in roles:
-                lines.append(f"{host} zone-{position % arguments.zones} {roles[tier]}\n")
+                lines.append(f"{host} {zone} {roles[tier]}\n")
     (directory / "hosts.txt").write_text("".join(lines))
     command = [directory / "server", "init", "hosts.txt", "--output=cluster"]
     subprocess.run(command, cwd=directory, check=True)
     settings = {
         "machines": [dataclasses.asdict(machine) for machine in machines],
+        "workload": arguments.workload,
         "functions": arguments.functions,
         "slots": arguments.functions * arguments.workers,
         "listen_ip": arguments.listen_ip,
@@ -154,18 +175,27 @@ def write_cluster_file(installation: Installation) -> None:
     )
 
 
+def run_with_restarts(command: list[str], log_path: Path) -> None:
+    """Restarts `command` after each failure, as the units of `nearfield init` do."""
+    with log_path.open("a") as log:
+        while status := subprocess.run(command, stdout=log, stderr=log, check=False).returncode:
+            print(f"{time.time():.3f} {log_path.stem} exited with {status}", flush=True)
+            time.sleep(RESTART_DELAY_S)
+
+
 def supervise_nodes(installation: Installation, machine: Machine) -> None:
     listen_ip = installation.settings["listen_ip"] or machine.host
     commands = {}
     for node in installation.list_nodes(machine.host):
-        subcommand = SUBCOMMANDS.get(node.rpartition("-")[0], "router")
+        role = node.rpartition("-")[0]
+        subcommand = role if role in NON_ROUTER_ROLES else "router"
         commands[node] = installation.build_command(subcommand, "--node", node)
     if machine.tier == "compute":
         commands["floor"] = [str(installation.directory / "generator"), "bench-floor"]
         commands["floor"] += [f"{listen_ip}:{FLOOR_PORT}", str(installation.data_directory)]
     for name, command in commands.items():
-        with (installation.data_directory / f"{name}.log").open("a") as log:
-            subprocess.Popen(command, stdout=log, stderr=log)
+        log_path = installation.data_directory / f"{name}.log"
+        threading.Thread(target=run_with_restarts, args=(command, log_path)).start()
     machine_server.serve_directory(listen_ip, installation.served_directory)
 
 
@@ -176,7 +206,7 @@ def start_machine(installation: Installation, machine: Machine) -> None:
         (installation.served_directory / "executions").symlink_to(data_directory / "executions")
     write_cluster_file(installation)
     command = [sys.executable, __file__, "supervise", str(installation.directory)]
-    command += [str(machine.index), str(data_directory)]
+    command += [machine.host, str(data_directory)]
     with (data_directory / "supervisor.log").open("a") as log:
         supervisor = subprocess.Popen(
             command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
@@ -200,11 +230,14 @@ def sleep_until(unix_time: float) -> None:
     time.sleep(max(unix_time - time.time(), 0))
 
 
-def measure_network(installation: Installation, machine: Machine, start_time: int) -> None:
+def measure_network(
+    installation: Installation, machine: Machine, start_time: int, zone: str | None
+) -> None:
     record = machine_server.measure_round_trip(installation.list_machines()[0].host)
-    if machine.tier in NEXT_TIERS:
-        peers = installation.list_machines(NEXT_TIERS[machine.tier])
-        first = machine.index * NETWORK_FAN_OUT
+    senders = installation.list_machines("load") + installation.list_machines("edge", zone)
+    if machine in senders:
+        peers = installation.list_machines(NEXT_TIERS[machine.tier], zone)
+        first = senders.index(machine) * NETWORK_FAN_OUT
         hosts = [peers[(first + offset) % len(peers)].host for offset in range(NETWORK_FAN_OUT)]
         sleep_until(start_time)
         record["sent_mb_s"] = machine_server.measure_throughput(hosts, NETWORK_SECONDS)
@@ -224,24 +257,28 @@ def send_load(
 ) -> dict[str, Any]:
     compute_machines, load_machines = map(installation.list_machines, ("compute", "load"))
     history = installation.served_directory / f"{arguments.start_at}.jsonl"
-    arguments.bench_binary = installation.directory / "generator"
-    arguments.functions = installation.settings["functions"]
     rate = 2 * arguments.node_rate * len(compute_machines)
-    command = build_bench_command(arguments, rate, arguments.seconds)
+    command = [str(installation.directory / "generator"), "bench", "--json", f"--rate={rate}"]
+    command += [f"--{key}={installation.settings[key]}" for key in ("workload", "functions")]
+    command += [f"--duration={arguments.seconds}s"]
     command += [installation.config_option, f"--history={history}", *options]
     command += [f"--part={load_machines.index(machine)}/{len(load_machines)}"]
     command += [f"--seed={arguments.start_at}", f"--start-at={arguments.start_at}"]
     # Each load machine samples one compute machine, so that the floor's syncs do not add up.
-    floor_machine = compute_machines[load_machines.index(machine) % len(compute_machines)]
+    # They are all in one zone, so that the floor continues while another zone is lost.
+    floor_machines = installation.list_machines("compute", compute_machines[-1].zone)
+    floor_machine = floor_machines[load_machines.index(machine) % len(floor_machines)]
     command += [f"--floor-servers={floor_machine.host}:{FLOOR_PORT}"]
     launch_time = time.time()
     with subprocess.Popen(
-        command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True
+        command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True
     ) as bench:
         wait_for_start(bench)
         preparation_s = time.time() - launch_time
         record = observe_machine(os.getpid(), arguments.start_at, arguments.seconds)
-        sys.stderr.write(bench.communicate()[1])
+        output, errors = bench.communicate()
+    sys.stderr.write(errors)
+    record["report"] = json.loads(output)
     replies_us = re.findall(rb'"received_us":(\d+)', history.read_bytes())
     record["phases_s"] = {
         "hash the images and connect": preparation_s,
@@ -265,7 +302,7 @@ def download_records(
     installation: Installation, machine: Machine, start_time: int, directory: Path
 ) -> dict[str, Any]:
     """Returns the machine's measurements, and saves its history or execution log in `directory`."""
-    record: dict[str, Any] = dataclasses.asdict(machine) | {"phases_s": {}}
+    record: dict[str, Any] = {"host_name": machine.host, "tier": machine.tier, "phases_s": {}}
     for name in ("network.json", f"{start_time}.json"):
         path = directory / f"{machine.index}-{name}"
         machine_server.download_file(machine.host, name, path)
@@ -302,7 +339,8 @@ def merge_run(installation: Installation, start_time: int, options: list[str]) -
         report = json.loads(check.stdout)
         threads = [ThreadTimes(**thread) for record in records for thread in record["threads"]]
         print(format_tables(report, threads), format_machines(report, records), sep="\n")
-        print(format_summary(report, threads))
+        print(format_load_machines(records), format_summary(report, threads), sep="\n")
+        (directory / "report.json").write_bytes(check.stdout)
     return check.returncode
 
 
@@ -312,14 +350,16 @@ def main() -> int:
         prepare_directory(arguments)
         return 0
     installation = Installation(arguments.directory.resolve(), arguments.data_directory.resolve())
-    machine = installation.list_machines()[arguments.index]
+    machines = {machine.host: machine for machine in installation.list_machines()}
+    if not (machine := machines.get(arguments.host)):
+        raise SystemExit(f"host {arguments.host} is none of {', '.join(machines)}")
     match arguments.command:
         case "start":
             start_machine(installation, machine)
         case "supervise":
             supervise_nodes(installation, machine)
         case "network":
-            measure_network(installation, machine, arguments.start_at)
+            measure_network(installation, machine, arguments.start_at, arguments.zone)
         case "load":
             run_load(installation, machine, arguments, bench_options)
         case "merge":

@@ -152,3 +152,20 @@ def format_machines(report: Report, machines: list[Report]) -> str:
         indexes = [0, *(math.ceil(len(numbers) * share) - 1 for share in (0.5, 0.9, 1))]
         rows.append([label, *(format_number(numbers[index]) for index in indexes)])
     return format_table(["machines", "first", "half", "90%", "last"], rows)
+
+
+def format_load_machines(machines: list[Report]) -> str:
+    """Each row has one load machine's own report, which shows whether it caused its failures."""
+    rows = [
+        [
+            machine["host_name"],
+            *(str(report[key]) for key in ("requests", "busy", "failures")),
+            format_violations(report),
+            format_number(report["send_lag_ms"]["max"]),
+            f"{machine['host']['stolen']:.0%}",
+        ]
+        for machine in machines
+        if (report := machine.get("report"))
+    ]
+    header = ["load machine", "requests", "busy", "failures", "violations", "max lag, ms", "stolen"]
+    return format_table(header, rows)
