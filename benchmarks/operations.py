@@ -3,13 +3,14 @@
 
 import argparse
 
-from operation_scenarios import deployment, large_store, repair, rolling_restart
+from operation_scenarios import deployment, large_store, repair, rolling_restart, soak
 
 SCENARIOS = {
     "deployment": deployment,
     "large-store": large_store,
     "repair": repair,
     "rolling-restart": rolling_restart,
+    "soak": soak,
 }
 
 
