@@ -245,3 +245,34 @@ benchmarks/operations.py large-store delete repair
 A node gains 350 million results a week, or about 150 GB, which has not been tested. In proportion, its repair would take 3.5 hours.
 These stores fit in memory. If each result costs a cold read of 0.2 to 0.3 ms instead, one source needs 19 to 29 hours, and a
 larger cluster divides that among several.
+
+## The release's final runs
+
+These were measured with release 0.5.0 itself, and stood in the manual until release 0.7.0.
+
+### 48 compute machines, final run
+
+The method of the full port, with 129 edge routers on 21 machines and 9,600 devices that send 19,200 requests/s. No answer was wrong
+or late in 3.9 million requests. Each row is one run, and the last is in three parts.
+
+| Situation | p99 | Floor | Requests without a result |
+|---|---|---|---|
+| Steady | 92 | 46 | None |
+| A zone is cut off: its first 1.5 s; the rest | Up to 343; 98 | 62; 65 | 84; 1 |
+| The 9 s after the zone returns | 116 | 56 | None |
+| A router machine sends 50 ms late: at first; after 10 s | 138; 88 | 52; 49 | None |
+| A compute machine sends 20 ms late | 211 | 115 | None |
+| A compute machine has a slow disk | 147 | 130 | None |
+| A compute node restarts | 114 | 99 | None |
+| 1.69 times the load, with 85% to 88% of the workers busy | 188, 167, 219 | 135, 87, 128 | 0, 0, 59 |
+
+### One host, without images
+
+`benchmarks/port.py` runs every node and the load on one 32-core machine, without TLS or worker processes. The whole
+port saturates it: p99 was 53 over 120 s and 105 in the worst second, and every request got its result. Two thirds of
+the port ran for 8 s, alternating with the [baseline](baseline.md):
+
+| | Nearfield | Baseline |
+|---|---|---|
+| p99 | 32, 34, 32 | 51, 37, 35 |
+| Cores in compute nodes and edge routers | 21.8, 21.1, 21.3 | 18.7, 18.6, 18.9 |
