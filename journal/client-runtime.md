@@ -27,7 +27,7 @@ client's thread to send, woke it again for the reply, and then woke the caller's
 | `Client::new_on_runtime` | 458, 461, 450 | 1.05 |
 | The peer's | 475, 435, 392 | |
 
-Each change alone, on a shared host, as the median ratio to the peer in two sessions of three and four runs:
+Each change alone, on a shared host, as the median ratio to the peer in two series of three and four runs:
 
 | Client | CPU time | Voluntary context switches |
 |---|---|---|

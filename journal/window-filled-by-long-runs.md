@@ -1,7 +1,7 @@
 # A function stayed limited long after an overload
 
 The audit of release 0.5.0 on separate machines once saw edge routers limit a function for over 90 s after full disks, while one
-request had no result. A helper (a model) then found a cause by reading the window, and showed it on real processes.
+request had no result. A developer (a model) then found a cause by reading the window, and showed it on real processes.
 
 Ten requests of a short function ran for 45 s on three nodes with 24 workers, beside 20 requests/s of 20 ms. The compute nodes and the
 zone router were paused for 2 s. Every new request then got `busy` until the long runs ended.
