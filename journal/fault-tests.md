@@ -34,3 +34,25 @@ runtime, the binding, a child's unsaved failure, running from a copy, wheel hash
 a failed deployment's retention, results without a worker, a cached result's age, private files, the installer's sandbox, `HOME`,
 `chmod`, reserved space, shared files, names that are not UTF-8, and closing a client. The Python worker's batch tests fail with the
 worker module of 0.4.0, and its test of transient errors fails without the search of causes.
+
+## Faults that other systems have had
+
+These faults have been reported against other merging caches and job systems, so each has a test, named here by the start of its function.
+
+| Fault | Test |
+|---|---|
+| Short keys collide | `constant_short_hash_never_merges`, `node_with_a_large_intact_store` |
+| Joined fields collide, or a field is left out of the key | `moving_a_byte_between_fields`, `requests_that_differ_in_one_parameter` |
+| A lock expires during long work | `a_90_s_plan_that_1000_devices_retry` |
+| A slow result upload triggers a rerun | `result_waits_for_its_second_copy` |
+| A timed-out run overlaps its retry | `pause_of_8_s`, `partition_of_8_s`, `paused_host_is_killed` |
+| Queued work times out before it starts | `plans_queue_for_over_3_s` |
+| A function hangs on a healthy node | `hung_function_fails_its_waiters` |
+| Late cleanup deletes a newer entry | `timers_and_messages_of_an_earlier_entry` |
+| A cancellation allows a second run | `waiters_that_disconnect` |
+| A stale lock blocks its key | `crash_under_a_live_supervisor`, `random_faults`, the simulator |
+| Peers that disagree on ownership wait for each other | `zones_that_send_one_identity`, the simulator |
+| Uncacheable replies serialize the waiters | `ten_thousand_waiters_fail_together` |
+| A crashed run is cached as a success | `a_failure_quotes_stderr_and_discards_partial_output`, `full_disks_refuse_new_work` |
+| The loser of a claim runs anyway | `fifty_encodings_through_three_zones` |
+| One slow reader blocks others | `device_that_never_reads` |

@@ -517,7 +517,7 @@ Nothing was profiled, so the product's share is not established.
 | A function stays limited after full disks | No: the limit's refusals ended within 3 s of the disks' recovery, and `rollback` finished. Nothing was fixed, and the servers had more CPU time. |
 | A cancellation misses waiters; a cancel fails during a drain | None. Each had occurred once and has no established cause, so both stay open. |
 
-`reference-deletion` ended with an error at about its scheduled end, after 12 minutes: the cluster map had reached its [limit of 1,000 deletions](../docs/internals/membership.md#deleting-results), and refused
+`reference-deletion` ended with an error at about its scheduled end, after 12 minutes: the cluster map had reached its [limit of 1,000 deletions](../docs/internals/retention.md#deletions), and refused
 another `delete --params`. The refusal is by design, and the scenario does not allow for it. The operations page of that commit does not mention the limit.
 
 | Audit, on one machine | Replies | Outcomes that the replay returned unchanged | Violations |

@@ -5,7 +5,7 @@ These were its performance page. The method and the terms are those of today's p
 ## The full port
 
 150 compute nodes run on their own machines with eight workers each, 400 edge routers on 50 more, and 30,000 devices on 20. Each
-load machine sends its [part](../docs/internals/bench.md#several-load-machines) of:
+load machine sends its [part](../docs/reference/bench.md#several-load-machines) of:
 
 ```sh
 nearfield bench --config cluster.toml --workload port-images --devices 30000 --rate 60000 --duration 20s --longest-plan 2s

@@ -14,7 +14,7 @@ TCP round trips, two of them carrying the image, and two disk syncs, sampled dur
 ## The full port
 
 150 compute machines have two cores and eight workers each. There are 402 edge routers on 66 more machines, and 30,000 devices on 36.
-Each load machine sends its [part](../docs/internals/bench.md#several-load-machines) of:
+Each load machine sends its [part](../docs/reference/bench.md#several-load-machines) of:
 
 ```sh
 nearfield bench --config cluster.toml --workload port-images --devices 30000 --rate 60000 --duration 157s

@@ -20,7 +20,7 @@ Only the last was built. The others were rejected by analysis, and have no measu
 A replica answers an announcement only if it knows other announcers, and that answer precedes its vote on the same
 connection. The lookup's votes thus also mean "nobody else", so there is no new wait, and a 0.2.0 replica that drops the
 message looks like one that knows nobody. Quorum intersection guarantees only that one of two nodes learns of the other.
-That one sends its status, after which both know. [docs/internals/claims.md](../docs/internals/claims.md#upload-election) has the rules.
+That one sends its status, after which both know. [docs/internals/claims.md](../docs/internals/transfers.md#upload-election) has the rules.
 
 The election is separate from the claim's state machine, so the model check is unchanged.
 

@@ -5,7 +5,7 @@
 In one cluster, a zone that is cut off computes nothing, and zones 40 ms apart raise the p50 from 22 to 102 ms. An independent reviewer
 (a model) split one cluster file into three by hand, and both problems went. That left the operator with three clusters: every command had
 to be typed three times, and nothing kept a revocation, a version's name or a function's home consistent between them.
-[Requests between sites](../docs/internals/sites.md) covers the routers' half.
+[Requests between sites](../docs/internals/routing.md#sites) covers the routers' half.
 
 ## Decision
 

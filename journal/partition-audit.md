@@ -1,7 +1,7 @@
 # Auditing two sites and two rooms
 
 An independent tester (a model) listed what the manual promises for sites and for two rooms with a witness, and checked recorded
-histories against it with `audit.partitions`. [The audit's page](../docs/internals/audit.md#sites-and-two-rooms) has the faults and checks.
+histories against it with `audit.partitions`. [The audit's page](../docs/reference/audit.md#sites-and-two-rooms) has the faults and checks.
 
 ## Design
 

@@ -36,7 +36,7 @@ also understated its store by 71 bytes per result. It now sums the files.
 
 ## Returning space
 
-Only a full store compacted without new writes. Now any store does, under the rules in [storage.md](../docs/internals/storage.md#disk-space).
+Only a full store compacted without new writes. Now any store does, under the rules in [storage.md](../docs/reference/resources.md#disks).
 After 405 MiB of results expired on a cluster with light traffic, 1 MiB remained 45 s after the start in one run, and 127 MiB in another, which stopped there.
 
 - **A threshold alone** either never fires for a small deletion in a large store, or rewrites the tables all day under a steady

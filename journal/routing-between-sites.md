@@ -8,7 +8,7 @@ split one cluster file by hand into one cluster for each zone, under shared rout
 1. After a failover, 33 to 100% of repeated requests got other bytes for the same identity.
 2. An activation in one cluster switched the others, because routers adopt the highest epoch.
 
-[The internals](../docs/internals/sites.md) describe the result. Only the chosen options were built, so the others have no numbers.
+[The internals](../docs/internals/routing.md#sites) describe the result. Only the chosen options were built, so the others have no numbers.
 
 ## Options
 

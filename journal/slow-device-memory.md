@@ -9,7 +9,7 @@ Another device then got `busy` for 20 of 20 calls with 300 KB.
 holds more, as HTTP downloads already did. Reading found the same fault in four more places, and a test confirmed each:
 
 - Results that wait for an unmodified NDN client. They use the same eviction.
-- The complete blobs of incomplete uploads, and incomplete packets. Each device has [a share](../docs/internals/limits.md#slow-devices).
+- The complete blobs of incomplete uploads, and incomplete packets. Each device has [a share](../docs/reference/resources.md#slow-devices).
 - A blob that an edge router holds counted only its content against `max_device_bytes`. It now counts 256 bytes more.
 
 **Not built.** A fixed share of the transfer budgets would refuse a device that is alone, and two devices would still fill them.

@@ -1,7 +1,7 @@
 # Where the time goes in the frame mix
 
 The job is 3,750 first-seen requests a second on each of three compute nodes, with the
-[frame mix](../docs/internals/bench.md#the-frame-mix): 22,500 requests/s in all. The aim is a p99 within 1.5 times the floor for
+[frame mix](../docs/reference/bench.md#the-frame-mix): 22,500 requests/s in all. The aim is a p99 within 1.5 times the floor for
 crops and 2 times for frames, with 99.99% results. One command prints every table of a run:
 
 ```sh

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Tests the audit's checks, then audits a secured local cluster under faults (docs/internals/audit.md).
+# Tests the audit's checks, then audits a secured local cluster under faults (docs/reference/audit.md).
 # Needs: build-release debian-packages
 # Session: own
 set -euo pipefail

@@ -1,5 +1,5 @@
 //! The worker protocol: lines of JSON, some followed by raw bytes.
-//! `docs/internals/worker-protocol.md` specifies it.
+//! `docs/reference/worker-protocol.md` specifies it.
 
 use std::io;
 use std::os::unix::net::UnixStream;

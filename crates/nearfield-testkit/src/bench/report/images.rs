@@ -14,7 +14,7 @@ use crate::bench::image_worker::RUNTIME;
 use crate::bench::images::ImageKind;
 use crate::bench::run_conditions::Run;
 
-/// They add up to a request's latency. `docs/internals/bench.md` defines them.
+/// They add up to a request's latency. `docs/reference/bench.md` defines them.
 pub const PHASE_NAMES: [&str; 9] = [
     "send_lag", "to_node", "upload", "queue", "claim", "hand_off", "work", "store", "reply",
 ];
