@@ -1,7 +1,7 @@
 # The audit lacked the operations that lost data
 
 Release 0.5.0 passed the local audit, and independent testers (models) then lost jobs and results with operations that it never made.
-A developer (a model) added [six of them](../docs/internals/audit.md#load). They use the existing checks, unchanged.
+A developer (a model) added [six of them](../docs/reference/audit.md#load). They use the existing checks, unchanged.
 
 | Fault | Release 0.5.0, one round | 0.6.0, two rounds |
 |---|---|---|
