@@ -1,6 +1,6 @@
 # Functions files that worked in 0.5.0 were refused
 
-**Found by** a developer (a model). Nine fault cases failed to start, since their worker is outside `directory`.
+**Found by** a developer (a model). Nine fault tests failed to start, since their worker is outside `directory`.
 [The refusal](script-outside-directory.md) also exempted every script without an extension in a directory named `bin`, so an
 edit to `/srv/app/bin/job` still changed a version's results.
 

@@ -21,7 +21,7 @@ the audit first needs a process outside the sandbox that sends the signal.
 
 **Reviewed again, and not changed.** The local audit, the upgrade audit and the audit for separate machines all crash a node from
 `audit/worker.py`. The last must stay as it is and could not be run, and the fix would silently turn its node crashes into worker crashes.
-The worker of the external fault cases sends the same signal for its `crash_node` parameter, although no present case sets that.
+The worker of some fault tests outside this repository sends the same signal for its `crash_node` parameter, although no present test sets that.
 
 **Restored in 0.7.0.** The audit's worker now writes its process ID to a FIFO, and the driver, outside the sandbox, sends the same SIGKILL
 to that worker's node. Opening the FIFO blocks without a driver, so a missing one hangs the request and cannot turn a node's crash into a
