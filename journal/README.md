@@ -1,7 +1,7 @@
 # Journal
 
 Each entry describes the system as it was when the entry was written: the problem, what was tried, and the numbers. For today's
-behavior, read the [manual](../README.md#documentation) and the [internals](../docs/internals/architecture.md). For the bugs that
+behavior, read the [manual](../README.md#documentation) and the [internals](../docs/internals/README.md). For the bugs that
 are open today, read [Known issues](../docs/known-issues.md).
 
 Each subsystem lists its design decisions first, then its bug records, and then its measurements and reviews. **Superseded** means
