@@ -12,3 +12,9 @@ of the frame mix per node, and 3,750 after the loss. Three nodes at 3,750 use tw
 four nodes, which is the small size. The bare network is measured first, with all servers and with one room's. If it cannot carry the target, the run uses 70% of what it carries.
 
 Both runs check every answer and every reply's deadline. An audit of 0.5.0 on separate machines had replies that were up to 148 ms late.
+
+## Rehearsals
+
+The port was rehearsed on nine compute machines at the same load per machine (dc4055a0, thin LTO). The hypervisor took 25% to 80% of single machines' cores, and moved
+from one machine to another every 10 to 20 s. The floor's p99 went from 55 ms to 1,026 with it. In the worst 10 s, 3,000 of 36,000 requests failed, and one load machine, which
+had lost 53% of its cores, handed over 149 replies up to 209 ms late. So every machine's stolen time is now sampled each second, to tell such periods from Nearfield's own.
