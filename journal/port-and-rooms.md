@@ -2,7 +2,7 @@
 
 ## The questions, written before the runs
 
-**A. Does the brief's port still hold?** That is 150 compute machines, 400 edge routers, 30,000 devices and 60,000 image requests/s, through a
+**A. Does the full port still hold?** That is 150 compute machines, 400 edge routers, 30,000 devices and 60,000 image requests/s, through a
 zone's loss and return. Release 0.5.0 [had a p99 of 76 to 115 ms](zone-loss.md#the-full-port-with-four-cores-per-compute-machine). I/O threads, pacing, shared inputs and
 result files have changed every hop since, and were tuned on three large nodes. One 32-core host saturates at this load even without images or TLS, and the
 faults of 0.5.0's zone return appeared on 150 machines but not on 48. So only the full size answers it. It runs once, after a rehearsal on 12 compute machines.
@@ -18,3 +18,36 @@ Both runs check every answer and every reply's deadline. An audit of 0.5.0 on se
 The port was rehearsed on nine compute machines at the same load per machine (dc4055a0, thin LTO). The hypervisor took 25% to 80% of single machines' cores, and moved
 from one machine to another every 10 to 20 s. The floor's p99 went from 55 ms to 1,026 with it. In the worst 10 s, 3,000 of 36,000 requests failed, and one load machine, which
 had lost 53% of its cores, handed over 149 replies up to 209 ms late. So every machine's stolen time is now sampled each second, to tell such periods from Nearfield's own.
+
+## A. The full port holds
+
+One run of dc4055a0 with fat LTO: 150 compute and 67 edge machines of four cores, 36 load machines of eight, and 110 s. The longest plan took 30 s instead of 90,
+because the machines are held until it ends. Bare TCP carried 18 GB/s from the load machines and 27 from the edge machines, against the 3.9 that the devices need. The round trip was
+1.5 ms, half of that in 0.5.0's run, and clocks agreed within 7 ms. A cut or a heal took 1.4 to 2.9 s to reach all machines.
+
+Of 6,600,110 requests, 242 got `busy`, 1,160 `deadline-exceeded` and three plans `progress-timeout`. The checks, with every node's execution log, found no violation.
+No reply was late, although the generators' send lag reached 89 ms. No load machine is omitted, and none had over 56 failures.
+
+| Seconds | Situation | p50 | p99 | Floor's p99 | Without a result | 0.5.0, all load machines: p99; floor |
+|---|---|---|---|---|---|---|
+| 0 to 5 | A new cluster | 33 | 100 | 60 | 0 | |
+| 5 to 25 | Steady | 33 | 74 | 55 | 0 | 77 to 201; 58 to 121 |
+| 25 to 28 | The first zone is cut off | 42 | 491 | 63 | 683 | |
+| 28 to 43 | The rest of the cut | 39 | 118 | 55 | 64 | 129 to 166; 75 to 91 |
+| 43 to 52 | It returns | 43 | 286 | 68 | 34 | 156 to 360; 80 to 143 |
+| 52 to 70 | Steady | 34 | 83 | 60 | 0 | |
+| 70 to 73 | The second zone is cut off | 37 | 458 | 59 | 440 | |
+| 73 to 88 | The rest of the cut | 37 | 116 | 53 | 75 | |
+| 88 to 97 | It returns | 39 | 166 | 76 | 106 | |
+| 97 to 110 | Steady | 34 | 85 | 66 | 0 | |
+
+These are other machines and a faster network than 0.5.0's, so the lower p99 says nothing about the code. Against its floor it is higher: 1.3 to 1.4 times when steady, against
+1.0 to 1.7, and 2.2 during a cut, against 1.5 to 1.9. Each load machine now samples one compute machine of the third zone, so the floors are not quite alike either.
+
+- **At a cut,** 1,123 requests timed out. Nearly all were sent within one second of each cut, and on all load machines. That fits requests that the lost zone had claimed, which must wait for
+  its leases. 0.5.0 lost 4, 534 and 12 in this way. A slow cut makes more of them.
+- **After the first return,** p99 was 364, 1,188, 874 and 428 ms in seconds 45 to 49, for a floor of at most 81. In the slowest requests the claim, the run and the store each
+  took 200 to 600 ms, on dozens of executors. That fits jobs that a few very slow nodes had handed off, and four surviving machines lost 52% to 69% of their cores to the hypervisor then. The records
+  do not name the coordinator, so that is unproven. The returning nodes' handshakes and catch-up raised the compute machines' CPU time from 21% to 36%.
+- **The survivors' `blocking_reads_total`** rose by six a second each during the catch-up, and by at most 35. It is otherwise constant.
+- No surviving node exited or lost its lease. Zone routers carried next to nothing, also during the cuts.
