@@ -100,6 +100,14 @@ PINNED_FILES = {
 BACKPORTS = {"fractions.py": "raise ImportError('a backport')", "dataclasses/__init__.py": ""}
 # Stands for a tracing tool, whose `sitecustomize` runs no other.
 WRAPPER = 'PYTHONPATH="$PWD/tracer:$PYTHONPATH" exec "$@"'
+CHAINING_WRAPPER = WRAPPER.replace("tracer", "tracer/chaining")
+CHAINING_SITECUSTOMIZE = """
+import os, sys
+sys.path.remove(os.path.dirname(__file__))
+own_module = sys.modules.pop(__name__)
+import sitecustomize
+sitecustomize.SOURCE = 'tracer and ' + sitecustomize.SOURCE
+"""
 LAUNCHER = '#!/bin/sh\nLAUNCHER=used exec {} "$@"'
 
 
@@ -133,7 +141,8 @@ def cluster(
     (code / "own.py").write_text("SOURCE = 'own'")
     (code / "script.py").write_text(f"#!{interpreter}{PROGRAM}")
     (code / "script.py").chmod(0o755)
-    (code / "tracer").mkdir()
+    (code / "tracer/chaining").mkdir(parents=True)
+    (code / "tracer/chaining/sitecustomize.py").write_text(CHAINING_SITECUSTOMIZE)
     (code / "tracer/sitecustomize.py").write_text("SOURCE = 'tracer'")
     commands = {
         "/evaluate": [interpreter, "main.py"],
@@ -144,8 +153,12 @@ def cluster(
         "/traced/name": ["sh", "-c", WRAPPER, "sh", "python3", "main.py"],
         "/traced/path": ["sh", "-c", WRAPPER, "sh", interpreter, "main.py"],
         "/traced/shebang": ["sh", "-c", WRAPPER, "sh", "./script.py"],
+        "/traced/shell": ["sh", "-c", WRAPPER, "sh", "sh", "-c", f"exec {interpreter} main.py"],
+        "/traced/launcher": ["sh", "-c", WRAPPER, "sh", "python3", "main.py"],
+        "/chained/name": ["sh", "-c", CHAINING_WRAPPER, "sh", "python3", "main.py"],
+        "/chained/shebang": ["sh", "-c", CHAINING_WRAPPER, "sh", "./script.py"],
     }
-    directories = {"/launcher": host / "shims"}
+    directories = {"/launcher": host / "shims", "/traced/launcher": host / "shims"}
     (code / "functions.toml").write_text(
         "".join(
             f'[[function]]\nname = "{name}"\nkind = "program"\ncommand = {json.dumps(command)}\n'
@@ -205,18 +218,16 @@ def test_an_isolated_subprocess_finds_the_requirements(
 TRACED_EXPRESSION = "[read_source('sitecustomize'), read_source('cloud.storage')]"
 
 
-@pytest.mark.parametrize("function", ["/traced/name", "/traced/path"])
-def test_a_wrapper_may_have_its_own_sitecustomize(cluster: LocalCluster, function: str) -> None:
-    values = call_function(cluster, function, {"expression": TRACED_EXPRESSION})
+@pytest.mark.parametrize("start", ["name", "path", "shebang", "shell", "launcher"])
+def test_a_wrapper_may_have_its_own_sitecustomize(cluster: LocalCluster, start: str) -> None:
+    values = call_function(cluster, f"/traced/{start}", {"expression": TRACED_EXPRESSION})
     assert values[0] == ["tracer", "pinned"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the kernel reads the `#!` line")
-def test_a_wrapper_with_its_own_sitecustomize_may_start_the_hosts_interpreter(
-    cluster: LocalCluster,
-) -> None:
-    values = call_function(cluster, "/traced/shebang", {"expression": TRACED_EXPRESSION})
-    assert values[0] == ["tracer", "pinned"]
+@pytest.mark.parametrize("start", ["name", "shebang"])
+def test_a_wrappers_sitecustomize_may_run_the_hosts(cluster: LocalCluster, start: str) -> None:
+    values = call_function(cluster, f"/chained/{start}", {"expression": TRACED_EXPRESSION})
+    assert values[0] == ["tracer and host", "pinned"]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the kernel reads the `#!` line")

@@ -2,7 +2,8 @@
 
 A node appends a call of `configure_process` to this source, and a process imports it in one of two
 ways. The function's virtual environment has a `.pth` file, which needs no environment variable. An
-interpreter that is started by its path on the host finds it as `sitecustomize` on PYTHONPATH.
+interpreter that is started by its path on the host finds it as `sitecustomize` on PYTHONPATH, where
+`startup_order.py` puts it ahead of any other.
 
 The position of the requirements on `sys.path` suffices for a regular package. It does not for a
 namespace package, for a module that only the host's release of a distribution has, or after the
@@ -155,9 +156,9 @@ def configure_imports(installation: str) -> None:
 
 
 def run_next_sitecustomize() -> None:
-    """Runs the `sitecustomize` of the requirements or of the host, which this module hides."""
-    index = sys.path.index(os.path.dirname(__file__))
-    spec = machinery.PathFinder.find_spec(__name__, sys.path[index + 1 :])
+    """Runs the `sitecustomize` that this module hides. That one may search `sys.path` for another."""
+    sys.path[:] = [path for path in sys.path if path != os.path.dirname(__file__)]
+    spec = machinery.PathFinder.find_spec(__name__)
     if spec and spec.loader:
         from importlib.util import module_from_spec
 

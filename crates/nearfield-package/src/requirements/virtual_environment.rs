@@ -15,6 +15,7 @@ use crate::disk::list_directory;
 use crate::{Package, PackageError, describe_io, format_short_digest};
 
 const STARTUP_SOURCE: &str = include_str!("sitecustomize.py");
+const STARTUP_ORDER_SOURCE: &str = include_str!("startup_order.py");
 const STARTUP_MODULE: &str = "_nearfield_startup";
 const CONFIG_FILE_NAME: &str = "pyvenv.cfg";
 /// Valid as a shell script and as Python. Unlike a `#!` line, it allows any path of the environment.
@@ -61,7 +62,7 @@ impl VirtualEnvironment {
         self.directory.join("interpreters")
     }
 
-    /// Returns the directory for `PYTHONPATH`, which holds only `sitecustomize`.
+    /// Returns the directory for `PYTHONPATH`, which holds only `sitecustomize` and `encodings`.
     pub fn get_startup_directory(&self) -> PathBuf {
         self.directory.join("startup")
     }
@@ -98,9 +99,11 @@ impl VirtualEnvironment {
         let source = format!("{STARTUP_SOURCE}\n\nconfigure_process(**{arguments})\n");
         let site_directory = self.directory.join(&interpreter.site_directory);
         let module_path = site_directory.join(STARTUP_MODULE);
+        let startup_directory = self.get_startup_directory();
+        write_file(&startup_directory.join("sitecustomize.py"), &source)?;
         write_file(
-            &self.get_startup_directory().join("sitecustomize.py"),
-            &source,
+            &startup_directory.join("encodings.py"),
+            STARTUP_ORDER_SOURCE,
         )?;
         write_file(&module_path.with_extension("py"), &source)?;
         write_file(
