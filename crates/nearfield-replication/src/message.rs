@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::age::AgeNotice;
 use crate::ballot::Reassertion;
 use crate::claim_record::ClaimRecord;
-use crate::job::RemovalHorizon;
+use crate::job::{JobEvidence, RemovalHorizon};
 use crate::listing::{Listing, LogPosition};
 use crate::outcome::{OutcomeRecord, SegmentedBody};
 use crate::topology::VoterSet;
@@ -242,6 +242,7 @@ pub(crate) struct Reply {
     pub has_missing_disks: bool,
     /// Set in reply to the prepare of a job.
     pub horizon: Option<RemovalHorizon>,
+    pub job_evidence: JobEvidence,
     pub vote: Vote,
 }
 
@@ -428,6 +429,7 @@ mod tests {
                 observers_version: 0,
                 has_missing_disks: false,
                 horizon: None,
+                job_evidence: JobEvidence::Absent,
                 vote,
             })
         };

@@ -113,6 +113,8 @@ pub enum Rule {
     RemovedOutcomeEndsJob,
     /// An outcome that a quorum had removed before a job's latest submit does not end that job.
     SubmitFollowsRemovals,
+    /// A record counts as saved only if two replicas agree on the job whose outcome they have retained.
+    QuorumRetainsOutcome,
     /// A generation that has ended on a replica stays ended when its pending record is stored again.
     EndOutlastsRewrite,
     /// A cursor passes a peer's import only if this disk has what the import's origin had.

@@ -61,7 +61,10 @@ impl<S: Storage> Executor<S> {
             job.phase,
             Phase::Running(_) | Phase::Saving | Phase::Hashing { .. }
         );
-        job.has_confirmed_caller = !may_run || job.waiters.has_other_detached_caller(fence.caller);
+        // A submitter's device may have timed out, and a replica restarts a job that is still pending.
+        job.has_confirmed_caller = !may_run
+            || job.waiters.has_detached_call()
+                && job.waiters.has_other_detached_caller(fence.caller);
         if job.has_confirmed_caller {
             return self.update_suspension(now, key, out);
         }

@@ -9,7 +9,9 @@ use nearfield_replication::{
     MemoryStorage, REMOVED_RULE, Rule, Storage, Table, repair_salvaged_outcomes,
 };
 use nearfield_wire::link::RequestState;
-use nearfield_wire::{Attachments, ErrorCode, FaceId, Identity, Method, Selector, Sha256Digest};
+use nearfield_wire::{
+    Attachments, ErrorCode, FaceId, Identity, InterestFlags, Method, Selector, Sha256Digest,
+};
 
 use crate::cluster::*;
 use crate::host::list_blobs;
@@ -429,39 +431,124 @@ fn outcome_that_a_replica_has_not_seen_removed_does_not_end_a_later_job() {
     }
 }
 
-mod known_issues {
-    use super::*;
+fn restart_node(cluster: &mut Cluster, node_index: usize) {
+    drop(cluster.network.hold_inputs(node_index));
+    let disk = cluster.get_disk(node_index).clone();
+    cluster.start_next_incarnation(node_index, disk);
+}
 
-    /// The job is on nodes 1 and 2, and its outcome on nodes 0 and 1. Node 1 fails before any catch-up.
-    #[test]
-    #[should_panic(expected = "the finished job has run again")]
-    fn removed_outcome_ends_a_job_although_the_only_replica_with_both_has_failed() {
-        let (mut cluster, identity) = (Cluster::new(), create_plain_identity(0));
-        cluster.send_interest(0, &identity);
-        cluster.hosts[0].is_paused = true;
-        let reply = send_request(&mut cluster, 1, Method::Submit, &identity);
-        assert!(matches!(reply, Reply::Status(..)), "{reply:?}");
-        drop(cluster.network.hold_inputs(0));
+/// Puts a job on nodes 1 and 2, and the outcome of the call that it has joined on nodes 0 and 1. Node 2
+/// stays paused. Returns the token of that call.
+fn store_job_and_outcome_on_different_quorums(cluster: &mut Cluster) -> u64 {
+    let identity = create_plain_identity(0);
+    let token = cluster.send_interest(0, &identity);
+    cluster.hosts[0].is_paused = true;
+    let reply = send_request(cluster, 1, Method::Submit, &identity);
+    assert!(matches!(reply, Reply::Status(..)), "{reply:?}");
+    drop(cluster.network.hold_inputs(0));
+    cluster.hosts[0].is_paused = false;
+    let frames = end_run(cluster, Ok(b""));
+    cluster.delivers_replica_messages = false;
+    cluster.hosts[2].is_paused = true;
+    deliver_frames(cluster, frames);
+    assert_eq!(cluster.count_job_copies(), [0, 1, 1]);
+    token
+}
+
+/// Node 0 crashes, the outcome is deleted, and node 1 fails. Node 2 has missed the outcome.
+fn count_runs_without_shared_replica(cluster: &mut Cluster) -> usize {
+    drop(cluster.network.hold_inputs(2));
+    cluster.hosts[2].is_paused = false;
+    remove_outcome(cluster, &create_plain_identity(0), PLAIN, Removal::Deletion);
+    cluster.hosts[1].is_paused = true;
+    restart_node(cluster, 0);
+    cluster.delivers_replica_messages = true;
+    cluster.advance_time(10_000);
+    cluster.count_executions()
+}
+
+#[test]
+fn job_whose_outcome_was_delivered_does_not_run_again_when_one_replica_fails() {
+    for (removed_rule, expected_count) in [(None, 0), (Some(Rule::QuorumRetainsOutcome), 1)] {
+        REMOVED_RULE.set(removed_rule);
+        let mut cluster = Cluster::new();
+        let token = store_job_and_outcome_on_different_quorums(&mut cluster);
+        let deadline = cluster.now + Duration::from_secs(2);
+        // Node 0 loses the poll that is due after its pause.
         cluster.hosts[0].is_paused = false;
-        let frames = end_run(&mut cluster, Ok(b""));
-        cluster.delivers_replica_messages = false;
-        cluster.hosts[2].is_paused = true;
-        deliver_frames(&mut cluster, frames);
-        drop(cluster.network.hold_inputs(2));
-        cluster.hosts[2].is_paused = false;
-        assert_eq!(cluster.count_job_copies(), [0, 1, 1]);
-
-        remove_outcome(&mut cluster, &identity, PLAIN, Removal::Deletion);
-        cluster.hosts[1].is_paused = true;
-        drop(cluster.network.hold_inputs(0));
-        let disk = cluster.get_disk(0).clone();
-        cluster.start_next_incarnation(0, disk);
+        cluster.advance_time(10);
         cluster.delivers_replica_messages = true;
-        cluster.advance_time(10_000);
-        assert_eq!(
-            cluster.count_executions(),
-            0,
-            "the finished job has run again"
-        );
+        while cluster.get_reply(token).is_none() {
+            assert!(cluster.now < deadline, "the call has no reply");
+            cluster.advance_time(1);
+        }
+        assert!(matches!(cluster.get_reply(token), Some(Reply::Result(..))));
+        cluster.hosts[0].is_paused = true;
+        cluster.delivers_replica_messages = false;
+        let run_count = count_runs_without_shared_replica(&mut cluster);
+        assert_eq!(run_count, expected_count, "{removed_rule:?}");
+    }
+}
+
+/// Nodes 0 and 2 are in the same state as if the outcome had never reached node 1.
+#[test]
+fn job_whose_executor_crashes_before_any_delivery_is_not_lost() {
+    let mut cluster = Cluster::new();
+    let token = store_job_and_outcome_on_different_quorums(&mut cluster);
+    cluster.hosts[0].is_paused = false;
+    cluster.advance_time(500);
+    assert_eq!(cluster.get_reply(token), None);
+    assert_eq!(count_runs_without_shared_replica(&mut cluster), 1);
+}
+
+#[test]
+fn cancelled_call_of_a_failed_job_starts_no_run_after_every_replica_has_restarted() {
+    let (mut cluster, identity) = (create_cluster_with_retention(), create_plain_identity(0));
+    send_request(&mut cluster, 0, Method::Submit, &identity);
+    cluster.finish_execution(0, Err("error"));
+    remove_outcome(&mut cluster, &identity, PLAIN, Removal::Expiry);
+    for index in 0..NODE_COUNT {
+        cluster.send_interest(index, &create_plain_identity(100 + index as u32));
+    }
+    let create_call = || Call::new().with_flags(InterestFlags::DETACH);
+    cluster.send_call(0, &identity, create_call());
+    let reply = send_request(&mut cluster, 1, Method::Cancel, &identity);
+    assert_eq!(reply, CANCELLED);
+
+    let disks = std::array::from_fn(|index| cluster.get_disk(index).clone());
+    cluster.restart_with_disks(disks);
+    (cluster.hosts.iter_mut()).for_each(|host| host.confirms_cancellations = false);
+    cluster.advance_time(2000);
+    cluster.send_call(2, &identity, create_call());
+    cluster.advance_time(2000);
+    assert_eq!(cluster.count_executions(), 0, "the cancelled call has run");
+    let reply = send_request(&mut cluster, 1, Method::Lookup, &identity);
+    assert_eq!(reply, Reply::Failure(ErrorCode::FunctionError));
+}
+
+/// Node 0 is paused with the submit of caller 2, while caller 1 submits and cancels the same job.
+#[test]
+fn delayed_submit_runs_after_the_cancel_of_another_caller_only_if_its_device_still_waits() {
+    for is_waiting in [false, true] {
+        let (mut cluster, identity) = (Cluster::new(), create_plain_identity(0));
+        cluster.move_shards([1, 2]);
+        for index in [1, 2] {
+            cluster.send_interest(index, &create_plain_identity(100 + index as u32));
+        }
+        cluster.hosts[0].is_paused = true;
+        cluster.hosts[0].confirms_cancellations = is_waiting;
+        let call = Call {
+            method: Method::Submit,
+            caller: 2,
+            ..Call::new()
+        };
+        cluster.send_call(0, &identity, call);
+        let reply = send_request(&mut cluster, 1, Method::Submit, &identity);
+        assert_eq!(reply, Reply::Status(RequestState::Queued, None));
+        let reply = send_request(&mut cluster, 1, Method::Cancel, &identity);
+        assert_eq!(reply, CANCELLED);
+        cluster.hosts[0].is_paused = false;
+        cluster.advance_time(5000);
+        assert_eq!(cluster.hosts[0].executions.len(), usize::from(is_waiting));
     }
 }

@@ -14,7 +14,7 @@ use crate::{Ballot, CancellationRecord, JobEvent, JobState, Storage, Table};
 /// All follow the index of failures.
 const PENDING_PREFIX: [u8; 2] = [0xff, 0];
 const CANCELLATION_PREFIX: [u8; 2] = [0xff, 1];
-/// The cancellations of identities that have never had a job, whose records have the identifier 0.
+/// The cancellations that found no pending job. They have the identifier 0.
 const CALL_CANCELLATION_PREFIX: [u8; 2] = [0xff, 2];
 const END_PREFIX: [u8; 2] = [0xff, 3];
 
@@ -23,8 +23,10 @@ const END_PREFIX: [u8; 2] = [0xff, 3];
 pub(crate) struct RetainedOutcome {
     /// That of the job.
     pub generation: Ballot,
-    /// The job's horizon, which was shown not to cover the outcome.
+    /// The job's horizon, which covers no removal of the outcome that this replica knows of.
     pub horizon: Option<RemovalHorizon>,
+    /// The horizon has a later map than this replica, and that map may have removed the outcome.
+    pub awaits_map: bool,
     pub record: OutcomeRecord,
 }
 
@@ -41,13 +43,19 @@ fn encode_cancellation_key(cancellation: &CancellationRecord) -> Vec<u8> {
     }
 }
 
-fn find_cancellation(job_key: Key, record: &OutcomeRecord) -> Option<CancellationRecord> {
-    let job = (record.get_job()).filter(|job| job.state == JobState::Cancelled)?;
-    Some(CancellationRecord {
+/// Returns the cancellation of the job of `record`, and that of later calls.
+fn find_cancellations(job_key: Key, record: &OutcomeRecord) -> [Option<CancellationRecord>; 2] {
+    let create_cancellation = |id, logical_time| CancellationRecord {
         key: convert_job_key(job_key),
-        id: job.id,
-        logical_time: record.header.stamp.saved_at.unwrap_or(0),
-    })
+        id,
+        logical_time,
+    };
+    let (job, saved_at) = (record.get_job(), record.header.stamp.saved_at);
+    [
+        (job.filter(|job| job.state == JobState::Cancelled))
+            .map(|job| create_cancellation(job.id, saved_at.unwrap_or(0))),
+        job.and_then(|job| Some(create_cancellation(0, job.calls_cancelled_at?))),
+    ]
 }
 
 impl<S: Storage> Database<S> {
@@ -59,13 +67,15 @@ impl<S: Storage> Database<S> {
         record: &OutcomeRecord,
         previous: Option<&OutcomeRecord>,
     ) -> StorageResult {
+        let [job_cancellation, call_cancellation] =
+            previous.map_or([None; 2], |record| find_cancellations(job_key, record));
         // No quorum had that cancellation. One that a later job replaces stays, for older disks.
-        if let Some(cancellation) = previous.and_then(|record| find_cancellation(job_key, record))
-            && record
-                .get_job()
-                .is_some_and(|job| job.id == cancellation.id)
-        {
-            self.delete(Table::Expiry, &encode_cancellation_key(&cancellation))?;
+        let job_cancellation = job_cancellation
+            .filter(|cancellation| record.get_job().map(|job| job.id) == Some(cancellation.id));
+        let call_cancellation =
+            call_cancellation.filter(|_| find_cancellations(job_key, record)[1].is_some());
+        for cancellation in job_cancellation.iter().chain(&call_cancellation) {
+            self.delete(Table::Expiry, &encode_cancellation_key(cancellation))?;
         }
         if record.is_pending_job() {
             if !self.has_pending_job(job_key) {
@@ -91,10 +101,8 @@ impl<S: Storage> Database<S> {
             let key = convert_job_key(job_key);
             self.job_events.push(JobEvent::Removed { key });
         }
-        match record.and_then(|record| find_cancellation(job_key, record)) {
-            Some(cancellation) => self.add_cancellation(&cancellation),
-            None => Ok(()),
-        }
+        let cancellations = record.map_or([None; 2], |record| find_cancellations(job_key, record));
+        (cancellations.iter().flatten()).try_for_each(|record| self.add_cancellation(record))
     }
 
     pub fn has_pending_job(&self, job_key: Key) -> bool {

@@ -40,10 +40,15 @@ impl RemovalHorizon {
         self.age_seconds = self.age_seconds.max(other.age_seconds);
     }
 
-    /// Returns whether `outcome`, which is live under `lifetimes`, may have been removed within the horizon.
-    pub fn may_cover(self, outcome: &OutcomeRecord, lifetimes: &Lifetimes) -> bool {
+    /// Returns whether the horizon has deletions or retentions that `lifetimes` may lack.
+    pub fn has_later_map(self, lifetimes: &Lifetimes) -> bool {
+        lifetimes.map_version < self.map_version && Rule::SubmitFollowsRemovals.is_enforced()
+    }
+
+    /// Returns whether `outcome`, which is live under `lifetimes`, has been reset or has expired within
+    /// the horizon.
+    pub fn covers_outcome(self, outcome: &OutcomeRecord, lifetimes: &Lifetimes) -> bool {
         let is_covered = outcome.header.ballot <= self.tombstone_ballot
-            || lifetimes.map_version < self.map_version
             || (lifetimes.get_expiry(outcome)).is_some_and(|expiry| expiry <= self.age_seconds);
         is_covered && Rule::SubmitFollowsRemovals.is_enforced()
     }

@@ -4,6 +4,7 @@
 //! claimed. Every change is a prepare and a store, and every read takes a quorum. The record of an
 //! ended job is permanent, because only it supersedes a pending copy on a disk that was away.
 
+mod evidence;
 mod horizon;
 mod inputs;
 mod update;
@@ -14,6 +15,7 @@ use bytes::Bytes;
 use nearfield_wire::{Identity, IdentityRef, Key, Priority, Traceparent};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::evidence::JobEvidence;
 pub(crate) use self::horizon::RemovalHorizon;
 pub use self::inputs::JobInputs;
 pub(crate) use self::update::JobOperation;
@@ -32,6 +34,8 @@ pub struct JobRecord {
     pub state: JobState,
     /// The ballot of the latest [`JobUpdate::Lock`] of a pending job, until a submit names it.
     pub lock: Option<Ballot>,
+    /// The value of the age counter at the latest cancel that found no pending job, and so ended only calls.
+    pub calls_cancelled_at: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -126,6 +126,7 @@ impl JobOperation {
                 id,
                 state,
                 lock: None,
+                calls_cancelled_at: job.and_then(|job| job.calls_cancelled_at),
             };
             OutcomeRecord::new_ended_job(ballot, self.stamp, identity, job)
         };
@@ -170,6 +171,7 @@ impl JobOperation {
                         id: *id,
                         state: JobState::Pending(description.clone()),
                         lock: None,
+                        calls_cancelled_at: None,
                     },
                     inputs: self.inputs.clone(),
                     horizon: Some(self.horizon),
@@ -189,12 +191,11 @@ impl JobOperation {
                     _ => {}
                 }
             }
-            (Some(JobUpdate::Cancel { .. }), JobState::Finished | JobState::Cancelled) => {
-                return end_job(ballot, JobState::Cancelled);
+            (Some(JobUpdate::Cancel { .. }), _) if !is_pending => {
+                body.job.generation = ballot;
+                body.job.calls_cancelled_at = Some(self.stamp.saved_at.unwrap_or(0));
             }
-            (Some(JobUpdate::Lock | JobUpdate::Cancel { .. }), _) if !is_pending => {
-                body.job.generation = ballot
-            }
+            (Some(JobUpdate::Lock), _) if !is_pending => body.job.generation = ballot,
             (Some(JobUpdate::Lock), _) => body.job.lock = Some(ballot),
             (Some(JobUpdate::Cancel { generation }), _) if is_expected(*generation) => {
                 return end_job(ballot, JobState::Cancelled);

@@ -1,16 +1,17 @@
 //! Takes one replica through every order of a job's store, an outcome's store and that outcome's removal.
 //!
 //! Replicas end a job independently, so the only input from the others is the horizon of its submit.
+//! Another test combines the votes of three.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use nearfield_membership::{AgeCounter, ClusterMap, Deletion, MapDelta, NodeId};
+use nearfield_membership::{AgeCounter, ClusterMap, Deletion, MapDelta, NodeId, QUORUM};
 use nearfield_wire::{Key, Selector};
 
 use super::maps::{IDENTITY, KEY, create_initial_map, get_copyset, get_incarnation};
 use crate::database::Database;
-use crate::job::{JobOperation, convert_job_key};
+use crate::job::{JobEvidence, JobOperation, convert_job_key};
 use crate::message::{Reply, Request, Vote};
 use crate::outcome::{OutcomeHeader, OutcomeRecord, Stamp};
 use crate::replica::Replica;
@@ -261,6 +262,69 @@ fn removed_outcome_ends_exactly_the_job_whose_submit_precedes_the_removal() {
             let violation = find_violation(removal, follows_removal);
             assert!(violation.is_some(), "{removal:?} does not need {rule:?}");
         }
+    }
+}
+
+/// What one replica has answered to the stores of a job and of its outcome.
+#[derive(Clone, Copy, Debug)]
+struct Votes {
+    /// `None` if the store has not arrived.
+    evidence: [Option<JobEvidence>; 2],
+    ends_job: bool,
+}
+
+/// With `has_earlier_map`, the map of the job's horizon arrives only together with `removal`.
+fn collect_votes(steps: &[Step], removal: Removal, has_earlier_map: bool) -> Votes {
+    let [mut voter, mut node] = [true, !has_earlier_map].map(|has_later_map| {
+        let mut node = Node::new();
+        if has_later_map {
+            node.topology
+                .replace_map(edit_map(&node.topology.map, |_| ()));
+            node.update_lifetimes();
+        }
+        node
+    });
+    let job = voter.prepare_submit(voter.create_ballot(3));
+    let mut evidence = [None; 2];
+    for step in steps {
+        node.take_step(*step, removal, &job);
+        evidence[usize::from(*step == Step::StoreOutcome)] =
+            Some(node.replica.get_job_evidence(KEY));
+    }
+    node.topology = voter.topology;
+    node.remove_outcome(removal);
+    let ends_job = steps.contains(&Step::StoreJob) && !node.is_job_pending();
+    Votes { evidence, ends_job }
+}
+
+/// Returns the votes of three replicas that save a job and its outcome, although a quorum of them
+/// keeps the job after `removal`.
+fn find_uninformed_quorum(removal: Removal) -> Option<[Votes; 3]> {
+    let (job, outcome) = (Step::StoreJob, Step::StoreOutcome);
+    let orders: [&[Step]; 5] = [&[], &[job], &[outcome], &[job, outcome], &[outcome, job]];
+    let replicas = Vec::from_iter(orders.into_iter().flat_map(|steps| {
+        [false, true].map(|has_earlier_map| collect_votes(steps, removal, has_earlier_map))
+    }));
+    let count = replicas.len();
+    let mut shards = (0..count.pow(3))
+        .map(|number| [0, 1, 2].map(|index| replicas[number / count.pow(index) % count]));
+    shards.find(|shard| {
+        let is_saved = |index: usize| {
+            let votes = shard.iter().filter_map(|votes| votes.evidence[index]);
+            votes.clone().count() >= QUORUM && JobEvidence::has_quorum(votes)
+        };
+        is_saved(0) && is_saved(1) && shard.iter().filter(|votes| votes.ends_job).count() < QUORUM
+    })
+}
+
+#[test]
+fn every_quorum_ends_a_saved_job_whose_saved_outcome_is_removed() {
+    for removal in [Removal::Reset, Removal::Deletion, Removal::Expiry] {
+        REMOVED_RULE.set(None);
+        let shard = find_uninformed_quorum(removal);
+        assert!(shard.is_none(), "{removal:?}: {shard:?}");
+        REMOVED_RULE.set(Some(Rule::QuorumRetainsOutcome));
+        assert!(find_uninformed_quorum(removal).is_some(), "{removal:?}");
     }
 }
 

@@ -46,6 +46,12 @@ impl Operation {
             {
                 Some(Decision::Unconfirmed)
             }
+            // The round is repeated until the third replica votes, or catch-up has made two agree.
+            (Some(Decision::Saved(outcome)), _)
+                if !round.has_equal_job_evidence(outcome.record.header.ballot) =>
+            {
+                None
+            }
             (decision, _) => decision,
         };
         let decided_ballot = match &decision {

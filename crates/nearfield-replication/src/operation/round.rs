@@ -6,6 +6,7 @@ use nearfield_membership::{Incarnation, Members, NodeId, QUORUM, REPLICA_COUNT};
 use smallvec::SmallVec;
 
 use super::retransmission::STALLED_ROUND_TIMEOUTS;
+use crate::job::JobEvidence;
 use crate::message::{Reply, Request, Vote};
 use crate::outcome::OutcomeRecord;
 use crate::rule::Rule;
@@ -52,6 +53,8 @@ pub(super) struct Round {
     pub members: Members,
     /// The latest vote of each member, and the voters that it may be combined with.
     votes: [Option<(Vote, VoterSet)>; REPLICA_COUNT],
+    /// That of each member's latest vote.
+    job_evidence: [JobEvidence; REPLICA_COUNT],
     pub timeout_count: u8,
 }
 
@@ -61,6 +64,7 @@ impl Round {
             request,
             members,
             votes: Default::default(),
+            job_evidence: Default::default(),
             timeout_count: 0,
         }
     }
@@ -76,6 +80,7 @@ impl Round {
             |member: &Incarnation| *member == sender || is_committed && member.node == sender.node;
         if let Some(index) = self.members.iter().position(is_sender) {
             self.votes[index] = Some((reply.vote, reply.voters));
+            self.job_evidence[index] = reply.job_evidence;
         }
     }
 
@@ -111,6 +116,16 @@ impl Round {
                 )
             )
         })
+    }
+
+    /// Returns whether two replicas with the record under `ballot` have equal [`JobEvidence`].
+    pub fn has_equal_job_evidence(&self, ballot: Ballot) -> bool {
+        let votes = (self.votes.iter().zip(self.job_evidence)).filter(|(vote, _)| match vote {
+            Some((Vote::Accepted, _)) => self.request.is_store(),
+            Some((Vote::Outcome { record, .. }, _)) => record.header.ballot == ballot,
+            _ => false,
+        });
+        JobEvidence::has_quorum(votes.map(|(_, evidence)| evidence))
     }
 
     /// Iterates over the members whose votes do not show that they know of the outcome or the claim

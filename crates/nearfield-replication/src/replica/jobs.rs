@@ -13,7 +13,7 @@ use nearfield_wire::Key;
 
 use super::{Entry, Replica};
 use crate::database::{RetainedOutcome, StorageResult};
-use crate::job::{RemovalHorizon, convert_job_key};
+use crate::job::{JobEvidence, RemovalHorizon, convert_job_key};
 use crate::outcome::{Body, OutcomeRecord, Stamp};
 use crate::rule::Rule;
 use crate::{JobRecord, JobState, OutcomeKind, Storage};
@@ -24,11 +24,25 @@ impl<S: Storage> Replica<S> {
         Ok(RemovalHorizon::new(&self.lifetimes, header))
     }
 
+    /// `key` is that of an outcome or of its job.
+    pub fn get_job_evidence(&self, key: Key) -> JobEvidence {
+        let retained = (self.database.find_retained_outcome(key))
+            .or_else(|| self.database.find_retained_outcome(convert_job_key(key)));
+        match retained {
+            Some(retained) if retained.awaits_map => JobEvidence::Undecided,
+            Some(retained) => JobEvidence::Retained(retained.generation),
+            None => JobEvidence::Absent,
+        }
+    }
+
     /// Ends the jobs whose outcomes have expired or been deleted, so that the peers copy those ends.
+    /// It also decides on the outcomes that have awaited a map.
     pub fn end_finished_jobs(&mut self) -> StorageResult {
         let job_keys = Vec::from_iter(
             (self.database.iter_retained_outcomes())
-                .filter(|(_, retained)| self.lifetimes.has_ended(&retained.record))
+                .filter(|(_, retained)| {
+                    retained.awaits_map || self.lifetimes.has_ended(&retained.record)
+                })
                 .map(|(job_key, _)| job_key),
         );
         (job_keys.into_iter()).try_for_each(|job_key| self.update_entry(job_key, |_, _| ()))
@@ -53,7 +67,7 @@ impl<S: Storage> Replica<S> {
         let Some(RetainedOutcome {
             record: outcome, ..
         }) = (self.database.find_retained_outcome(job_key))
-            .filter(|retained| Some(retained.generation) == generation)
+            .filter(|retained| Some(retained.generation) == generation && !retained.awaits_map)
         else {
             return Ok(());
         };
@@ -92,7 +106,7 @@ impl<S: Storage> Replica<S> {
         let outcome = (self.read_live_outcome(convert_job_key(job_key))?).filter(|outcome| {
             !outcome.is_tombstone()
                 && (body.horizon)
-                    .is_some_and(|horizon| !horizon.may_cover(outcome, &self.lifetimes))
+                    .is_some_and(|horizon| !horizon.covers_outcome(outcome, &self.lifetimes))
                 && Rule::RemovedOutcomeEndsJob.is_enforced()
         });
         let retained = outcome.map(|mut record| {
@@ -102,6 +116,7 @@ impl<S: Storage> Replica<S> {
             RetainedOutcome {
                 generation,
                 horizon,
+                awaits_map: horizon.is_some_and(|horizon| horizon.has_later_map(&self.lifetimes)),
                 record,
             }
         });

@@ -9,6 +9,7 @@ use nearfield_wire::Key;
 use super::{Entry, Expiries, Replica};
 use crate::ballot::HeldClaim;
 use crate::database::StorageResult;
+use crate::job::JobEvidence;
 use crate::message::{Reply, Request, Vote};
 use crate::rule::Rule;
 use crate::topology::{Topology, VoterSet};
@@ -45,6 +46,7 @@ impl<S: Storage> Replica<S> {
             .transpose()?;
         let create_reply = |voters, vote| Reply {
             horizon,
+            job_evidence: JobEvidence::Absent,
             observers_version,
             deletion_number,
             has_missing_disks,
@@ -101,7 +103,14 @@ impl<S: Storage> Replica<S> {
                 .map(|entry| entry.sync)
                 .unwrap_or_default()
         };
+        let job_evidence = match (request, &vote) {
+            (Request::Store { .. }, Vote::Accepted) | (_, Vote::Outcome { .. }) => {
+                self.get_job_evidence(key)
+            }
+            _ => JobEvidence::Absent,
+        };
         let sync = match (request, &vote) {
+            _ if matches!(job_evidence, JobEvidence::Retained(_)) => self.database.schedule_sync(),
             (Request::Prepare { .. }, Vote::Empty { .. } | Vote::Outcome { .. }) => {
                 self.database.schedule_sync()
             }
@@ -114,7 +123,11 @@ impl<S: Storage> Replica<S> {
             }
             _ => SyncId::default(),
         };
-        Ok(Some((create_reply(topology.get_voters(shard), vote), sync)))
+        let reply = Reply {
+            job_evidence,
+            ..create_reply(topology.get_voters(shard), vote)
+        };
+        Ok(Some((reply, sync)))
     }
 }
 

@@ -232,6 +232,7 @@ impl<S: Storage> Database<S> {
             id,
             state,
             lock: None,
+            calls_cancelled_at: None,
         };
         let Some((submission, inputs, description)) = pending else {
             // A cancellation names no identity. Its entry in the index keeps its time.
