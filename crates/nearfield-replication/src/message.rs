@@ -240,10 +240,17 @@ pub(crate) struct Reply {
     pub observers_version: u64,
     /// Whether the replica may not know of an earlier attempt.
     pub has_missing_disks: bool,
-    /// Set in reply to the prepare of a job.
-    pub horizon: Option<RemovalHorizon>,
-    pub job_evidence: JobEvidence,
+    /// `None` unless the identity has a job.
+    pub job_report: Option<JobReport>,
     pub vote: Vote,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum JobReport {
+    /// Answers the prepare of a job.
+    Horizon(RemovalHorizon),
+    /// Accompanies a vote that can make a record count as saved.
+    Evidence(JobEvidence),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -428,8 +435,7 @@ mod tests {
                 deletion_number: 0,
                 observers_version: 0,
                 has_missing_disks: false,
-                horizon: None,
-                job_evidence: JobEvidence::Absent,
+                job_report: None,
                 vote,
             })
         };

@@ -10,22 +10,20 @@ use serde::{Deserialize, Serialize};
 use crate::Ballot;
 use crate::rule::Rule;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// What a replica knows that has both a pending job and its outcome.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum JobEvidence {
-    /// The replica lacks the pending job or its outcome.
-    #[default]
-    Absent,
     /// The replica will end this generation when the outcome is removed.
     Retained(Ballot),
-    /// The replica has both, and needs a later map to decide whether they belong together.
+    /// The replica needs a later map to decide whether they belong together.
     Undecided,
 }
 
 impl JobEvidence {
-    /// `votes` are those of the replicas that have stored one record.
-    pub fn has_quorum(votes: impl Iterator<Item = Self> + Clone) -> bool {
+    /// `votes` are those of the replicas that have stored one record, with `None` if they lack the other.
+    pub fn has_quorum(votes: impl Iterator<Item = Option<Self>> + Clone) -> bool {
         let is_quorum = |vote| votes.clone().filter(|other| *other == vote).count() >= QUORUM;
-        (votes.clone()).any(|vote| vote != Self::Undecided && is_quorum(vote))
+        (votes.clone()).any(|vote| vote != Some(Self::Undecided) && is_quorum(vote))
             || !Rule::QuorumRetainsOutcome.is_enforced()
     }
 }

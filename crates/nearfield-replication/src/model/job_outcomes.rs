@@ -12,7 +12,7 @@ use nearfield_wire::{Key, Selector};
 use super::maps::{IDENTITY, KEY, create_initial_map, get_copyset, get_incarnation};
 use crate::database::Database;
 use crate::job::{JobEvidence, JobOperation, convert_job_key};
-use crate::message::{Reply, Request, Vote};
+use crate::message::{JobReport, Reply, Request, Vote};
 use crate::outcome::{OutcomeHeader, OutcomeRecord, Stamp};
 use crate::replica::Replica;
 use crate::rule::{REMOVED_RULE, Rule};
@@ -163,7 +163,10 @@ impl Node {
             is_job: true,
         };
         let reply = self.send_request(get_job_key(), prepare);
-        operation.horizon.merge(reply.horizon.unwrap());
+        let Some(JobReport::Horizon(horizon)) = reply.job_report else {
+            panic!("the prepare of a job has the reply {reply:?}");
+        };
+        operation.horizon.merge(horizon);
         let proposal = operation.propose_record(ballot, &IDENTITY, NodeId(1), None);
         Arc::unwrap_or_clone(proposal.record)
     }
@@ -269,7 +272,7 @@ fn removed_outcome_ends_exactly_the_job_whose_submit_precedes_the_removal() {
 #[derive(Clone, Copy, Debug)]
 struct Votes {
     /// `None` if the store has not arrived.
-    evidence: [Option<JobEvidence>; 2],
+    evidence: [Option<Option<JobEvidence>>; 2],
     ends_job: bool,
 }
 
@@ -289,7 +292,7 @@ fn collect_votes(steps: &[Step], removal: Removal, has_earlier_map: bool) -> Vot
     for step in steps {
         node.take_step(*step, removal, &job);
         evidence[usize::from(*step == Step::StoreOutcome)] =
-            Some(node.replica.get_job_evidence(KEY));
+            Some(node.replica.find_job_evidence(KEY));
     }
     node.topology = voter.topology;
     node.remove_outcome(removal);

@@ -21,7 +21,7 @@ use smallvec::SmallVec;
 
 use crate::ballot::{HeldClaim, Reassertion};
 use crate::job::JobOperation;
-use crate::message::{ClaimMessage, Reply, Request, Vote};
+use crate::message::{ClaimMessage, JobReport, Reply, Request, Vote};
 use crate::outcome::{OutcomeHeader, OutcomeRecord, Stamp};
 use crate::rule::Rule;
 use crate::topology::VoterSet;
@@ -254,7 +254,9 @@ impl Operation {
         }
         self.latest_deletion_number = self.latest_deletion_number.max(reply.deletion_number);
         self.may_follow_unknown_attempt |= self.held_claim.is_none() && reply.has_missing_disks;
-        if let (OperationKind::Job(job), Some(horizon)) = (&mut self.kind, reply.horizon) {
+        if let (OperationKind::Job(job), Some(JobReport::Horizon(horizon))) =
+            (&mut self.kind, reply.job_report)
+        {
             job.horizon.merge(horizon);
         }
         match &reply.vote {

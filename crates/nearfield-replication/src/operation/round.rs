@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use super::retransmission::STALLED_ROUND_TIMEOUTS;
 use crate::job::JobEvidence;
-use crate::message::{Reply, Request, Vote};
+use crate::message::{JobReport, Reply, Request, Vote};
 use crate::outcome::OutcomeRecord;
 use crate::rule::Rule;
 use crate::topology::VoterSet;
@@ -54,7 +54,7 @@ pub(super) struct Round {
     /// The latest vote of each member, and the voters that it may be combined with.
     votes: [Option<(Vote, VoterSet)>; REPLICA_COUNT],
     /// That of each member's latest vote.
-    job_evidence: [JobEvidence; REPLICA_COUNT],
+    job_evidence: [Option<JobEvidence>; REPLICA_COUNT],
     pub timeout_count: u8,
 }
 
@@ -80,7 +80,10 @@ impl Round {
             |member: &Incarnation| *member == sender || is_committed && member.node == sender.node;
         if let Some(index) = self.members.iter().position(is_sender) {
             self.votes[index] = Some((reply.vote, reply.voters));
-            self.job_evidence[index] = reply.job_evidence;
+            self.job_evidence[index] = match reply.job_report {
+                Some(JobReport::Evidence(evidence)) => Some(evidence),
+                _ => None,
+            };
         }
     }
 

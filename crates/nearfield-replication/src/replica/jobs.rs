@@ -25,14 +25,13 @@ impl<S: Storage> Replica<S> {
     }
 
     /// `key` is that of an outcome or of its job.
-    pub fn get_job_evidence(&self, key: Key) -> JobEvidence {
+    pub fn find_job_evidence(&self, key: Key) -> Option<JobEvidence> {
         let retained = (self.database.find_retained_outcome(key))
-            .or_else(|| self.database.find_retained_outcome(convert_job_key(key)));
-        match retained {
-            Some(retained) if retained.awaits_map => JobEvidence::Undecided,
-            Some(retained) => JobEvidence::Retained(retained.generation),
-            None => JobEvidence::Absent,
-        }
+            .or_else(|| self.database.find_retained_outcome(convert_job_key(key)))?;
+        Some(match retained.awaits_map {
+            true => JobEvidence::Undecided,
+            false => JobEvidence::Retained(retained.generation),
+        })
     }
 
     /// Ends the jobs whose outcomes have expired or been deleted, so that the peers copy those ends.

@@ -9,8 +9,7 @@ use nearfield_wire::Key;
 use super::{Entry, Expiries, Replica};
 use crate::ballot::HeldClaim;
 use crate::database::StorageResult;
-use crate::job::JobEvidence;
-use crate::message::{Reply, Request, Vote};
+use crate::message::{JobReport, Reply, Request, Vote};
 use crate::rule::Rule;
 use crate::topology::{Topology, VoterSet};
 use crate::{Ballot, Storage, SyncId};
@@ -45,8 +44,7 @@ impl<S: Storage> Replica<S> {
             .then(|| self.read_removal_horizon(key))
             .transpose()?;
         let create_reply = |voters, vote| Reply {
-            horizon,
-            job_evidence: JobEvidence::Absent,
+            job_report: horizon.map(JobReport::Horizon),
             observers_version,
             deletion_number,
             has_missing_disks,
@@ -104,13 +102,14 @@ impl<S: Storage> Replica<S> {
                 .unwrap_or_default()
         };
         let job_evidence = match (request, &vote) {
-            (Request::Store { .. }, Vote::Accepted) | (_, Vote::Outcome { .. }) => {
-                self.get_job_evidence(key)
+            (Request::Store { .. }, Vote::Accepted)
+            | (Request::Lookup(_) | Request::Claim { .. }, Vote::Outcome { .. }) => {
+                self.find_job_evidence(key)
             }
-            _ => JobEvidence::Absent,
+            _ => None,
         };
         let sync = match (request, &vote) {
-            _ if matches!(job_evidence, JobEvidence::Retained(_)) => self.database.schedule_sync(),
+            _ if job_evidence.is_some() => self.database.schedule_sync(),
             (Request::Prepare { .. }, Vote::Empty { .. } | Vote::Outcome { .. }) => {
                 self.database.schedule_sync()
             }
@@ -123,10 +122,8 @@ impl<S: Storage> Replica<S> {
             }
             _ => SyncId::default(),
         };
-        let reply = Reply {
-            job_evidence,
-            ..create_reply(topology.get_voters(shard), vote)
-        };
+        let mut reply = create_reply(topology.get_voters(shard), vote);
+        reply.job_report = job_evidence.map(JobReport::Evidence).or(reply.job_report);
         Ok(Some((reply, sync)))
     }
 }
