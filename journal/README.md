@@ -199,7 +199,8 @@ Design decisions:
 
 - [A job is a record of its shard](job-register.md). **Partly superseded** by [cancel-locks-the-register](cancel-locks-the-register.md) and [replica-retains-job-outcome](replica-retains-job-outcome.md).
 - [A cancel locks the job's register](cancel-locks-the-register.md)
-- [A replica retains the outcome of a pending job](replica-retains-job-outcome.md)
+- [A replica retains the outcome of a pending job](replica-retains-job-outcome.md). **Partly superseded** by [two-replicas-retain-the-outcome](two-replicas-retain-the-outcome.md).
+- [Two replicas retain the outcome of a pending job](two-replicas-retain-the-outcome.md)
 - [Lookups and cancellations through the replicas](lookup-and-cancel.md). **Partly superseded** by [job-register](job-register.md).
 - [Submitted jobs](submitted-jobs.md). **Superseded** by [job-register](job-register.md).
 
@@ -214,6 +215,7 @@ Bug records:
 - [A cancel that had already failed killed a later job](failed-cancel-takes-effect-later.md)
 - [A fence arrived ahead of its cutoff](fence-ahead-of-the-commit.md)
 - [Fences are restored at a start](fences-after-a-restart.md)
+- [Two more runs after a cancel](runs-after-a-cancel.md)
 - [`cancel` said "the request has finished" for a queued job](former-replica-outcome.md)
 - [An HTTP call from before a cancel ran the work again](http-call-start-time.md)
 - [A cancel's timeout was extended on a fast link](late-cancel-failure-on-fast-link.md)
@@ -350,6 +352,7 @@ Design decisions:
 - [Pinning and installing Python requirements](python-requirements.md)
 - [A pinned wheel wins over the host's packages, and not over the standard library](requirements-before-host-packages.md). **Partly superseded** by [requirements-virtual-environment](requirements-virtual-environment.md).
 - [A virtual environment finds the requirements without `PYTHONPATH`](requirements-virtual-environment.md)
+- [The startup module runs before a wrapper's `sitecustomize`](startup-module-runs-first.md)
 
 Bug records:
 
