@@ -156,7 +156,7 @@ def configure_imports(installation: str) -> None:
 
 
 def run_next_sitecustomize() -> None:
-    """Runs the `sitecustomize` that this module hides. That one may search `sys.path` for another."""
+    """Runs the `sitecustomize` that this module hides. That one may import the next itself."""
     sys.path[:] = [path for path in sys.path if path != os.path.dirname(__file__)]
     spec = machinery.PathFinder.find_spec(__name__)
     if spec and spec.loader:

@@ -53,8 +53,8 @@ pub(super) struct Round {
     pub members: Members,
     /// The latest vote of each member, and the voters that it may be combined with.
     votes: [Option<(Vote, VoterSet)>; REPLICA_COUNT],
-    /// That of each member's latest vote.
-    job_evidence: [Option<JobEvidence>; REPLICA_COUNT],
+    /// That of each member's latest vote, once any vote has had some.
+    job_evidence: Option<Box<[Option<JobEvidence>; REPLICA_COUNT]>>,
     pub timeout_count: u8,
 }
 
@@ -64,7 +64,7 @@ impl Round {
             request,
             members,
             votes: Default::default(),
-            job_evidence: Default::default(),
+            job_evidence: None,
             timeout_count: 0,
         }
     }
@@ -80,10 +80,11 @@ impl Round {
             |member: &Incarnation| *member == sender || is_committed && member.node == sender.node;
         if let Some(index) = self.members.iter().position(is_sender) {
             self.votes[index] = Some((reply.vote, reply.voters));
-            self.job_evidence[index] = match reply.job_report {
-                Some(JobReport::Evidence(evidence)) => Some(evidence),
-                _ => None,
-            };
+            if let Some(JobReport::Evidence(evidence)) = reply.job_report {
+                self.job_evidence.get_or_insert_default()[index] = Some(evidence);
+            } else if let Some(evidence) = &mut self.job_evidence {
+                evidence[index] = None;
+            }
         }
     }
 
@@ -123,12 +124,12 @@ impl Round {
 
     /// Returns whether two replicas with the record under `ballot` have equal [`JobEvidence`].
     pub fn has_equal_job_evidence(&self, ballot: Ballot) -> bool {
-        let votes = (self.votes.iter().zip(self.job_evidence)).filter(|(vote, _)| match vote {
+        let votes = (self.votes.iter().enumerate()).filter(|(_, vote)| match vote {
             Some((Vote::Accepted, _)) => self.request.is_store(),
             Some((Vote::Outcome { record, .. }, _)) => record.header.ballot == ballot,
             _ => false,
         });
-        JobEvidence::has_quorum(votes.map(|(_, evidence)| evidence))
+        JobEvidence::has_quorum(votes.map(|(index, _)| self.job_evidence.as_ref()?[index]))
     }
 
     /// Iterates over the members whose votes do not show that they know of the outcome or the claim
