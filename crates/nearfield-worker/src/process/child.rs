@@ -15,7 +15,7 @@ use nix::libc;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::signal::{SigSet, Signal, kill};
 use nix::sys::signalfd::SignalFd;
-use nix::unistd::{ForkResult, Pid, fork, getppid};
+use nix::unistd::{ForkResult, Pid, fork, getpid, getppid};
 use procfs::process::{FDTarget, Process};
 use rustix::process::{WaitOptions, WaitStatus, wait};
 
@@ -27,6 +27,7 @@ use super::reaper::{
     CLEANUP_TIMEOUT, KILL_REQUEST, STOP_REQUEST, exit_after_start_failure, print_error,
     read_children,
 };
+use super::resource_tracker::kill_all_but_trackers;
 use super::seccomp::{CallAction, CallListener, CallRules};
 use super::sentinel::Sentinel;
 use crate::file_limit::set_soft_limit;
@@ -121,7 +122,7 @@ impl Child {
     /// Returns the code that the process exited with, or `None` if the node died or ended it. With
     /// `is_stdout_result`, code 0 also means that every writer has closed stdout.
     pub fn wait(
-        mut self,
+        &mut self,
         node_pid: Pid,
         signals: &SignalFd,
         is_stdout_result: bool,
@@ -139,6 +140,19 @@ impl Child {
             bail!("killed by {}", format_signal(number));
         }
         Ok(status.exit_status().map(|code| code as u8))
+    }
+
+    /// Kills the function's remaining processes, and then the helpers.
+    pub fn kill_processes(self) {
+        kill_all_but_trackers(&self.list_helper_pids());
+    }
+
+    fn list_helper_pids(&self) -> Vec<Pid> {
+        let guard_pid = self.guard_process.as_ref().map(|process| process.pid);
+        guard_pid
+            .into_iter()
+            .chain([self.sentinel.get_pid()])
+            .collect()
     }
 
     fn wait_for_end(
@@ -201,15 +215,12 @@ impl Child {
     /// node, its death or its kill request ends the wait.
     fn wait_for_cleanup(&mut self, signals: &SignalFd) -> Result<()> {
         let deadline = Instant::now() + CLEANUP_TIMEOUT;
-        let helper_pids = [
-            Some(self.sentinel.get_pid()),
-            self.guard_process.as_ref().map(|process| process.pid),
-        ];
+        let helper_pids = self.list_helper_pids();
         while !self.is_stopped && Instant::now() < deadline {
             // A killed child's children become children of this process for the next pass. Scanning all
             // of `/proc`, for kernels without this list, could delay a kill request.
-            let mut pids = read_children()?;
-            pids.retain(|&pid| !helper_pids.contains(&Some(pid)));
+            let mut pids = read_children(getpid())?;
+            pids.retain(|pid| !helper_pids.contains(pid));
             if pids.is_empty() {
                 break;
             }

@@ -30,6 +30,7 @@ mod request_writer;
 mod rerun_pool;
 mod resource_monitor;
 mod resource_sampler;
+mod resource_tracker;
 mod sandbox_probe;
 mod seccomp;
 mod secrets;

@@ -12,7 +12,7 @@ use std::ffi::OsString;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{env, fs, panic};
 
 use anyhow::{Context, anyhow};
@@ -21,7 +21,7 @@ use nix::sys::prctl::{set_child_subreaper, set_pdeathsig};
 use nix::sys::signal::{SigSet, Signal, kill, raise};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
 use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
-use nix::unistd::{Pid, getppid};
+use nix::unistd::{Pid, getpid, getppid};
 
 use super::child::{Child, ResourceOptions, install_listener};
 use crate::sandbox::Sandbox;
@@ -29,9 +29,10 @@ use crate::sandbox::Sandbox;
 pub(super) const SUBCOMMAND: &str = "reap-function";
 pub(super) const PROBE_SUBCOMMAND: &str = "probe-sandbox";
 pub(super) const KILL_REQUEST: Signal = Signal::SIGTERM;
-/// Like [`KILL_REQUEST`], but processes that clean up after the others get [`CLEANUP_TIMEOUT`] to exit.
+/// Like [`KILL_REQUEST`], but all processes that ignore SIGTERM get [`CLEANUP_TIMEOUT`] to exit.
 pub(super) const STOP_REQUEST: Signal = Signal::SIGUSR1;
-pub(super) const CLEANUP_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a reaper waits for processes that clean up after the others.
+pub const CLEANUP_TIMEOUT: Duration = Duration::from_secs(1);
 /// This signal wakes the reaper even if it has been stopped.
 const NODE_DEATH_SIGNAL: Signal = Signal::SIGCONT;
 /// Precedes a program's input, for `--wait-for-stdin`.
@@ -97,10 +98,11 @@ impl Command {
                 Child::spawn(&command, Pid::from_raw(process_group), &resources)?,
             ))
         });
-        let (signals, child) =
+        let (signals, mut child) =
             startup.unwrap_or_else(|error| exit_after_start_failure(&command, error));
         let outcome = child.wait(Pid::from_raw(node_pid), &signals, wait_for_stdout);
-        kill_descendants();
+        child.kill_processes();
+        kill_descendants(Duration::ZERO);
         match outcome.inspect_err(print_error) {
             Ok(Some(exit_code)) => Ok(exit_code.into()),
             Ok(None) | Err(_) => exit_by_signal(),
@@ -171,12 +173,17 @@ pub(super) fn exit_after_start_failure(command: &[OsString], error: anyhow::Erro
     std::process::exit(START_FAILURE_EXIT_CODE.into())
 }
 
-/// Kills and reaps every descendant of this process, which must be a child subreaper.
-pub fn kill_descendants() {
+/// Kills and reaps every descendant of this process, which must be a child subreaper. They get
+/// `exit_timeout` to exit by themselves.
+pub fn kill_descendants(exit_timeout: Duration) {
     const POLL_INTERVAL: Duration = Duration::from_millis(1);
+    let deadline = Instant::now() + exit_timeout;
     loop {
         match waitpid(None, Some(WaitPidFlag::WNOHANG | WaitPidFlag::__WALL)) {
             Err(Errno::ECHILD) => return,
+            Ok(WaitStatus::StillAlive) if Instant::now() < deadline => {
+                std::thread::sleep(POLL_INTERVAL)
+            }
             // A killed child's children become children of this process for the next pass.
             Ok(WaitStatus::StillAlive) => {
                 for child_pid in list_children() {
@@ -190,13 +197,13 @@ pub fn kill_descendants() {
 }
 
 fn list_children() -> Vec<Pid> {
-    read_children().unwrap_or_else(|_| find_children().collect())
+    read_children(getpid()).unwrap_or_else(|_| find_children().collect())
 }
 
 /// Fails on a kernel without `/proc/PID/task/TID/children`.
-pub(super) fn read_children() -> procfs::ProcResult<Vec<Pid>> {
+pub(super) fn read_children(pid: Pid) -> procfs::ProcResult<Vec<Pid>> {
     let mut pids = Vec::new();
-    for task in procfs::process::Process::myself()?.tasks()? {
+    for task in procfs::process::Process::new(pid.as_raw())?.tasks()? {
         pids.extend((task?.children()?.iter()).map(|pid| Pid::from_raw(pid.cast_signed())));
     }
     Ok(pids)

@@ -132,6 +132,37 @@ fn no_descendant_outlives_its_node() -> Result<()> {
 }
 
 #[test]
+fn the_death_of_a_node_leaks_no_shared_memory() -> Result<()> {
+    // The forked child ignores SIGTERM, and holds the resource tracker's pipe.
+    let startup = r#"python3 -c '
+import os, pathlib, signal, time
+from multiprocessing import shared_memory
+block = shared_memory.SharedMemory(create=True, size=4096)
+signal.signal(signal.SIGTERM, signal.SIG_IGN)
+if not os.fork():
+    os.setsid()
+    pathlib.Path("name").write_text(block.name)
+    pathlib.Path("child.pid").write_text(str(os.getpid()))
+time.sleep(120)' &
+        cut -d' ' -f4 /proc/$PPID/stat > node.pid"#;
+    let deployment = Deployment::start(&build_worker_script(startup, ":"), "")?;
+    for is_supervisor_killed in [false, true] {
+        deployment.wait_for_pid("child.pid")?;
+        fs::remove_file(deployment.get_path("child.pid"))?;
+        let name = fs::read_to_string(deployment.get_path("name"))?;
+        let block_path = PathBuf::from("/dev/shm").join(name);
+        assert!(block_path.exists());
+        if is_supervisor_killed {
+            (deployment.cluster).apply_fault(FaultAction::Kill, "compute-0")?;
+        } else {
+            kill(deployment.wait_for_pid("node.pid")?, Signal::SIGKILL)?;
+        }
+        wait_until("the block is removed", TIMEOUT, || Ok(!block_path.exists()))?;
+    }
+    Ok(())
+}
+
+#[test]
 fn no_descendant_outlives_a_killed_reaper() -> Result<()> {
     // `timeout` calls `setpgid`, and the daemon calls `setsid`.
     let startup = format!(
@@ -409,4 +440,29 @@ fn request_that_exceeds_memory_bytes_exhausts_its_attempts_and_shows_in_the_metr
                 && cluster.get_metric("compute-0", "nearfield_function_resident_bytes")? > 0.0,
         )
     })
+}
+
+mod known_issues {
+    use super::*;
+
+    /// The tracer delays the worker's exit, as a lack of CPU time does for a `long` function.
+    #[test]
+    #[should_panic(expected = "the restart has failed")]
+    fn a_restart_waits_for_a_killed_worker_that_takes_8_s_to_exit() {
+        let script = build_worker_script("echo $$ > worker.pid", ":");
+        let deployment = Deployment::start(&script, "").unwrap();
+        let cluster = &deployment.cluster;
+        let worker_pid = deployment.wait_for_pid("worker.pid").unwrap();
+        let has_failed = || cluster.read_log("compute-0").contains("cannot lock node");
+        ptrace::seize(worker_pid, ptrace::Options::PTRACE_O_TRACEEXIT).unwrap();
+        let arguments = ["fault", "restart", "compute-0"];
+        let mut restart = cluster.build_command(&arguments).spawn().unwrap();
+        _ = wait_until("the restart fails", Duration::from_secs(8), || {
+            Ok(has_failed())
+        });
+        ptrace::detach(worker_pid, None).unwrap();
+        restart.kill().unwrap();
+        restart.wait().unwrap();
+        assert!(!has_failed(), "the restart has failed");
+    }
 }

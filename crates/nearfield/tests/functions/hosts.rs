@@ -396,6 +396,14 @@ fn a_crashed_or_killed_process_leaks_no_shared_memory() {
 }
 
 #[test]
+fn the_end_of_a_lease_leaks_no_shared_memory() {
+    let has_leaked = leaks_shared_memory("time.sleep(120)", |runner, _| {
+        runner.runner.kill_processes(0, "the lease has ended");
+    });
+    assert!(!has_leaked, "the block has leaked");
+}
+
+#[test]
 fn a_crash_is_reported_only_after_a_process_that_ignores_sigterm_is_dead() {
     let startup = format!("trap '' TERM; {}", crate::fixture::START_DAEMON);
     let script = build_worker_script(&startup, "cp daemon.pid first.pid; kill -9 $$");
@@ -448,16 +456,6 @@ fn workers_clean_up_when_their_version_is_retired_and_when_their_node_drains() -
 
 mod known_issues {
     use super::*;
-
-    /// The kill at a lease's end must stay immediate, so a fix cannot rely on the resource tracker.
-    #[test]
-    #[should_panic(expected = "the block has leaked")]
-    fn the_end_of_a_lease_leaks_no_shared_memory() {
-        let has_leaked = leaks_shared_memory("time.sleep(120)", |runner, _| {
-            runner.runner.kill_processes(0, "the lease has ended");
-        });
-        assert!(!has_leaked, "the block has leaked");
-    }
 
     #[test]
     #[should_panic(expected = "the call was interrupted")]

@@ -98,7 +98,8 @@ pub fn run(arguments: &NodeArguments) -> anyhow::Result<ExitCode> {
         let is_terminating = forward_signals_until_exit(&node, &signals)?;
         let status = node.wait()?;
         // The next launch tells the controllers that this one is dead, so its workers must be too.
-        nearfield_worker::kill_descendants();
+        // Their reapers have had the death signal, and kill them without leaking their shared memory.
+        nearfield_worker::kill_descendants(nearfield_worker::CLEANUP_TIMEOUT);
 
         match status.code().and_then(|code| u8::try_from(code).ok()) {
             Some(0) => return Ok(ExitCode::SUCCESS),
