@@ -2,7 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::io;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use nearfield_transport::{
@@ -82,12 +82,19 @@ impl EdgeList {
     }
 
     /// Opens an NDN connection to the first edge router that accepts, starting at `first_index`, with
-    /// suspected ones last, and before them draining ones.
-    pub async fn connect_ndn(&self, first_index: usize) -> Option<(Rc<Edge>, BoxedStream)> {
+    /// suspected ones last, before them draining ones, and before those `avoided_edge`.
+    pub async fn connect_ndn(
+        &self,
+        first_index: usize,
+        avoided_edge: Weak<Edge>,
+    ) -> Option<(Rc<Edge>, BoxedStream)> {
         let mut edges = self.list_edges();
         let first_index = first_index.checked_rem(edges.len())?;
         edges.rotate_left(first_index);
-        edges.sort_by_key(|edge| (edge.is_suspected(), edge.is_draining.get()));
+        edges.sort_by_key(|edge| {
+            let is_avoided = Rc::as_ptr(edge) == avoided_edge.as_ptr();
+            (edge.is_suspected(), edge.is_draining.get(), is_avoided)
+        });
         for edge in edges {
             if let Ok(Ok(stream)) = timeout(CONNECT_TIMEOUT, edge.connect_face()).await {
                 return Some((edge, stream));

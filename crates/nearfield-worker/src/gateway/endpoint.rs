@@ -9,11 +9,8 @@ use nearfield_transport::{BoxedStream, LoopbackListener, Task, spawn_scoped_task
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-use super::session::Session;
+use super::session::{NDN_LISTENER_COUNT, Session};
 use crate::gateway::{Gateway, http, ndn};
-
-/// Each leads to another edge router, so that a client can leave one that is silent or draining.
-const NDN_LISTENER_COUNT: usize = 2;
 
 /// Dropping it closes the listeners and their connections.
 pub struct Endpoint {
@@ -31,6 +28,7 @@ impl Endpoint {
             run: RefCell::default(),
             run_ends: watch::Sender::default(),
             forbidden_call: Cell::default(),
+            listener_edges: RefCell::default(),
         });
         let (mut tasks, mut ndn_addresses) = (Vec::new(), Vec::new());
         for edge_index in 0..NDN_LISTENER_COUNT {

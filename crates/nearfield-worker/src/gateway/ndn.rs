@@ -102,7 +102,7 @@ pub(crate) async fn relay_connection(
     // The function's connection stays open meanwhile, so that its run records the calls that wait.
     let exchange_with_edge = async |edge_queue: &mut _| {
         let (edge, stream) = loop {
-            match session.gateway.edges.connect_ndn(edge_index).await {
+            match session.connect_edge(edge_index).await {
                 Some(connection) => break connection,
                 None => tokio::time::sleep(REDIAL_INTERVAL).await,
             }

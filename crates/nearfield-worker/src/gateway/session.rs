@@ -3,12 +3,16 @@
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 
-use nearfield_transport::LoopbackTls;
+use nearfield_transport::{BoxedStream, LoopbackTls};
 use nearfield_wire::{ErrorCode, Failure};
 use tokio::sync::watch;
 
+use super::edges::Edge;
 use super::parent::{CallRequest, ChildCall};
 use super::{Gateway, ParentRun};
+
+/// Each leads to another edge router, so that a client can leave one that is silent or draining.
+pub const NDN_LISTENER_COUNT: usize = 2;
 
 /// What the connections of one process share.
 pub(crate) struct Session {
@@ -21,12 +25,22 @@ pub(crate) struct Session {
     /// The latest forbidden call. A worker without `calls` gets its next request early, so the call
     /// may belong to the next run.
     pub forbidden_call: Cell<Option<Failure>>,
+    /// The edge router of each NDN listener's latest connection.
+    pub listener_edges: RefCell<[Weak<Edge>; NDN_LISTENER_COUNT]>,
 }
 
 impl Session {
     /// Returns the certificate and the expected token, in a cluster with credentials.
     pub fn get_credentials(&self) -> Option<(&LoopbackTls, &str)> {
         Some((&self.gateway.tls.as_ref()?.0, &self.token))
+    }
+
+    /// Connects the NDN listener `index` to an edge router, if possible not to that of the other listener.
+    pub async fn connect_edge(&self, index: usize) -> Option<(Rc<Edge>, BoxedStream)> {
+        let other_edge = self.listener_edges.borrow()[(index + 1) % NDN_LISTENER_COUNT].clone();
+        let (edge, stream) = self.gateway.edges.connect_ndn(index, other_edge).await?;
+        self.listener_edges.borrow_mut()[index] = Rc::downgrade(&edge);
+        Some((edge, stream))
     }
 
     pub fn begin_call(&self, request: CallRequest) -> Result<ChildCall, Failure> {

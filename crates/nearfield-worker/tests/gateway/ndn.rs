@@ -200,6 +200,30 @@ fn an_idle_connection_leaves_a_draining_edge_router_until_it_is_ready() {
 }
 
 #[test]
+fn a_connection_avoids_the_edge_router_of_the_other_listener() {
+    run_test(async |fixture| {
+        // As after a restart of router 0, the first listener leads to router 1.
+        let set_edges = |indexes: [usize; 2]| {
+            let nodes = indexes.map(|index| describe_edge(&fixture.edges[index]));
+            fixture.gateway.replace_edges(nodes.into());
+        };
+        set_edges([1, 0]);
+        let function = fixture.connect_function("NEARFIELD_EDGES", 0).await;
+        let (edge, _) = fixture.edges[1].accept().await.unwrap();
+        let mut relay = Relay { function, edge };
+        relay
+            .send_to_edge(encode_interest(Some(1), LIFETIME_MS))
+            .await;
+        set_edges([0, 1]);
+        let _spare = fixture.connect_function("NEARFIELD_EDGES", 1).await;
+        tokio::select! {
+            _ = fixture.edges[0].accept() => {}
+            _ = fixture.edges[1].accept() => panic!("both connections lead to router 1"),
+        }
+    });
+}
+
+#[test]
 fn a_pending_call_gets_its_reply_from_a_draining_edge_router() {
     run_test(async |fixture| {
         let mut relay = Relay::connect(fixture, 0).await;
@@ -541,6 +565,44 @@ mod known_issues {
             assert!(
                 !read_is_nack(&mut relay).await,
                 "the error precedes the result"
+            );
+        });
+    }
+
+    /// A client whose connections both drain fails new calls until the gateway closes one.
+    #[test]
+    #[should_panic(expected = "both connections still lead to the draining router")]
+    fn a_client_with_pending_calls_on_both_connections_leaves_their_draining_edge_router() {
+        run_test(async |fixture| {
+            // Router 1 is absent while the client connects.
+            let nodes = Vec::from_iter(fixture.edges.iter().map(describe_edge));
+            fixture.gateway.replace_edges(nodes[..1].into());
+            let mut relays = Vec::new();
+            for index in 0..2 {
+                let function = fixture.connect_function("NEARFIELD_EDGES", index).await;
+                let (edge, _) = fixture.edges[0].accept().await.unwrap();
+                let mut relay = Relay { function, edge };
+                relay
+                    .send_to_edge(encode_interest(Some(index as u64), LIFETIME_MS))
+                    .await;
+                relays.push(relay);
+            }
+            fixture.gateway.replace_edges(nodes);
+            let mut draining_count = 0;
+            for relay in &mut relays {
+                let announcement = encode_drain_announcement();
+                relay.edge.write_all(&announcement).await.unwrap();
+                let read_next_frame = async |function: &mut TcpStream| {
+                    let reading = read_frame(function, MAX_FRAME_BYTES);
+                    tokio::time::timeout(Duration::from_secs(1), reading).await
+                };
+                let is_announced = matches!(read_next_frame(&mut relay.function).await, Ok(Ok(_)));
+                let is_open = read_next_frame(&mut relay.function).await.is_err();
+                draining_count += usize::from(is_announced && is_open);
+            }
+            assert!(
+                draining_count < 2,
+                "both connections still lead to the draining router"
             );
         });
     }
