@@ -151,4 +151,22 @@ mod known_issues {
             "the device did not connect again"
         );
     }
+
+    /// An idle device sends no probe, so the notice arrives only together with the call's failure.
+    #[test]
+    #[should_panic(expected = "the call has failed")]
+    fn first_call_after_idling_leaves_an_edge_that_is_not_ready() {
+        let (mut harness, first) = Harness::start();
+        harness.advance_to(60_000);
+        harness.submit(1, build_request());
+        harness.send_message(first, LinkMessage::NotReady);
+        harness.answer_probes(first);
+        let interest = harness.take_interest(first);
+        harness.send_nack(first, &interest, ErrorCode::Unavailable);
+        assert_eq!(harness.take_reply(), None, "the call has failed");
+        let second = harness.accept_dial("b");
+        let interest = harness.take_interest(second);
+        harness.send_data(second, build_data(&interest));
+        assert_eq!(harness.take_content(), b"answer");
+    }
 }

@@ -277,3 +277,23 @@ fn outage_of_a_fast_link_does_not_delay_the_failure_of_a_cancellation() {
     harness.advance_with_delays(&[(face, 0)], 3_200);
     assert!(harness.take_reply().is_some(), "the failure notice is late");
 }
+
+mod known_issues {
+    use super::*;
+
+    /// The device cannot tell the outages from a long round trip: see
+    /// `journal/late-cancel-failure-on-fast-link.md`.
+    #[test]
+    #[should_panic(expected = "the failure notice is late")]
+    fn two_outages_of_a_fast_link_do_not_delay_the_failure_of_a_cancellation() {
+        let (mut harness, face) = Harness::start_with_edges(&["a"]);
+        let request = build_request().with_method(nearfield_wire::Method::Cancel);
+        harness.submit(1, request);
+        harness.advance_to(2_000);
+        let probes = harness.take_probes(face);
+        harness.send_message(face, LinkMessage::ProbeReply(probes[0]));
+        harness.send_message(face, LinkMessage::CheckWaiter(1));
+        harness.advance_to(3_200);
+        assert!(harness.take_reply().is_some(), "the failure notice is late");
+    }
+}

@@ -842,4 +842,26 @@ mod known_issues {
             "the caller's job of another version is still queued"
         );
     }
+
+    /// A run stops only when its worker has exited. An `async def` worker first finishes its other
+    /// requests, and that of a `long` function needs an idle core.
+    #[test]
+    #[should_panic(expected = "the cancel has failed")]
+    fn cancel_succeeds_if_its_run_takes_5_s_to_stop() {
+        let mut cluster = Cluster::new();
+        let identity = create_plain_identity(1);
+        cluster.send_interest(0, &identity);
+        let cancel = send_cancel(&mut cluster, 1, 1, InterestFlags::MAY_CANCEL_RUNNING);
+        assert_eq!(cluster.hosts[0].cancelled_ids.len(), 1);
+        for _ in 0..10 {
+            cluster.report_progress(0, 0.5);
+            cluster.advance_time(500);
+        }
+        cluster.end_execution(0, &identity, ExecutionResult::Cancelled);
+        assert_eq!(
+            cluster.get_reply(cancel),
+            Some(CANCELLED),
+            "the cancel has failed"
+        );
+    }
 }

@@ -193,3 +193,25 @@ fn full_queue_is_refused_once_no_node_can_start_a_worker() {
     cluster.advance_time(OVERFLOW_MS + 1);
     assert_eq!(cluster.get_reply(token), BUSY);
 }
+
+mod known_issues {
+    use super::*;
+
+    /// Admission is suspended for four times a worker's startup: see `journal/workers-follow-demand.md`.
+    #[test]
+    #[should_panic(expected = "the request was queued")]
+    fn overload_is_refused_at_once_after_the_last_worker_has_started() {
+        let mut cluster = create_cold_cluster(1);
+        set_workers(&mut cluster, 0, [1, 0, 0]);
+        cluster.measure_runtime(PLAIN, 80);
+        // Three workers need 8 s for these.
+        send_burst(&mut cluster, 300);
+        cluster.advance_time(100);
+        (0..NODE_COUNT).for_each(|node_index| set_workers(&mut cluster, node_index, [1, 0, 0]));
+        cluster.advance_time(300);
+        let call = Call::new().with_lifetime(1000);
+        let token = cluster.send_call(0, &create_plain_identity(1000), call);
+        cluster.advance_time(OVERFLOW_MS + 1);
+        assert_eq!(cluster.get_reply(token), BUSY, "the request was queued");
+    }
+}

@@ -205,4 +205,51 @@ mod tests {
             Err(StateFileError::UnknownFormat { .. })
         ));
     }
+
+    mod known_issues {
+        use nearfield_membership::{AgeCounter, Command};
+        use openraft::storage::{IOFlushed, RaftLogStorage};
+
+        use super::*;
+
+        fn count_written_bytes() -> usize {
+            let text = fs::read_to_string("/proc/self/io").unwrap();
+            let value = text.lines().find_map(|line| line.strip_prefix("wchar: "));
+            value.unwrap().parse().unwrap()
+        }
+
+        /// The leader commits one such entry each second: see `journal/age-counter.md`.
+        #[tokio::test]
+        #[should_panic(expected = "the entry has rewritten the state")]
+        async fn an_advance_of_the_age_counter_does_not_rewrite_the_state() {
+            let directory = tempfile::tempdir().unwrap();
+            let content = include_bytes!("../../../tests/data/raft-state-0.3.0");
+            fs::write(directory.path().join(FILE_NAME), content).unwrap();
+            let mut file = StateFile::open(directory.path()).unwrap();
+            // This converts the format.
+            file.update_state(|_| {}).await;
+            let state_bytes = fs::read(directory.path().join(FILE_NAME)).unwrap().len();
+            let map = read_latest_map(directory.path());
+            let mut log_id = file.get_state().get_last_log_id().unwrap().clone();
+            log_id.index += 1;
+            let payload = EntryPayload::Normal(Command::AdvanceAge {
+                map_version: map.get_version(),
+                counter: AgeCounter {
+                    epoch: map.get_position(),
+                    seconds: 1,
+                    doubtful_seconds: 0,
+                    reading_seconds: 1,
+                },
+            });
+
+            let previous_bytes = count_written_bytes();
+            let entries = [Entry { log_id, payload }];
+            file.append(entries, IOFlushed::noop()).await.unwrap();
+            let written_bytes = count_written_bytes() - previous_bytes;
+            assert!(
+                written_bytes < state_bytes / 2,
+                "the entry has rewritten the state: {written_bytes} bytes for a state of {state_bytes}"
+            );
+        }
+    }
 }
