@@ -51,6 +51,8 @@ pub(super) struct Connection {
     probe_timeout: Duration,
     liveness: Liveness,
     pub is_draining: bool,
+    /// Another connection to the same address drains, and this one has not answered a probe yet.
+    pub may_be_draining: bool,
     /// The edge router is in another site than the device.
     pub is_remote: bool,
     /// As [`EdgeSite::is_isolated`](nearfield_wire::link::EdgeSite::is_isolated).
@@ -90,6 +92,7 @@ impl Connection {
             probe_timeout,
             liveness: Liveness::Responsive,
             is_draining: false,
+            may_be_draining: false,
             is_remote: false,
             is_isolated: false,
             is_deferred: false,
@@ -111,7 +114,7 @@ impl Connection {
     }
 
     pub fn accepts_calls(&self) -> bool {
-        !self.is_draining && !self.is_deferred
+        !self.is_draining && !self.may_be_draining && !self.is_deferred
     }
 
     /// Whether calls may stay with this edge router.
@@ -241,6 +244,8 @@ impl Connection {
         let (other_answered_at, other_round_trip) = other_sample.unwrap_or_default();
         self.record_reply(now, sent_at);
         self.silence.record_probe_reply(now, sent_at);
+        // A draining edge router announces that before each probe reply.
+        self.may_be_draining = false;
         self.is_ready = !std::mem::take(&mut self.has_not_ready_notice);
         (self.last_sample, self.first_probe_time) = (Some((now, round_trip)), None);
         // A probe behind an upload measures the device's own uplink.

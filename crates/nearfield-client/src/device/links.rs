@@ -27,6 +27,9 @@ const OVERLOAD_DIAL_INTERVAL: Duration = Duration::from_secs(4);
 const HANG_TIMEOUT: Duration = Duration::from_secs(2);
 /// The interval from `HANG_TIMEOUT` into the edge router's silence until its calls would fail.
 const HANG_DIAL_INTERVAL: Duration = Duration::from_millis(300);
+/// The interval while a device's only address leads to a draining edge router. The address may be a
+/// load balancer's, which sends a new connection to another.
+const DRAIN_DIAL_INTERVAL: Duration = Duration::from_millis(500);
 /// A device returns to an edge router that has been healthy for one to four times this long.
 const RETURN_DELAY: Duration = Duration::from_secs(2);
 /// The same for an edge router that it has left for slowness. One that is short of CPU looks healthy
@@ -76,6 +79,8 @@ impl Links {
             self.site.send_origin(&self.pool, face, out);
         }
         let mut open = Connection::new(face, self.prober.probe_timeout);
+        open.may_be_draining = self.pool.has_duplicate()
+            && (self.pool.iter_connections()).any(|(_, other)| other.is_draining);
         open.silence.start_waiting(now);
         open.send_probe(now, out);
         self.pool.connections[edge] = Some(open);
@@ -140,6 +145,7 @@ impl Links {
             probe_timeout
                 .min(self.get_dial_time())
                 .min(self.get_redial_time())
+                .min(self.get_drain_dial_time())
                 .min(self.site.poll_timeout(&self.pool)),
         )
     }
@@ -172,6 +178,8 @@ impl Links {
                 self.dial_next_edge(now, out);
             } else if !is_idle && self.get_redial_time() <= now {
                 self.redialer.redial(now, &mut self.pool, out);
+            } else if !is_idle && self.get_drain_dial_time() <= now {
+                self.redial_sole_edge(now, get_used_edges(), out);
             }
         } else if !self.pool.has_spares() {
             (self.last_dial, self.dial_interval) = (None, DIAL_INTERVAL);
@@ -239,6 +247,25 @@ impl Links {
         self.pool.dial_next_edge(out);
         self.site.record_dial(now);
         self.last_dial = Some(now);
+    }
+
+    /// Dials the second connection, or replaces one that is not in the mask `used_edges`.
+    fn redial_sole_edge(&mut self, now: Time, used_edges: u64, out: &mut impl Outbox) {
+        self.last_dial = Some(now);
+        if self.pool.has_undialed_duplicate() {
+            return self.pool.dial_next_edge(out);
+        }
+        let mut connections = self.pool.iter_connections();
+        if let Some((_, open)) = connections.find(|(edge, _)| used_edges & (1 << edge) == 0) {
+            out.close(open.face);
+        }
+    }
+
+    fn get_drain_dial_time(&self) -> Time {
+        match self.pool.is_sole_edge_draining() {
+            true => (self.last_dial).map_or(Time::ZERO, |time| time + DRAIN_DIAL_INTERVAL),
+            false => Time::MAX,
+        }
     }
 
     fn get_redial_time(&self) -> Time {

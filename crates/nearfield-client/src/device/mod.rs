@@ -283,7 +283,8 @@ impl Device {
     /// comes first. An edge that is merely slow keeps its calls, and gets no new ones.
     fn route_calls(&mut self, now: Time, out: &mut impl Outbox) {
         self.classify_silences();
-        let get_used_edges = || (self.calls.values()).fold(0, |mask, call| mask | 1 << call.edge);
+        let sent_calls = self.calls.values().filter(|call| call.was_sent);
+        let get_used_edges = || sent_calls.fold(0, |mask, call| mask | 1 << call.edge);
         (self.links).update(now, !self.calls.is_empty(), get_used_edges, out);
         let routes = self.links.pool.get_routes();
         let mut lost_cancellation_ids = Vec::new();

@@ -97,6 +97,13 @@ impl Pool {
         self.has_duplicate() && self.connections.len() < self.edges.len()
     }
 
+    /// Whether the device has one address, and every dial of it has reached a draining edge router.
+    pub fn is_sole_edge_draining(&self) -> bool {
+        let is_draining =
+            |entry: &Option<Connection>| entry.as_ref().is_some_and(|open| open.is_draining);
+        self.has_duplicate() && self.connections.iter().all(is_draining)
+    }
+
     pub fn dial_next_edge(&mut self, out: &mut impl Outbox) {
         let edge = &self.edges[self.connections.len()];
         out.connect(&edge.name, &edge.address);

@@ -131,26 +131,50 @@ fn leaves_an_edge_that_is_not_ready_only_for_one_that_is() {
     assert_eq!(harness.complete_call(), second);
 }
 
+fn announce_drain(harness: &mut Harness, face: FaceId) {
+    let announcement = Announcement {
+        draining: true,
+        ..Announcement::default()
+    };
+    harness.send_message(face, LinkMessage::Announcement(announcement));
+}
+
+/// Behind a load balancer, a new connection reaches another edge router.
+#[test]
+fn connects_again_if_its_only_address_drains() {
+    let (mut harness, first) = Harness::start_with_edges(&["a"]);
+    announce_drain(&mut harness, first);
+    harness.submit(1, build_request());
+    let second = harness.accept_dial("a#2");
+    let interest = harness.take_interest(second);
+    harness.send_data(second, build_data(&interest));
+    assert_eq!(harness.take_content(), b"answer");
+}
+
+#[test]
+fn pending_call_stays_while_new_connections_reach_its_draining_edge() {
+    let (mut harness, first) = Harness::start_with_edges(&["a"]);
+    harness.submit(1, build_request());
+    let interest = harness.take_interest(first);
+    announce_drain(&mut harness, first);
+    for step in 1..=4 {
+        let second = harness.open_face("a#2");
+        announce_drain(&mut harness, second);
+        harness.advance_with_delays(&[(first, 0), (second, 0)], 500 * step - 1);
+        assert_eq!(harness.out.closed, []);
+        harness.advance_to(500 * step);
+        assert_eq!(std::mem::take(&mut harness.out.closed), [second]);
+        harness.close_face(second);
+    }
+    assert_eq!(harness.take_events(), []);
+    harness.send_data(first, build_data(&interest));
+    assert_eq!(harness.take_content(), b"answer");
+    let second = harness.accept_dial("a#2");
+    assert_eq!(harness.complete_call(), second);
+}
+
 mod known_issues {
     use super::*;
-
-    /// Behind a load balancer, a new connection would reach another edge router.
-    #[test]
-    #[should_panic(expected = "the device did not connect again")]
-    fn connects_again_if_its_only_address_drains() {
-        let (mut harness, face) = Harness::start_with_edges(&["a"]);
-        let announcement = Announcement {
-            draining: true,
-            ..Announcement::default()
-        };
-        harness.send_message(face, LinkMessage::Announcement(announcement));
-        harness.submit(1, build_request());
-        harness.advance_responsively_to(face, 2_000);
-        assert!(
-            harness.out.dials.len() > 1 || harness.out.closed == [face],
-            "the device did not connect again"
-        );
-    }
 
     /// An idle device sends no probe, so the notice arrives only together with the call's failure.
     #[test]

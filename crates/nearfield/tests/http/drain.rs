@@ -2,6 +2,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 
 use anyhow::Result;
+use nearfield_client::{Client, ClientConfig, Request};
 use nearfield_testkit::local::harness::{LocalCluster, send_get, wait_until};
 use nearfield_wire::tlv;
 
@@ -132,5 +133,38 @@ fn a_long_drain_refuses_new_calls_and_ends_at_a_second_signal() -> Result<()> {
     })?;
     cluster.terminate_node(EDGE)?;
     assert_failure(&read_reply(pending)?, 503, "unavailable", EDGE);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_client_library_behind_a_load_balancer_leaves_a_draining_edge_router() -> Result<()> {
+    let cluster = start_cluster(&["--edge-routers=2"])?;
+    // The load balancer sends two connections to the draining router before it notices the drain.
+    let mut addresses = vec![cluster.get_node(EDGE)?.ndn_address; 2];
+    addresses.push(cluster.get_node("edge-1")?.ndn_address);
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
+    let config = ClientConfig::from_addresses([listener.local_addr()?.to_string()]);
+    tokio::spawn(async move {
+        for index in 0usize.. {
+            let (mut device, _) = listener.accept().await.unwrap();
+            let address = &addresses[index.min(addresses.len() - 1)];
+            let mut edge = tokio::net::TcpStream::connect(address).await.unwrap();
+            tokio::spawn(
+                async move { tokio::io::copy_bidirectional(&mut device, &mut edge).await },
+            );
+        }
+    });
+    let client = Client::new(config)?;
+    client.call(Request::new(FAULT_FUNCTION, "{}")?).await?;
+
+    let _pending = start_execution(&cluster, r#"{"run_ms":100000}"#)?;
+    cluster.terminate_node(EDGE)?;
+    wait_until("new calls are refused", TIMEOUT, || {
+        Ok(cluster.call(EDGE, FAULT_FUNCTION, "{}")?.status == 503)
+    })?;
+    client
+        .call(Request::new(FAULT_FUNCTION, r#"{"key":1}"#)?)
+        .await?;
+    assert!(cluster.get_node(EDGE)?.running);
     Ok(())
 }
