@@ -15,3 +15,16 @@ went silent in that time, nearly every nested call failed.
 **Cost.** Each node that has seen the drain asks that router twice a second until it is ready.
 
 **Tests.** `an_idle_connection_leaves_a_draining_edge_router_until_it_is_ready` and `a_pending_call_gets_its_reply_from_a_draining_edge_router`.
+
+## Both connections led to a router that went silent
+
+Each listener tried the routers in a fixed order, so the client's spare connection reached the same silent router again, and its calls failed after 3 s.
+
+| Option | Outcome |
+|---|---|
+| Each listener uses half of the routers, or waits rather than share one | Not built. A client with only the first address would hang while one of two routers is down. |
+| A listener tries the other listener's router last | Chosen. The client's own spare or redial then reaches another router. |
+
+With three edge routers, a Python parent called while one router was restarted and another then paused, for all six pairs. In one run each, a call
+failed after 3 s for one pair before, and for none afterwards. Test: `a_connection_avoids_the_edge_router_of_the_other_listener`. The drain with pending
+calls on both connections is an expected failure.

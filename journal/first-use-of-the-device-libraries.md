@@ -39,8 +39,10 @@ TypeScript client got `unavailable` after 3 s while the other edge router was se
 edge router, and opens no other connection to an address that it is connected to. The failures need a drain of over 3 s, so a
 repetition without other traffic had none, and a 9 s call on the edge router brought them back. Listing the address twice seemed
 to help in that repetition, but failed 16 of 753 calls once both connections had reached one edge router. A second dial is not
-a full fix either, since a draining edge router still accepts a WebSocket. It is open:
-`connects_again_if_its_only_address_drains`.
+a full fix either, since a draining edge router still accepts a WebSocket. So the device now replaces an unused connection
+every 500 ms until one reaches another router. A new connection gets no call before its first probe reply, which a draining router precedes with
+its announcement. Otherwise a device without a load balancer would move its pending calls to a connection that refuses them.
+Tests: `connects_again_if_its_only_address_drains` and `a_client_library_behind_a_load_balancer_leaves_a_draining_edge_router`.
 
 **A call that is pending at a revocation fails with `unavailable` after 3 s**, although an edge router is reachable. Only a new
 call makes a library ask for the cause, so the retry gets `unauthenticated`. Asking whenever a connection closes would add a

@@ -13,4 +13,8 @@ query. At that moment the device cannot tell the outage from a link that has bec
 notice can then come up to 6 s after the cancel's start.
 
 **Tests.** `probe_in_flight_on_a_fast_link_does_not_delay_the_failure_of_a_cancellation`.
-`outage_of_a_fast_link_does_not_delay_the_failure_of_a_cancellation` is expected to fail.
+`outage_of_a_fast_link_does_not_delay_the_failure_of_a_cancellation` passes since a prompt probe reply ends the extension.
+`two_outages_of_a_fast_link_do_not_delay_the_failure_of_a_cancellation`, where that reply never comes, is expected to fail.
+
+**A later sweep** of 5,000 seeds of `uploads` had two failures. One was that case, with a notice after 4.2 s. The other was reported as an early notice,
+but came 3.0 s after the run's last progress. One report had taken 269 ms to reach its device, which the check's tolerance did not include.
