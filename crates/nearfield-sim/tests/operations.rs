@@ -80,18 +80,6 @@ fn a_router_survives_a_closed_link_during_a_change_of_version() {
     assert_eq!(run_suite_seed(Suite::Versions, 956, false).failure, None);
 }
 
-/// A known issue, in about 3 of 100 seeds. The test searches, since any protocol change redraws them.
-#[test]
-#[should_panic(expected = "a caller within its share has a p99 of")]
-fn slow_function_at_most_doubles_the_p99_of_another() {
-    // Consecutive seeds take the five kinds of overload in turn, and `slow-function` is the third.
-    let seeds = (0..1000_usize).into_par_iter().with_max_len(1);
-    let failure = (seeds.by_uniform_blocks(16)).find_map_first(|index| {
-        run_suite_seed(Suite::Overload, 5 * index as u64 + 2, false).failure
-    });
-    assert_eq!(failure, None);
-}
-
 #[test]
 fn submitted_jobs_finish_through_a_fault_or_a_rolling_restart_unless_cancelled() {
     let coverage = run_seeds(Suite::Jobs, 400);
@@ -136,4 +124,20 @@ fn two_rooms_with_a_witness_keep_the_promises_under_every_fault_suite() {
 fn either_room_serves_every_request_15_s_after_the_loss_of_the_other() {
     let coverage = run_seeds(Suite::RoomLosses, 12);
     assert_eq!(coverage.get_count("outage", "room, witness or link"), 48);
+}
+
+mod known_issues {
+    use super::*;
+
+    /// It fails in about 3 of 100 seeds. The test searches, since any protocol change redraws them.
+    #[test]
+    #[should_panic(expected = "a caller within its share has a p99 of")]
+    fn slow_function_at_most_doubles_the_p99_of_another() {
+        // Consecutive seeds take the five kinds of overload in turn, and `slow-function` is the third.
+        let seeds = (0..1000_usize).into_par_iter().with_max_len(1);
+        let failure = (seeds.by_uniform_blocks(16)).find_map_first(|index| {
+            run_suite_seed(Suite::Overload, 5 * index as u64 + 2, false).failure
+        });
+        assert_eq!(failure, None);
+    }
 }

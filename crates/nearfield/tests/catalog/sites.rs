@@ -403,3 +403,21 @@ fn node_commands_and_the_dashboard_reach_the_second_site() -> Result<()> {
     assert_eq!(send_get(&address, "/v1/overview?site=east")?.status, 404);
     Ok(())
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "version 1 has different code in two sites")]
+    fn a_deployment_that_misses_a_site_gives_no_version_other_code() {
+        let cluster = start_sites(&[]).unwrap();
+        deploy_version(&cluster, "1", SITE_SCOPE, &["--site=site-0"]).unwrap();
+        apply_to_site(&cluster, FaultAction::Kill, "site-0").unwrap();
+        let other_keys = format!("{SITE_SCOPE}\nenvironment = {{ MODE = 'other' }}");
+        let deployment = deploy_version(&cluster, "1", &other_keys, &["--site=site-1"]);
+        assert!(
+            deployment.is_err(),
+            "version 1 has different code in two sites"
+        );
+    }
+}

@@ -134,7 +134,8 @@ fn no_descendant_outlives_its_node() -> Result<()> {
 #[test]
 fn the_death_of_a_node_leaks_no_shared_memory() -> Result<()> {
     // The forked child ignores SIGTERM, and holds the resource tracker's pipe.
-    let startup = r#"python3 -c '
+    let startup = r#"cut -d' ' -f4 /proc/$PPID/stat > node.pid
+python3 -c '
 import os, pathlib, signal, time
 from multiprocessing import shared_memory
 block = shared_memory.SharedMemory(create=True, size=4096)
@@ -143,21 +144,27 @@ if not os.fork():
     os.setsid()
     pathlib.Path("name").write_text(block.name)
     pathlib.Path("child.pid").write_text(str(os.getpid()))
-time.sleep(120)' &
-        cut -d' ' -f4 /proc/$PPID/stat > node.pid"#;
+time.sleep(120)' &"#;
     let deployment = Deployment::start(&build_worker_script(startup, ":"), "")?;
-    for is_supervisor_killed in [false, true] {
+    let cluster = &deployment.cluster;
+    // A pause precedes the kill at a lease's end, and `Kill` ends the supervisor too.
+    for fault in [None, Some(FaultAction::Pause), Some(FaultAction::Kill)] {
         deployment.wait_for_pid("child.pid")?;
         fs::remove_file(deployment.get_path("child.pid"))?;
         let name = fs::read_to_string(deployment.get_path("name"))?;
         let block_path = PathBuf::from("/dev/shm").join(name);
         assert!(block_path.exists());
-        if is_supervisor_killed {
-            (deployment.cluster).apply_fault(FaultAction::Kill, "compute-0")?;
-        } else {
-            kill(deployment.wait_for_pid("node.pid")?, Signal::SIGKILL)?;
+        let node_pid = deployment.wait_for_pid("node.pid")?;
+        if let Some(action) = fault {
+            cluster.apply_fault(action, "compute-0")?;
+        }
+        if fault != Some(FaultAction::Kill) {
+            kill(node_pid, Signal::SIGKILL)?;
         }
         wait_until("the block is removed", TIMEOUT, || Ok(!block_path.exists()))?;
+        if fault == Some(FaultAction::Pause) {
+            cluster.apply_fault(FaultAction::Resume, "compute-0")?;
+        }
     }
     Ok(())
 }
