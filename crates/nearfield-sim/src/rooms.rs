@@ -131,3 +131,44 @@ impl Simulation {
         first_call
     }
 }
+
+#[cfg(test)]
+mod known_issues {
+    use rand::SeedableRng;
+
+    use super::*;
+    use crate::function::{SHORT_FUNCTION_INDEX, build_image_request};
+
+    /// A compute node's `unavailable` does not say whether the node or the shard lacks a quorum, so
+    /// the edge router and then the zone router each try another node, with the image attached.
+    #[test]
+    #[should_panic(expected = "input bytes reached compute nodes")]
+    fn an_image_for_a_shard_without_a_quorum_reaches_one_compute_node() {
+        let mut rng = SmallRng::seed_from_u64(0);
+        let scenario = generate_loss_scenario(&mut rng);
+        let mut simulation = Simulation::new(scenario, rng, false);
+        simulation.start_cluster_before_devices();
+        simulation.call_short_requests();
+        let room = simulation.list_zone_nodes("zone-0");
+        simulation.apply_fault(FaultKind::PowerLoss, room, 2 * RECOVERY_TIME);
+        // The devices fail over, and the lost room's leases have not yet ended.
+        simulation.call_short_requests();
+
+        let initial_bytes = simulation.load_counters.input_bytes;
+        for _ in 0..CALLS_PER_PHASE {
+            let index = simulation.workload.test_requests.len();
+            let request = build_image_request(index, Duration::from_millis(20));
+            simulation.add_test_request(request, SHORT_FUNCTION_INDEX);
+            simulation.schedule_call(Call::new(index), Duration::ZERO);
+            simulation.run_for(CALL_INTERVAL);
+        }
+        simulation.run_for(Duration::from_secs(3));
+        let [sent_bytes, _, received_bytes, _] = std::array::from_fn(|index| {
+            simulation.load_counters.input_bytes[index] - initial_bytes[index]
+        });
+        assert!(
+            received_bytes * 5 <= sent_bytes * 6,
+            "{received_bytes} input bytes reached compute nodes, and devices sent {sent_bytes}"
+        );
+    }
+}

@@ -80,9 +80,7 @@ impl Simulation {
         for host in [link.sender, link.receiver] {
             self.hosts[host].frame_count += 1;
         }
-        if !self.network.host_links.is_empty() {
-            self.load_counters.record_frame(roles, frame);
-        }
+        self.load_counters.record_frame(roles, frame);
         let work = Work {
             messages: 1,
             bytes: frame.len() as u64,
