@@ -133,16 +133,15 @@ impl Simulation {
 }
 
 #[cfg(test)]
-mod known_issues {
+mod tests {
     use rand::SeedableRng;
 
     use super::*;
     use crate::function::{SHORT_FUNCTION_INDEX, build_image_request};
 
     /// A compute node's `unavailable` does not say whether the node or the shard lacks a quorum, so
-    /// the edge router and then the zone router each try another node, with the image attached.
+    /// the edge router and then the zone router try other nodes.
     #[test]
-    #[should_panic(expected = "input bytes reached compute nodes")]
     fn an_image_for_a_shard_without_a_quorum_reaches_one_compute_node() {
         let mut rng = SmallRng::seed_from_u64(0);
         let scenario = generate_loss_scenario(&mut rng);

@@ -141,7 +141,10 @@ impl<O: Observer> Forwarder<O> {
         );
         let is_silent = (hop.silence.get_unanswered_probe())
             .is_some_and(|sent_at| now - sent_at >= MAX_ATTACHING_SILENCE);
-        let attachments = match is_silent && self.config.role == Role::Edge {
+        // After `unavailable` the shard may lack a quorum, and then no node needs the inputs.
+        let is_unavailable = (entry.get_last_refusal())
+            .is_some_and(|failure| failure.code == ErrorCode::Unavailable);
+        let attachments = match (is_silent || is_unavailable) && self.config.role == Role::Edge {
             true => Attachments::default(),
             false => entry.get_attachments(),
         };
