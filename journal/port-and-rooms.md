@@ -51,3 +51,16 @@ These are other machines and a faster network than 0.5.0's, so the lower p99 say
   do not name the coordinator, so that is unproven. The returning nodes' handshakes and catch-up raised the compute machines' CPU time from 21% to 36%.
 - **The survivors' `blocking_reads_total`** rose by six a second each during the catch-up, and by at most 35. It is otherwise constant.
 - No surviving node exited or lost its lease. Zone routers carried next to nothing, also during the cuts.
+
+## A room's loss multiplied the images
+
+The rooms were rehearsed on four compute machines (dc4055a0), at 4,720 requests/s. For the 11 s in which half of the shards lack a quorum, the other half suffered too: the median of
+all first-seen crops was 93 to 470 ms or a failure, and 1,500 requests got `busy`. The counters showed why. Compute nodes received 7,500 Interests a second against 3,050 afterwards, the zone routers 3,300 against none, and
+the two surviving machines 630 MB/s against 460. A node's `unavailable` does not say whether the node or the shard lacks a quorum, so the edge router and then its zone router tried other nodes, with the crop attached.
+Each router's first move is exempt from its retry budget.
+
+| Option | Outcome |
+|---|---|
+| The node marks its reply as final | A node that is itself cut off gives the same reply, and must be bypassed. Not built. |
+| A move after a refusal is never free | One failed node of two needs half of the requests moved, and the budget is a fifth. Not built. |
+| The edge router attaches no inputs after `unavailable` | Built. In the simulator at a low load, compute nodes received 5.5 times the devices' input bytes before, and 1.0 after. A request that another node can serve takes one more round trip, for the pull. |

@@ -5,6 +5,7 @@ use nearfield_wire::limits::MAX_REATTACHED_BYTES;
 use nearfield_wire::{ErrorCode, Sha256Digest, compute_sha256};
 
 use crate::blobs::{Download, create_content};
+use crate::direct::create_direct_zone;
 use crate::peers::*;
 
 fn create_input(byte_count: usize) -> (Sha256Digest, Bytes) {
@@ -40,6 +41,21 @@ fn attachments_follow_the_interest_to_each_next_hop() {
     network.send_result(&second);
     network.send_result(&local);
     network.assert_tables_empty();
+}
+
+#[test]
+fn after_unavailable_the_next_node_pulls_the_input_from_the_edge() {
+    let (mut network, zone) = create_direct_zone(2, |_| {});
+    let (digest, content) = create_input(70_000);
+    let first = network.start_job(&zone, &create_call(1, &(digest, content.clone())));
+    network.send_failure(&first, ErrorCode::Unavailable);
+    let job = expect_one(network.take_jobs(&zone.computes));
+    assert_eq!([first.attachments.len(), job.attachments.len()], [1, 0]);
+    let result = Download::start(&mut network, job.node, (job.face, job.token), &content)
+        .wait_for_result(&mut network, |network| {
+            assert_eq!(network.serve_content(zone.devices[0], Some(&content)), 0)
+        });
+    assert!(result == Ok(content));
 }
 
 #[test]
