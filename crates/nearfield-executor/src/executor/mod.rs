@@ -286,6 +286,10 @@ impl<S: Storage> Executor<S> {
         self.balance_load(now, out);
         self.answer_submitters(now, out);
         self.process_events(now, out);
+        while let Some(key) = self.scheduler.select_remaining_job(now) {
+            self.start_claim(now, key, out);
+            self.process_events(now, out);
+        }
         self.scale_pools(now, out);
         self.report_load(now, out);
         self.inform_requesters(out);

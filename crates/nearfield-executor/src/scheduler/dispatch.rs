@@ -18,6 +18,9 @@ const MAX_CLAIM_EXCESS: Duration = Duration::from_millis(15);
 /// A read that a fault delays idles a worker for at most this long.
 const MAX_SLOT_HOLD: Duration = Duration::from_millis(20);
 
+/// Each frame may search the queues, and a search may read every function once for each queue.
+const MAX_FRAME_READ_COUNT: usize = 64 * 64;
+
 /// The latest deadline of a granted job's callers.
 pub(crate) struct GrantDeadline {
     pub time: Time,
@@ -28,29 +31,47 @@ pub(crate) struct GrantDeadline {
 impl Scheduler {
     /// Selects the queued job that should claim now: by rank, and then from the function that has
     /// the fewest slots and has had the least worker time.
+    ///
+    /// It returns `None` if the search could exceed [`MAX_FRAME_READ_COUNT`].
     pub fn select_job_to_claim(&self, now: Time) -> Option<Key> {
+        self.search_queues(now, MAX_FRAME_READ_COUNT / self.functions.len().max(1))
+    }
+
+    /// Like [`Self::select_job_to_claim`], but misses no job. Its time can grow with the square of the
+    /// number of functions, so it is for the end of a batch. See `journal/scheduler-stalls-node.md`.
+    pub fn select_remaining_job(&self, now: Time) -> Option<Key> {
+        self.search_queues(now, usize::MAX)
+    }
+
+    fn search_queues(&self, now: Time, max_queue_count: usize) -> Option<Key> {
         let lead = self.get_claim_lead();
-        let candidates =
-            self.iter_functions_if_any(self.queued_count)
-                .filter_map(|(_, function)| {
-                    let (ticket, key) = function.queue.get_head()?;
-                    let (precedence, rank) = (ticket.get_precedence(), ticket.flow.rank);
-                    let own_count = function.predict_used_slots(now, precedence, lead);
-                    let claimed_count = function.count_claimed_jobs(precedence);
-                    // The job then needs no slot but the one that its batch is counted for.
-                    let joins_batch = !claimed_count.is_multiple_of(function.batch_size);
-                    // Callers compete only within a function.
-                    let count_used = |other: &FunctionState| match std::ptr::eq(other, function) {
-                        true => own_count.saturating_sub(joins_batch.into()),
-                        false => other.predict_used_slots(now, Precedence::get_lowest(rank), lead),
-                    };
-                    let share = self.get_share(now, function);
-                    (share.count_available_slots(rank, count_used) > 0).then(|| {
-                        let load = (function.estimator.get_load(now) * 1e6) as u64;
-                        ((Reverse(rank), own_count, load), *key)
-                    })
-                });
-        candidates.min().map(|(_, key)| key)
+        let heads = (self.iter_functions_if_any(self.queued_count)).filter_map(|(_, function)| {
+            let (ticket, key) = function.queue.get_head()?;
+            let precedence = ticket.get_precedence();
+            let own_count = function.predict_used_slots(now, precedence, lead);
+            let load = (function.estimator.get_load(now) * 1e6) as u64;
+            let order = (Reverse(precedence.rank), own_count, load, *key);
+            Some((order, function, precedence))
+        });
+        let mut candidates =
+            SmallVec::<[_; 8]>::from_iter(heads.take(max_queue_count.saturating_add(1)));
+        if candidates.len() > max_queue_count {
+            return None;
+        }
+        candidates.sort_unstable_by_key(|(order, ..)| *order);
+        (candidates.into_iter()).find_map(|(order, function, precedence)| {
+            let (Reverse(rank), own_count, _, key) = order;
+            // The job then needs no slot but the one that its batch is counted for.
+            let joins_batch =
+                !(function.count_claimed_jobs(precedence)).is_multiple_of(function.batch_size);
+            // Callers compete only within a function.
+            let count_used = |other: &FunctionState| match std::ptr::eq(other, function) {
+                true => own_count.saturating_sub(joins_batch.into()),
+                false => other.predict_used_slots(now, Precedence::get_lowest(rank), lead),
+            };
+            let share = self.get_share(now, function);
+            (share.count_available_slots(rank, count_used) > 0).then_some(key)
+        })
     }
 
     pub fn begin_claim(&mut self, index: usize, ticket: &Ticket) {
@@ -131,25 +152,23 @@ impl Scheduler {
     /// Takes a slot for granted jobs if one is free. The caller removes the members' grants.
     pub fn start_run(&mut self, now: Time) -> Option<(RunId, SmallVec<[Key; 1]>)> {
         let lead = self.get_claim_lead();
-        let candidates =
-            self.iter_functions_if_any(self.granted_count)
-                .filter_map(|(index, function)| {
-                    let start_time = function.get_batch_start_time(lead)?;
-                    let rank = function
-                        .grants
-                        .iter()
-                        .map(|grant| grant.precedence.rank)
-                        .max()?;
-                    let count_used = |other: &FunctionState| {
-                        let holds = (other.slot_holds.iter())
-                            .filter(|hold| hold.rank > rank && now < hold.expires_at);
-                        other.runs.len() + holds.count().div_ceil(other.batch_size)
-                    };
-                    let share = self.get_share(now, function);
-                    (start_time <= now && share.count_available_slots(rank, count_used) > 0)
-                        .then_some((Reverse(rank), start_time, *index))
-                });
-        let (_, _, index) = candidates.min()?;
+        let due_functions =
+            (self.iter_functions_if_any(self.granted_count)).filter_map(|(index, function)| {
+                let start_time = function.get_batch_start_time(lead)?;
+                let ranks = function.grants.iter().map(|grant| grant.precedence.rank);
+                (start_time <= now).then_some((Reverse(ranks.max()?), start_time, *index))
+            });
+        let mut candidates = SmallVec::<[_; 8]>::from_iter(due_functions);
+        candidates.sort_unstable();
+        let (_, _, index) = candidates.into_iter().find(|&(Reverse(rank), _, index)| {
+            let count_used = |other: &FunctionState| {
+                let holds = (other.slot_holds.iter())
+                    .filter(|hold| hold.rank > rank && now < hold.expires_at);
+                other.runs.len() + holds.count().div_ceil(other.batch_size)
+            };
+            let share = self.get_share(now, &self.functions[&index]);
+            share.count_available_slots(rank, count_used) > 0
+        })?;
         self.last_run_id += 1;
         let id = RunId(self.last_run_id);
         let function = self.get_function_mut(index);

@@ -1,8 +1,12 @@
 //! Deadlines, priorities, fair shares, reserves and abandoned work, on one node.
 
+use nearfield_executor::propose_versions;
+use nearfield_membership::Function;
+use nearfield_membership::function::FunctionConfig;
 use nearfield_wire::{ErrorCode, Identity, InterestFlags, Priority};
 
 use crate::cluster::*;
+use crate::host::list_functions;
 
 /// Returns a cluster without handoffs, whose node 0 has measured [`PLAIN`] at 100 ms.
 fn create_cluster(slot_count: u32) -> Cluster {
@@ -347,4 +351,36 @@ fn sole_caller_is_not_refused_while_its_queue_has_space() {
         send_call(&mut cluster, number);
     }
     assert_eq!(cluster.hosts[0].get_statistics().counters.busy, 0);
+}
+
+/// So many queues are searched only at the end of a batch.
+#[test]
+fn every_job_of_a_hundred_queued_functions_starts_once_the_slot_is_free() {
+    let mut cluster = Cluster::with_slots(1);
+    cluster.delivers_executor_messages = false;
+    let configs = Vec::from_iter((0..100).map(|number| FunctionConfig {
+        name: format!("/function-{number}").parse().unwrap(),
+        ..list_functions().remove(0)
+    }));
+    for (config, proposal) in configs.iter().zip(propose_versions(&configs)) {
+        let digest = proposal.version.digest;
+        cluster.edit_map(|_, delta| {
+            let function = Function {
+                bare_digests: [digest].into(),
+                versions: vec![proposal.version.clone()],
+                canary: None,
+            };
+            (delta.functions).insert(proposal.function.clone(), function.into());
+        });
+        let host = &mut cluster.hosts[0];
+        let function_index = host.node.install_version(config.clone(), digest);
+        host.node.set_offered(function_index, true, &mut host.out);
+    }
+    for config in &configs {
+        cluster.send_interest(0, &create_json_identity(&config.name.to_string(), "{}"));
+    }
+    for started_count in 1..=configs.len() {
+        assert_eq!(cluster.count_executions(), started_count);
+        cluster.finish_execution(0, Ok(b""));
+    }
 }
