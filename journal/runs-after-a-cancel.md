@@ -18,3 +18,10 @@ reproduced it, nor did 4,000 seeds of a nearby commit, so the cause comes from r
 A device may cancel only its own work, so a fence spares the detached calls of other devices. A submitter counted as one from its arrival, although
 nothing had accepted its job, and its run started without a confirmation. Now only a call with `detach` is spared. A submitter must confirm that it still waits, and a replica
 restarts a job that the register has as pending.
+
+## Found on the way, and not fixed
+
+One of those 4,000 seeds failed otherwise. An evicted executor that could not save its outcome answered a cancel with "the request has finished", then exited, and
+the job ran again. Nothing was reported as cancelled, and the rerun is that of any crash before a save. An exact reply must wait for the save. The first round has 100 to 300 ms,
+so deferring the executor's answer would turn slow saves into `unavailable`, and the lookup round ends as soon as it attaches to a holder.
+`cancel_reports_a_job_as_finished_only_once_its_outcome_is_saved` is expected to fail.

@@ -50,3 +50,12 @@ whether a returning disk is current. Trusting the survivor's disk alone would re
 
 The shortcut applies only when both lost nodes are recorded as missing disks. A shard that had two voters and loses one records none, so
 reopening it early would forget the second copy.
+
+## A slow survivor on a busy host
+
+The loss of a zone and one more host had left 6% of the new requests `unavailable` in one of four runs, and a lagging replica was the guess. One of six further
+runs, at a load average above 50 on 32 cores, had 8%. Its log confirms the guess: the survivor's check had `has_found_gap: true` for one copyset of 273 shards,
+and `status` named the two disks that they waited for.
+
+The survivor had been bypassed, so an outcome may be on the two lost disks only. Continuing could run a delivered request again. Never bypassing a live replica
+would close this, and would make every request wait for its shard's slowest replica. Nothing was changed.
