@@ -28,3 +28,7 @@ this state no reply has been sent and the job is not lost.
 
 **Tests.** `every_quorum_ends_a_saved_job_whose_saved_outcome_is_removed` combines every order of the two stores on three replicas, each with or without the latest
 map, for each kind of removal. It and `job_whose_outcome_was_delivered_does_not_run_again_when_one_replica_fails` fail without the rule `QuorumRetainsOutcome`.
+
+Of 3,000 further seeds each, none of the suite `cancellations` failed, and two of `jobs`. Seed 3014 is [a cancel's early refusal](runs-after-a-cancel.md#found-on-the-way-and-not-fixed).
+Seed 2840 fails with and without the rule. Its scenario crashes all three replicas 0.2 ms after the outcome has reached the second, before that one has
+acknowledged it, and expects no rerun. Nothing had been saved, so the scenario appears to be wrong: it counts copies that are not synced. It was not changed.
