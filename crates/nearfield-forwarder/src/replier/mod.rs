@@ -245,7 +245,7 @@ impl<O: Observer> Replier<O> {
         out: &mut impl Outbox,
     ) {
         if !waiter.face.is_open.get() {
-            return;
+            return self.record_undelivered_reply(now, &waiter, request, reply);
         }
         let identity = request.get_device_identity();
         let token = waiter.get_numeric_token();
@@ -328,6 +328,28 @@ impl<O: Observer> Replier<O> {
         });
         self.local_events
             .push_back(LocalEvent::Reply { token, reply });
+    }
+
+    /// Records a progress timeout of a device that has disconnected. The device's own timer has the same
+    /// duration and may fire first. Other replies are omitted, since the disconnection can cause them.
+    #[cold]
+    fn record_undelivered_reply(
+        &mut self,
+        now: Time,
+        waiter: &Waiter,
+        request: Request<'_>,
+        reply: Reply<'_>,
+    ) {
+        if let Reply::Failure(failure) = reply
+            && failure.code == ErrorCode::ProgressTimeout
+            && waiter.face.is_device()
+        {
+            self.count_reply(Some(failure));
+            self.observer.observe_reply(&ReplyRecord {
+                failure: Some(failure),
+                ..create_reply_record(now, waiter, request)
+            });
+        }
     }
 
     #[inline]

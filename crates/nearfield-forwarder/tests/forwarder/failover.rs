@@ -138,6 +138,19 @@ fn failover_does_not_reset_the_progress_timeout() {
 }
 
 #[test]
+fn progress_timeout_is_recorded_after_its_device_has_disconnected() {
+    let (mut network, zone) = create_zone(1, 1);
+    network.start_job(&zone, &Call::new(1));
+    network.advance_ms(2990);
+    network.disconnect_node(zone.devices[0]);
+    network.advance_ms(100);
+    let records = &network.get_forwarder(zone.edges[0]).get_observer().0;
+    let codes = Vec::from_iter(records.iter().map(|(.., failure)| failure.code));
+    assert_eq!(codes, [ErrorCode::ProgressTimeout]);
+    assert_eq!(network.get_statistics(zone.edges[0]).failures, 1);
+}
+
+#[test]
 fn entry_waits_for_its_only_compute_node_to_restart() {
     let (mut network, zone) = create_zone(1, 1);
     network.start_job(&zone, &Call::new(1));

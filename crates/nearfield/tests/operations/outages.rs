@@ -22,12 +22,17 @@ const CONTROLLERS: [&str; 3] = ["controller-0", "controller-1", "controller-2"];
 
 /// Runs `test` on a cluster whose [`FUNCTION`] is the shell text `script`.
 fn run_with_program(script: &str, test: impl FnOnce(&LocalCluster) -> Result<()>) {
+    run_with_settings(script, "", test);
+}
+
+/// Like [`run_with_program`], and appends the TOML `settings` to the function's declaration.
+fn run_with_settings(script: &str, settings: &str, test: impl FnOnce(&LocalCluster) -> Result<()>) {
     let directory = TempDir::new().unwrap();
     let path = directory.path().join("functions.toml");
     let declarations = format!(
         "[[function]]\nname = '{CALLEE}'\nversion = '1'\nkind = 'program'\ncommand = ['true']\n\
          [[function]]\nname = '{FUNCTION}'\nversion = '1'\nkind = 'program'\n\
-         command = ['sh', '-c', '{script}']\ncalls = ['{CALLEE}']"
+         command = ['sh', '-c', '{script}']\ncalls = ['{CALLEE}']\n{settings}"
     );
     fs::write(&path, declarations).unwrap();
     let option = format!("--functions={}", path.display());
@@ -102,6 +107,24 @@ fn version_whose_calls_all_time_out_is_an_outage() {
             has_outage(&overview, FUNCTION),
             "no outage names the function"
         );
+        Ok(())
+    });
+}
+
+#[test]
+fn progress_timeouts_of_commands_are_logged_and_are_an_outage() {
+    let settings = format!("progress = 'reported'\nconcurrency = {FAILED_CALL_COUNT}");
+    run_with_settings("sleep 600", &settings, |cluster| {
+        // A command's own timer starts before it has connected, so it usually exits before the reply.
+        for params in (0..FAILED_CALL_COUNT).map(format_params) {
+            let result = cluster.run_command(&["call", FUNCTION, "--params", &params]);
+            assert!(format!("{:#}", result.unwrap_err()).contains("progress-timeout"));
+        }
+        wait_until("every timeout is logged", TIMEOUT, || {
+            let output = cluster.run_command(&["failures"])?;
+            Ok(output.matches("progress-timeout").count() == FAILED_CALL_COUNT)
+        })?;
+        assert!(has_outage(&get_overview(cluster)?, FUNCTION));
         Ok(())
     });
 }
