@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::monitor::LatencyHistogram;
 
-/// A version counts as failing after this many recent failed calls with no result among them.
+/// A version counts as failing after this many recent failed calls with no newly computed result among them.
 pub const FAILED_CALL_COUNT: usize = 10;
 
 /// The times since an edge router's last replies for one version.
@@ -15,10 +15,9 @@ pub const FAILED_CALL_COUNT: usize = 10;
 pub struct ReplyAges {
     pub function: String,
     pub version: String,
-    pub result_age_ms: Option<u64>,
     /// Of the last result that came from a new execution.
     pub run_age_ms: Option<u64>,
-    /// Of at most [`FAILED_CALL_COUNT`] recent failed calls that followed the last result, each after
+    /// Of at most [`FAILED_CALL_COUNT`] recent failed calls that followed that result, each after
     /// the first bytes of its `params_sha256`. Identical calls count once.
     pub failure_ages_ms: Vec<(u32, u64)>,
 }

@@ -26,7 +26,7 @@ pub struct VersionSummary {
     pub starts_on_demand: bool,
     pub running: u64,
     pub queued: u64,
-    /// Its last [`FAILED_RUN_COUNT`] runs or [`FAILED_CALL_COUNT`] calls in the cluster have failed.
+    /// Its last [`FAILED_RUN_COUNT`] runs or [`FAILED_CALL_COUNT`] new calls in the cluster have failed.
     pub is_failing: bool,
     #[serde(skip)]
     runs: FailureSequence,
@@ -83,7 +83,7 @@ impl VersionSummary {
         let failures =
             (ages.failure_ages_ms.iter()).filter(|(id, _)| self.failed_request_ids.insert(*id));
         let failure_ages_ms = Vec::from_iter(failures.map(|(_, age_ms)| *age_ms));
-        self.calls.add_ages(ages.result_age_ms, &failure_ages_ms);
+        self.calls.add_ages(ages.run_age_ms, &failure_ages_ms);
         self.is_failing = self.describe_failures().is_some();
     }
 
@@ -91,7 +91,7 @@ impl VersionSummary {
     pub fn describe_failures(&self) -> Option<String> {
         [
             (&self.runs, FAILED_RUN_COUNT, "runs"),
-            (&self.calls, FAILED_CALL_COUNT, "calls"),
+            (&self.calls, FAILED_CALL_COUNT, "new calls"),
         ]
         .into_iter()
         .find(|(sequence, min_count, _)| sequence.failure_ages_ms.len() >= *min_count)

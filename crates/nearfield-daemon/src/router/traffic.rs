@@ -30,9 +30,9 @@ struct VersionRecord {
     period_index: u64,
     /// The current period's and the previous one's, each slowest first.
     slow_requests: [Vec<RequestRecord>; 2],
-    last_result: Option<Time>,
+    /// The time of the last result that was not already saved.
     last_run: Option<Time>,
-    /// The failed calls since `last_result`, newest first.
+    /// The failed calls since `last_run` that have had no result since, newest first.
     last_failures: Vec<(u32, Time)>,
 }
 
@@ -54,6 +54,12 @@ fn is_failed_call(code: ErrorCode) -> bool {
         code,
         Busy | FunctionError | AttemptsExhausted | Unavailable | ProgressTimeout | DeadlineExceeded
     )
+}
+
+/// Returns the first bytes of the digest of the request's parameters.
+fn get_request_id(record: &RecordRef<'_>) -> u32 {
+    let [first, second, third, fourth, ..] = record.params_sha256.unwrap_or_default();
+    u32::from_be_bytes([first, second, third, fourth])
 }
 
 fn find_or_add_version<'a>(
@@ -104,6 +110,8 @@ impl TrafficRecorder {
             ),
             None => return,
         };
+        let id = get_request_id(logged);
+        let is_other_request = |(other_id, _): &(u32, Time)| *other_id != id;
         if let Some(failure) = record.failure {
             let counts = &mut version.traffic.failures_by_code;
             match counts.get_mut(failure.code.as_str()) {
@@ -111,19 +119,18 @@ impl TrafficRecorder {
                 None => _ = counts.insert(failure.code.to_string(), 1),
             }
             if is_failed_call(failure.code) {
-                let [first, second, third, fourth, ..] = logged.params_sha256.unwrap_or_default();
-                let id = u32::from_be_bytes([first, second, third, fourth]);
-                version
-                    .last_failures
-                    .retain(|(other_id, _)| *other_id != id);
+                version.last_failures.retain(is_other_request);
                 version.last_failures.truncate(FAILED_CALL_COUNT - 1);
                 version.last_failures.insert(0, (id, record.sent_at));
             }
         } else if let Some(trace) = record.trace {
-            version.last_failures.clear();
-            version.last_result = Some(record.sent_at);
-            if trace.source == Source::Run {
-                version.last_run = Some(record.sent_at);
+            match trace.source {
+                Source::Run | Source::Merged => {
+                    version.last_failures.clear();
+                    version.last_run = Some(record.sent_at);
+                }
+                // A saved result does not show that the version can run other requests.
+                Source::Cached | Source::Stored => version.last_failures.retain(is_other_request),
             }
             version.record_result(record.latency, trace);
             version.record_if_slow(record.sent_at, logged);
@@ -160,7 +167,6 @@ impl VersionRecord {
         ReplyAges {
             function: self.traffic.function.clone(),
             version: self.traffic.version.clone(),
-            result_age_ms: self.last_result.map(compute_age_ms),
             run_age_ms: self.last_run.map(compute_age_ms),
             failure_ages_ms: failures
                 .filter(|&(_, time)| now - time <= MAX_FAILURE_AGE)

@@ -111,6 +111,47 @@ fn version_whose_calls_all_time_out_is_an_outage() {
     });
 }
 
+/// Calls [`FUNCTION`] with `params` and a deadline that it cannot meet.
+fn miss_deadline(cluster: &LocalCluster, params: &str) -> Result<()> {
+    let reply = cluster.call_with_deadline(EDGE, FUNCTION, params, Duration::from_millis(100))?;
+    ensure!(reply.status != 200, "the call with {params} has a result");
+    Ok(())
+}
+
+#[test]
+fn saved_results_do_not_hide_a_version_that_hangs_on_new_input() {
+    run_with_program("grep -q saved || sleep 600", |cluster| {
+        let call_saved = || cluster.call(EDGE, FUNCTION, r#"{"saved":1}"#);
+        assert_eq!(call_saved()?.status, 200);
+        for params in (0..20).map(format_params) {
+            miss_deadline(cluster, &params)?;
+            assert_eq!(call_saved()?.status, 200);
+        }
+        let overview = wait_for_complete_overview(cluster)?;
+        assert!(has_outage(&overview, "the last 10 new calls of version 1"));
+        Ok(())
+    });
+}
+
+#[test]
+fn retries_that_get_saved_results_end_an_outage() {
+    let settings = format!("concurrency = {FAILED_CALL_COUNT}");
+    run_with_settings("sleep 1", &settings, |cluster| {
+        let all_params = Vec::from_iter((0..FAILED_CALL_COUNT).map(format_params));
+        for params in &all_params {
+            miss_deadline(cluster, params)?;
+        }
+        wait_until("no run is pending", TIMEOUT, || {
+            Ok(find_nodes(cluster, |status| status.running + status.queued > 0)?.is_empty())
+        })?;
+        for params in &all_params {
+            assert_eq!(cluster.call(EDGE, FUNCTION, params)?.status, 200);
+        }
+        assert!(!has_outage(&wait_for_complete_overview(cluster)?, FUNCTION));
+        Ok(())
+    });
+}
+
 #[test]
 fn progress_timeouts_of_commands_are_logged_and_are_an_outage() {
     let settings = format!("progress = 'reported'\nconcurrency = {FAILED_CALL_COUNT}");
