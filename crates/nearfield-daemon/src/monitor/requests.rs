@@ -4,7 +4,7 @@
 use futures_util::{StreamExt, stream};
 use nearfield_transport::AdminClient;
 use nearfield_wire::config::NodeConfig;
-use nearfield_wire::{Stage, StageTimes};
+use nearfield_wire::{ErrorCode, Stage, StageTimes};
 use serde::{Deserialize, Serialize};
 
 use super::polling::MAX_CONCURRENT_REQUESTS;
@@ -46,6 +46,12 @@ pub struct RequestRecord {
     pub trace_id: Option<String>,
     /// Failures of this device since its previous record that the log left out to bound its size.
     pub omitted_count: u64,
+}
+
+impl RequestRecord {
+    pub fn is_refusal(&self) -> bool {
+        self.code == ErrorCode::Busy.as_str()
+    }
 }
 
 /// The time of a result's execution in each [`Stage`].

@@ -14,6 +14,7 @@ use crate::monitor::functions::FunctionsStatus;
 use crate::monitor::requests::RequestRecord;
 use crate::monitor::traffic::{ReplyAges, VersionTraffic};
 
+/// A function lists this many failures, and as many `busy` refusals, so that neither displaces the other.
 pub(crate) const RECENT_FAILURES_PER_FUNCTION: usize = 10;
 pub const STATUS_PATH: &str = "/v1/status";
 

@@ -130,7 +130,11 @@ impl ReplyRecorder {
 
     fn add_recent_failure(&mut self, record: RequestRecord) {
         let records = (self.recent_failures.entry(record.function.clone())).or_default();
-        records.truncate(RECENT_FAILURES_PER_FUNCTION - 1);
+        let mut indices =
+            (0..records.len()).filter(|&index| records[index].is_refusal() == record.is_refusal());
+        if let Some(oldest_index) = indices.nth(RECENT_FAILURES_PER_FUNCTION - 1) {
+            records.remove(oldest_index);
+        }
         records.push_front(record);
         if self.recent_failures.len() > MAX_FAILING_FUNCTION_COUNT {
             let newest_records = self.recent_failures.values().map(|records| &records[0]);
@@ -189,5 +193,23 @@ mod tests {
             10,
             "recent failures are missing"
         );
+    }
+
+    #[test]
+    fn refusals_do_not_displace_failures() {
+        let directory = tempfile::tempdir().unwrap();
+        let logs = RequestLogs::open(directory.path(), 0);
+        let mut recorder = ReplyRecorder::new("edge-0".into(), logs);
+        for (code, indices) in [(ErrorCode::FunctionError, 0..32), (ErrorCode::Busy, 32..43)] {
+            for index in indices {
+                let failure = Failure::new(code, index.to_string());
+                recorder.record_early_refusal("crane-17", "/ocr", None, &failure);
+            }
+        }
+        let mut status = RouterStatus::default();
+        recorder.add_to_status(&mut status);
+        let indices = (status.recent_failures.iter()).map(|record| record.message.parse().unwrap());
+        let expected = Vec::from_iter((22..32).chain(33..43).rev());
+        assert_eq!(indices.collect::<Vec<u32>>(), expected);
     }
 }

@@ -162,6 +162,19 @@ fn limit_per_function(records: &mut Vec<RequestRecord>, max_count: usize) {
     });
 }
 
+/// Returns each function's newest failures and newest refusals, newest first. Refusals are the first to
+/// be omitted past [`MAX_RECENT_FAILURE_COUNT`].
+fn select_recent_failures(mut records: Vec<RequestRecord>) -> Vec<RequestRecord> {
+    records.sort_by_key(|record| Reverse(record.unix_ms));
+    let (mut refusals, mut failures) = records.into_iter().partition(RequestRecord::is_refusal);
+    limit_per_function(&mut failures, RECENT_FAILURES_PER_FUNCTION);
+    limit_per_function(&mut refusals, RECENT_FAILURES_PER_FUNCTION);
+    failures.append(&mut refusals);
+    failures.truncate(MAX_RECENT_FAILURE_COUNT);
+    failures.sort_by_key(|record| Reverse(record.unix_ms));
+    failures
+}
+
 /// Returns whether compute nodes answer, and none of them has `function`.
 fn is_uninstalled(function: &str, responses: &[StatusResponse<'_>]) -> bool {
     let mut nodes = (responses.iter())
@@ -262,9 +275,7 @@ impl Overview {
             .executions
             .sort_by_key(|execution| Reverse(execution.detail.elapsed_ms));
         overview.add_failed_runs(responses);
-        (overview.recent_failures).sort_by_key(|record| Reverse(record.unix_ms));
-        limit_per_function(&mut overview.recent_failures, RECENT_FAILURES_PER_FUNCTION);
-        overview.recent_failures.truncate(MAX_RECENT_FAILURE_COUNT);
+        overview.recent_failures = select_recent_failures(overview.recent_failures);
         (overview.slow_requests).sort_by_key(|record| Reverse(record.latency_us));
         limit_per_function(&mut overview.slow_requests, SLOW_REQUESTS_PER_FUNCTION);
         let statuses = responses
@@ -436,5 +447,25 @@ impl Overview {
                 node.state = NodeState::NotReady;
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refusals_of_many_functions_do_not_displace_failures() {
+        let create_record = |unix_ms: i64, function_index: i64, code: &str| RequestRecord {
+            unix_ms,
+            function: format!("/function-{function_index}"),
+            code: code.into(),
+            ..RequestRecord::default()
+        };
+        let failures = (0..32).map(|time| create_record(time, 0, "function-error"));
+        let refusals = (32..500).map(|time| create_record(time, time % 20, "busy"));
+        let overview = Overview::with_earlier_failures(&[], failures.chain(refusals).collect());
+        let times = Vec::from_iter(overview.recent_failures.iter().map(|record| record.unix_ms));
+        assert_eq!(times, Vec::from_iter((22..32).chain(410..500).rev()));
     }
 }
