@@ -110,12 +110,27 @@ pub struct ComputeStatus {
     /// Executions that have run for at least a second.
     pub executions: Vec<RunningExecution>,
     pub functions: FunctionsStatus,
-    /// The last runs of each version that have failed for good. They name no device or edge router.
+    /// For each version that has submitted jobs. The node need not run it.
+    pub submitted_jobs: Vec<JobCounts>,
+    /// The last runs of each version that have ended in an error or a last crash. They name no device or
+    /// edge router.
     pub recent_failures: Vec<RequestRecord>,
     /// The zone routers that the node dials.
     pub upstream_names: BTreeSet<String>,
     /// `None` before the node has registered.
     pub redundancy: Option<RedundancyStatus>,
+}
+
+/// One node's part of a version's submitted jobs. Only the sums over all nodes are comparable.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct JobCounts {
+    pub function: String,
+    pub version: String,
+    /// Jobs that were accepted and have not ended.
+    pub pending: u64,
+    /// Jobs that the node queues or runs, or follows at another node.
+    pub scheduled: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -25,9 +25,14 @@ pub struct VersionSummary {
     /// Some node has no worker only because no request needs one.
     pub starts_on_demand: bool,
     pub running: u64,
+    /// Includes the submitted jobs that are in no node's queue, as between retries.
     pub queued: u64,
     /// Its last [`FAILED_RUN_COUNT`] runs or [`FAILED_CALL_COUNT`] new calls in the cluster have failed.
     pub is_failing: bool,
+    #[serde(skip)]
+    pending_job_count: u64,
+    #[serde(skip)]
+    scheduled_job_count: u64,
     #[serde(skip)]
     runs: FailureSequence,
     #[serde(skip)]
@@ -99,7 +104,7 @@ impl VersionSummary {
     }
 }
 
-/// Lists the versions that some node runs, and those that get requests even if none does.
+/// Lists the versions that some node runs, and those that get requests or have jobs even if none does.
 /// `active_versions` has each function's active version. A compute node that does not answer may have
 /// had a success `downtime_ms` ago.
 pub fn summarize_versions<'a>(
@@ -125,6 +130,12 @@ pub fn summarize_versions<'a>(
                 for status in &compute.functions.versions {
                     let key = (status.function.clone(), status.version.clone());
                     summaries.entry(key).or_default().add_status(status);
+                }
+                for counts in &compute.submitted_jobs {
+                    let key = (counts.function.clone(), counts.version.clone());
+                    let summary = summaries.entry(key).or_default();
+                    summary.pending_job_count += counts.pending;
+                    summary.scheduled_job_count += counts.scheduled;
                 }
                 &compute.functions.routes
             }
@@ -163,6 +174,7 @@ pub fn summarize_versions<'a>(
     // An edge router may have sent a result before it restarted.
     let edge_uptime_ms = edge_uptimes_ms.into_iter().min();
     for summary in summaries.values_mut() {
+        summary.queued += (summary.pending_job_count).saturating_sub(summary.scheduled_job_count);
         summary.runs.add_ages(downtime_ms, &[]);
         summary.calls.add_ages(edge_uptime_ms, &[]);
         summary.is_failing = summary.describe_failures().is_some();

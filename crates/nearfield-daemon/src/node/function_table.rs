@@ -38,7 +38,7 @@ pub(super) struct Entry {
     last_success: Option<Time>,
     /// Newest first.
     last_failures: Vec<Time>,
-    /// The runs whose failure is their request's outcome, newest first.
+    /// Each request's last run that has ended in an error, or in its last crash. Newest first.
     failure_records: VecDeque<RequestRecord>,
     /// Holding it keeps the version's files on the disk.
     pub package: Option<Arc<Package>>,
@@ -306,17 +306,21 @@ impl Entry {
     fn record_failure(&mut self, identity: &Identity, attempt: u8, result: &ExecutionResult) {
         let (code, message) = match result {
             ExecutionResult::Error(message) => (ErrorCode::FunctionError, message),
+            ExecutionResult::Transient(message) => (ErrorCode::Unavailable, message),
             ExecutionResult::Crashed(message) if attempt >= MAX_ATTEMPTS => {
                 (ErrorCode::AttemptsExhausted, message)
             }
             _ => return,
         };
+        let params_sha256 = Some(hex::encode(identity.as_ref().compute_params_sha256()));
+        // A submitted job can fail any number of times.
+        (self.failure_records).retain(|record| record.params_sha256 != params_sha256);
         (self.failure_records).truncate(RECENT_FAILURES_PER_FUNCTION - 1);
         self.failure_records.push_front(RequestRecord {
             unix_ms: read_unix_ms(),
             function: self.status.function.clone(),
             version: strip_digests(&String::from_utf8_lossy(identity.as_ref().version)).into(),
-            params_sha256: Some(hex::encode(identity.as_ref().compute_params_sha256())),
+            params_sha256,
             code: code.to_string(),
             message: message[..message.floor_char_boundary(MAX_MESSAGE_BYTES)].into(),
             ..RequestRecord::default()

@@ -1,13 +1,15 @@
 //! Converts the node's state to the status from which its metrics and readiness are served.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use nearfield_executor::Executor;
 use nearfield_store::DiskStorage;
 use nearfield_transport::read_clock;
+use nearfield_wire::binding::strip_binding;
 use nearfield_wire::format_name;
 
-use crate::monitor::status::{ComputeStatus, NodeStatus, RoleStatus, RunningExecution};
+use crate::monitor::status::{ComputeStatus, JobCounts, NodeStatus, RoleStatus, RunningExecution};
 use crate::node::driver::Driver;
 use crate::process::NodeContext;
 
@@ -66,9 +68,28 @@ pub(crate) fn get_status(context: &NodeContext, driver: &Driver) -> NodeStatus {
             damaged_shards: engine.map_or(0, |engine| engine.count_damaged_shards() as u64),
             executions: executions.collect(),
             functions,
+            submitted_jobs: node.get_executor().map_or(Vec::new(), count_submitted_jobs),
             recent_failures: driver.functions.list_failures(&context.node.name),
             upstream_names: context.upstream_names.borrow().clone(),
             redundancy: (node.get_executor()).map(|executor| executor.get_redundancy_status()),
         }),
     }
+}
+
+fn count_submitted_jobs(executor: &Executor<DiskStorage>) -> Vec<JobCounts> {
+    let pending = (executor.iter_pending_submissions()).map(|identity| (identity, 1, 0));
+    let scheduled = (executor.iter_scheduled_submissions()).map(|identity| (identity, 0, 1));
+    let mut counts_by_version = BTreeMap::new();
+    for (identity, pending_count, scheduled_count) in pending.chain(scheduled) {
+        let identity = identity.as_ref();
+        let (function, version) = (identity.function, strip_binding(identity.version));
+        let counts = (counts_by_version.entry((function, version))).or_insert_with(|| JobCounts {
+            function: format_name(function),
+            version: String::from_utf8_lossy(version).into(),
+            ..JobCounts::default()
+        });
+        counts.pending += pending_count;
+        counts.scheduled += scheduled_count;
+    }
+    counts_by_version.into_values().collect()
 }

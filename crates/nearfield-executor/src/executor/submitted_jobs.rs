@@ -38,6 +38,35 @@ impl<S: Storage> Executor<S> {
             .any(|(_, id)| self.submissions.register.is_cancelled(id))
     }
 
+    /// Lists the accepted jobs that have not ended. Of a job's live replicas, only the first lists it.
+    pub fn iter_pending_submissions(&self) -> impl Iterator<Item = &Identity> {
+        let (table, engine) = (&self.submissions.table, &self.engine);
+        let local_node = engine.get_incarnation().node;
+        (table.iter_jobs(engine))
+            .filter(move |(key, ..)| {
+                table.is_pending(*key, engine)
+                    && (engine.iter_other_replicas(*key)).all(|node| node > local_node)
+            })
+            .map(|(_, identity, _)| identity)
+    }
+
+    /// Lists the submitted jobs that this node queues or runs, or follows at another node.
+    pub fn iter_scheduled_submissions(&self) -> impl Iterator<Item = &Identity> {
+        (self.jobs.iter_jobs())
+            .filter(|(_, job)| {
+                job.waiters.is_submitted()
+                    && matches!(
+                        job.phase,
+                        Phase::Queued(_)
+                            | Phase::Running(_)
+                            | Phase::Saving
+                            | Phase::HandedOff { .. }
+                            | Phase::Attached(_)
+                    )
+            })
+            .map(|(_, job)| &job.identity)
+    }
+
     /// Returns the keys of the submitted jobs that run or call the version of `lease`, and of the
     /// requests that it asks for.
     pub fn set_retirement_lease(&mut self, now: Time, lease: RetirementLease) -> Vec<Key> {

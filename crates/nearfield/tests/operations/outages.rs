@@ -397,6 +397,53 @@ fn failed_job_is_a_recent_failure() {
     });
 }
 
+/// Returns the numbers of running and of queued requests of [`FUNCTION`].
+fn count_pending_requests(cluster: &LocalCluster) -> Result<(Value, Value)> {
+    let overview = get_overview(cluster)?;
+    let mut versions = overview["versions"].as_array().into_iter().flatten();
+    let version = (versions.find(|version| version["function"] == FUNCTION)).context("no row")?;
+    Ok((version["running"].clone(), version["queued"].clone()))
+}
+
+#[test]
+fn job_with_transient_errors_is_queued_and_has_its_message_listed_once() {
+    run_with_program("echo database is down >&2; exit 75", |cluster| {
+        cluster.run_command(&["submit", FUNCTION, "--params={}"])?;
+        let overview = wait_for_value("the job has failed three times", TIMEOUT, || {
+            let overview = get_overview(cluster)?;
+            Ok(has_outage(&overview, "the last 3 runs").then_some(overview))
+        })?;
+        let failures = overview["recent_failures"].as_array().context("no list")?;
+        assert_eq!(failures.len(), 1, "{failures:?}");
+        assert_eq!(failures[0]["code"], "unavailable");
+        assert!(
+            failures[0]["message"]
+                .to_string()
+                .contains("database is down")
+        );
+        wait_until("the job is queued", TIMEOUT, || {
+            Ok(count_pending_requests(cluster)? == (0.into(), 1.into()))
+        })?;
+        wait_until("the cancelled job is not queued", TIMEOUT, || {
+            // A cancel can be refused while the job runs.
+            _ = cluster.run_command(&["cancel", FUNCTION, "--params={}"]);
+            Ok(count_pending_requests(cluster)? == (0.into(), 0.into()))
+        })
+    });
+}
+
+#[test]
+fn each_submitted_job_counts_once_as_running_or_queued() {
+    run_with_settings("sleep 600", "concurrency = 1", |cluster| {
+        for params in (0..8).map(format_params) {
+            cluster.run_command(&["submit", FUNCTION, "--params", &params])?;
+        }
+        wait_until("three jobs run and five are queued", TIMEOUT, || {
+            Ok(count_pending_requests(cluster)? == (3.into(), 5.into()))
+        })
+    });
+}
+
 #[test]
 fn dashboard_keeps_the_failures_of_an_unreachable_edge() {
     run_with_program("true", |cluster| {

@@ -372,15 +372,18 @@ impl Overview {
                 record.code.clone(),
             )
         };
-        let listed = BTreeSet::from_iter(self.recent_failures.iter().map(create_key));
+        let mut listed = BTreeSet::from_iter(self.recent_failures.iter().map(create_key));
+        let mut records = Vec::new();
         for (_, response) in responses {
             if let Ok(RoleStatus::Compute(compute)) = response.as_ref().map(|status| &status.detail)
             {
-                let records = compute.recent_failures.iter();
-                let unlisted = records.filter(|record| !listed.contains(&create_key(record)));
-                self.recent_failures.extend(unlisted.cloned());
+                records.extend(&compute.recent_failures);
             }
         }
+        // Several nodes may have run a job, and only its last run is listed.
+        records.sort_by_key(|record| Reverse(record.unix_ms));
+        records.retain(|record| listed.insert(create_key(record)));
+        self.recent_failures.extend(records.into_iter().cloned());
     }
 
     /// Returns the least time for which any compute node that does not answer has run nothing.
