@@ -80,7 +80,10 @@ fn create_response(outcome: Result<impl Serialize, Failure>) -> Response {
 
 fn get_status(process: &Process) -> NodeStatus {
     let mut status = ControllerStatus {
-        leader: get_leader(process),
+        // Raft has no leader for the few milliseconds of the successor's election, which is no outage.
+        leader: (process.is_handing_over.get())
+            .then(|| process.context.node.name.clone())
+            .or_else(|| get_leader(process)),
         map_problem: find_map_problem(process).map(|problem| problem.to_string()),
         ..ControllerStatus::default()
     };
@@ -191,6 +194,7 @@ fn get_not_ready_reason(process: &Process) -> Option<String> {
     }
     let reason = match process.raft.get() {
         None => CATCHING_UP,
+        Some(_) if process.is_handing_over.get() => "the controller is handing over the leadership",
         Some(raft) if raft.voter_ids().next().is_none() => {
             "there is no cluster yet; run `nearfield bootstrap`"
         }

@@ -5,6 +5,7 @@
 
 mod api;
 mod group;
+mod handover;
 mod process;
 mod raft;
 mod replacement;

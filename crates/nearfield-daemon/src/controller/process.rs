@@ -1,6 +1,6 @@
 //! The state that a controller's tasks share.
 
-use std::cell::{OnceCell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -27,6 +27,8 @@ pub struct Process {
     pub initial_log_end: RefCell<Option<LogId>>,
     /// The vote that made the state machine a leader.
     pub leader_vote: RefCell<Option<Vote>>,
+    /// The process exits as soon as its successor leads.
+    pub is_handing_over: Cell<bool>,
 }
 
 impl Process {

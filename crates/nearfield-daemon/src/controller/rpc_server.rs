@@ -26,6 +26,9 @@ pub async fn serve_rpc(request: RpcRequest, process: &Process) -> Option<RpcResp
         },
         RpcRequest::PreVote(request) => RpcResponse::Vote(raft?.pre_vote(request).await.ok()?),
         RpcRequest::Vote(request) => RpcResponse::Vote(raft?.vote(request).await.ok()?),
+        RpcRequest::TransferLeader(request) => {
+            RpcResponse::TransferLeader(raft?.handle_transfer_leader(request).await.ok()?)
+        }
         RpcRequest::InstallSnapshot(vote, meta, snapshot) => RpcResponse::InstallSnapshot(
             raft?
                 .install_full_snapshot(vote, Snapshot { meta, snapshot })

@@ -1,6 +1,6 @@
 //! Starts a controller: catches up, starts Raft and runs the state machine's jobs on it.
 
-use std::cell::{OnceCell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::process::ExitCode;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -13,6 +13,7 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::{ReadPolicy, ServerState};
 use tokio::sync::mpsc;
 
+use super::handover::hand_over_leadership;
 use super::process::Process;
 use super::raft::{
     self, ControllerEndpoint, Job, Network, Raft, RaftAdapter, Rpc, StateFile, StateMachine,
@@ -48,6 +49,7 @@ pub async fn run_controller(
         replacement_check: ReplacementCheck::new(read_clock()),
         initial_log_end: RefCell::new(None),
         leader_vote: RefCell::new(None),
+        is_handing_over: Cell::new(false),
         context,
     });
     let api_process = Rc::clone(&process);
@@ -56,13 +58,20 @@ pub async fn run_controller(
     })?;
 
     let jobs = stream::poll_fn(|task_context| job_receiver.poll_recv(task_context));
+    let run_until_termination = async {
+        tokio::select! {
+            outcome = run_raft(&process, trust_disk) => return outcome,
+            () = termination => {}
+        }
+        // Without `run_raft`, nothing makes the state machine a leader again.
+        hand_over_leadership(&process).await;
+        Ok(ExitCode::SUCCESS)
+    };
     tokio::select! {
-        outcome = run_raft(&process, trust_disk) => return outcome,
-        () = jobs.for_each_concurrent(MAX_JOBS, |job| run_job(&process, job)) => {}
-        () = process.replacement_check.replaced.notified() => return Ok(REFUSED_EXIT_CODE.into()),
-        () = termination => {}
+        outcome = run_until_termination => outcome,
+        () = jobs.for_each_concurrent(MAX_JOBS, |job| run_job(&process, job)) => Ok(ExitCode::SUCCESS),
+        () = process.replacement_check.replaced.notified() => Ok(REFUSED_EXIT_CODE.into()),
     }
-    Ok(ExitCode::SUCCESS)
 }
 
 /// Returns only if Raft fails, or another process has this controller's name.

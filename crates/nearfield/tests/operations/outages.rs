@@ -526,3 +526,21 @@ fn running_node_whose_status_is_unreachable_hides_no_failed_runs() {
         })
     });
 }
+
+#[test]
+fn termination_of_the_leader_is_no_outage() {
+    run_with_program("true", |cluster| {
+        for _ in 0..5 {
+            let overview = wait_for_complete_overview(cluster)?;
+            let leader = overview["leader"].as_str().context("no leader")?;
+            cluster.terminate_node(leader)?;
+            wait_until("the leader has exited", TIMEOUT, || {
+                let is_running = cluster.get_node(leader)?.running;
+                assert_eq!(get_overview(cluster)?["outages"], json!([]));
+                Ok(!is_running)
+            })?;
+            cluster.apply_fault(Restart, leader)?;
+        }
+        Ok(())
+    });
+}

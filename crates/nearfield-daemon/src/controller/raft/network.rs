@@ -7,7 +7,8 @@ use nearfield_transport::Reactor;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
-    AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, VoteRequest, VoteResponse,
+    AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{AnyError, EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 
@@ -143,6 +144,18 @@ impl RaftNetworkV2<Types> for PeerClient {
         own_vote.leader_id.term -= 1;
         self.request_vote(own_vote, RpcRequest::PreVote(request))
             .await
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+        let request = RpcRequest::TransferLeader(request);
+        match self.network.call_peer(&self.peer, request).await {
+            Some(RpcResponse::TransferLeader(response)) => Ok(response),
+            _ => Err(self.create_error().into()),
+        }
     }
 
     async fn full_snapshot(

@@ -2,7 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use openraft::raft::{AppendEntriesRequest, SnapshotResponse, VoteRequest, VoteResponse};
+use openraft::raft::{
+    AppendEntriesRequest, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse,
+    VoteRequest, VoteResponse,
+};
 use serde::{Deserialize, Serialize};
 
 use super::state_file::RaftState;
@@ -25,6 +28,7 @@ pub enum RpcRequest {
     PreVote(VoteRequest<Types>),
     Vote(VoteRequest<Types>),
     InstallSnapshot(Vote, SnapshotMeta, SnapshotData),
+    TransferLeader(TransferLeaderRequest<Types>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -37,4 +41,5 @@ pub enum RpcResponse {
     HigherVote(Vote),
     Vote(VoteResponse<Types>),
     InstallSnapshot(SnapshotResponse<Types>),
+    TransferLeader(TransferLeaderResponse<Types>),
 }
