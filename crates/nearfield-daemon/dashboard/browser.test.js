@@ -280,6 +280,18 @@ test("a merged request lists no stage longer than its latency", async (context) 
   assert.doesNotMatch(text, /run: 10 s/);
 });
 
+test("is stale 3 s after the last response, and still names that response's outage", async (context) => {
+  const { scriptedPage, overview, waitForUpdate } = await openScriptedPage(context);
+  await scriptedPage.clock.install();
+  overview.outages = ["no edge router is ready"];
+  await waitForUpdate();
+  await scriptedPage.route("**/v1/overview", () => {});
+  await scriptedPage.waitForRequest("**/v1/overview");
+  await scriptedPage.clock.runFor(3000);
+  assert.match(await scriptedPage.locator("#health.error").innerText(), /^Stale: .* no edge router is ready/);
+  assert.equal(await scriptedPage.locator("main.stale").count(), 1);
+});
+
 test("links to each of several sites, with its health", async (context) => {
   assert.equal(await page.locator("#sites").isVisible(), false);
   const { scriptedPage, overview } = await openScriptedPage(context);
@@ -292,6 +304,15 @@ test("links to each of several sites, with its health", async (context) => {
   await scriptedPage.locator("#sites a.error", { hasText: `east: Outage: ${outages[0]}` }).click();
   await scriptedPage.locator("#sites a[aria-current]", { hasText: "east: " }).waitFor();
   await scriptedPage.locator("#health.error", { hasText: outages[0] }).waitFor();
+});
+
+test("marks its data as stale while the controller is paused, first in amber and then in red", async () => {
+  await runCommand("fault", "pause", "controller-0");
+  await waitForText("#health.warning", "Stale: no update from this controller since");
+  assert.equal(await page.locator("main.stale").count(), 1);
+  await waitForText("#health.error", "Stale: no update from this controller since");
+  await runCommand("fault", "resume", "controller-0");
+  await page.locator("main:not(.stale)").waitFor();
 });
 
 test("names a failed node, marks old data, and recovers with its controller", async () => {

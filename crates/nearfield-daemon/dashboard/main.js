@@ -10,7 +10,11 @@ import { fetchOverview, renderSites } from "./sites.js";
 import { computeSourceRates, describeHealth, renderTiles, setHealth } from "./summary.js";
 import { renderExecutions, renderFailures, renderSources } from "./tables.js";
 
-const POLL_INTERVAL_MS = 2000;
+/** The controller reuses a poll of the nodes for 1.5 s, so every second request only shows that it still answers. */
+const POLL_INTERVAL_MS = 1000;
+const STALE_TIMEOUT_MS = 3000;
+/** A controller's restart is shorter than this. */
+const OUTAGE_TIMEOUT_MS = 10_000;
 
 /** @type {import("./chart.js").Sample[]} */
 let samples = [];
@@ -18,6 +22,9 @@ let samples = [];
 let overview;
 /** Until the viewer chooses a version, the latency is that of the busiest one. */
 let hasChosenVersion = false;
+/** When `overview` arrived, by `performance.now()`. */
+let receivedAt = 0;
+let staleTimer = 0;
 
 /** @param {Overview} next */
 function recordOverview(next) {
@@ -82,18 +89,39 @@ function renderPage() {
   renderFailures(overview);
 }
 
+/**
+ * @param {"warning" | "error"} severity
+ * @param {string} text
+ */
+function markStale(severity, text) {
+  clearTimeout(staleTimer);
+  getElement("overview").classList.add("stale");
+  setHealth(severity, text);
+}
+
+/** @param {string} cause */
+function reportSilentController(cause) {
+  if (!overview) return markStale("error", `This controller is not responding (${cause})`);
+  const text = `Stale: no update from this controller since ${formatTime(overview.unix_ms)} (${cause})`;
+  const [lastSeverity, lastText] = describeHealth(overview);
+  if (lastSeverity === "error") return markStale("error", `${text} · ${lastText}`);
+  markStale(performance.now() - receivedAt < OUTAGE_TIMEOUT_MS ? "warning" : "error", text);
+}
+
 async function refreshPage() {
   const main = getElement("overview");
   try {
     const response = await fetchOverview(new URLSearchParams(location.search).get("site"));
     if (response.status === 401 || response.status === 403) {
-      main.classList.add("stale");
-      return setHealth("error", `Access denied: ${(await response.json()).error.message}. Reload to log in again.`);
+      return markStale("error", `Access denied: ${(await response.json()).error.message}. Reload to log in again.`);
     }
-    if (response.status === 404) return setHealth("error", (await response.json()).error.message);
+    if (response.status === 404) return markStale("error", (await response.json()).error.message);
     if (!response.ok) throw new Error(`HTTP status ${response.status}`);
     /** @type {Overview} */
     const next = await response.json();
+    receivedAt = performance.now();
+    clearTimeout(staleTimer);
+    staleTimer = window.setTimeout(reportSilentController, STALE_TIMEOUT_MS, "waiting for a response");
     main.hidden = false;
     main.classList.remove("stale");
     recordOverview(next);
@@ -101,8 +129,7 @@ async function refreshPage() {
     renderSites(next);
     renderPage();
   } catch (error) {
-    main.classList.add("stale");
-    setHealth("error", `This controller is not responding (${error instanceof Error ? error.message : error})`);
+    reportSilentController(error instanceof Error ? error.message : String(error));
   }
 }
 
