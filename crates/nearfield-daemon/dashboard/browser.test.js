@@ -74,6 +74,26 @@ async function openScriptedPage(context) {
   return { scriptedPage, overview, waitForUpdate };
 }
 
+/**
+ * Returns the port's 570 nodes in three zones, all ready.
+ * @returns {NodeSummary[]}
+ */
+function createPortNodes() {
+  return Object.entries({ edge: 510, compute: 45, "zone-router": 6, controller: 9 }).flatMap(([role, count]) =>
+    Array.from({ length: count }, (_, index) => ({
+      name: `${role}-${index}`,
+      role,
+      zone: `zone-${index % 3}`,
+      state: "ready",
+      reason: null,
+      pending_entries: 0,
+      used_slots: 0,
+      total_slots: role === "compute" ? 12 : 0,
+      disk_days_left: null,
+    })),
+  );
+}
+
 function openViewerPage() {
   const password = readFileSync(join(directory, "credentials/monitor.token"), "utf8").trim();
   return browser.newPage({ ignoreHTTPSErrors: true, httpCredentials: { username: "viewer", password } });
@@ -290,6 +310,24 @@ test("is stale 3 s after the last response, and still names that response's outa
   await scriptedPage.clock.runFor(3000);
   assert.match(await scriptedPage.locator("#health.error").innerText(), /^Stale: .* no edge router is ready/);
   assert.equal(await scriptedPage.locator("main.stale").count(), 1);
+});
+
+test("names two failed nodes of 570 on a phone's first screen", async (context) => {
+  const { scriptedPage, overview, waitForUpdate } = await openScriptedPage(context);
+  await scriptedPage.setViewportSize({ width: 390, height: 660 });
+  overview.nodes = createPortNodes();
+  await waitForUpdate();
+  assert.equal(await scriptedPage.locator(".card:has(#problems)").isVisible(), false);
+  const names = ["edge-400", "compute-44"];
+  for (const node of overview.nodes) {
+    if (names.includes(node.name)) Object.assign(node, { state: "unreachable", reason: "connection refused" });
+  }
+  await waitForUpdate();
+  for (const name of names) {
+    const box = await scriptedPage.locator("#problems li", { hasText: name }).boundingBox();
+    assert.ok(box && box.y + box.height < 330, `${name} is at y = ${box?.y}`);
+  }
+  assert.ok((await scriptedPage.evaluate(() => document.documentElement.scrollWidth)) <= 390);
 });
 
 test("links to each of several sites, with its health", async (context) => {
