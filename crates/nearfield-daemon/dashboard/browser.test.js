@@ -330,6 +330,24 @@ test("names two failed nodes of 570 on a phone's first screen", async (context) 
   assert.ok((await scriptedPage.evaluate(() => document.documentElement.scrollWidth)) <= 390);
 });
 
+test("keeps the keyboard focus on a node across updates, and when another node is removed", async (context) => {
+  const { scriptedPage, overview, waitForUpdate } = await openScriptedPage(context);
+  overview.nodes = createPortNodes();
+  await waitForUpdate();
+  const getFocusedTitle = async () =>
+    (await scriptedPage.evaluate(() => document.activeElement?.getAttribute("title"))) ?? "";
+  await scriptedPage.getByLabel("Find a node").focus();
+  await scriptedPage.keyboard.press("Tab");
+  await scriptedPage.keyboard.press("Tab");
+  await waitForUpdate();
+  assert.match(await getFocusedTitle(), /^edge-3:/);
+  overview.nodes.shift();
+  await waitForUpdate();
+  assert.match(await getFocusedTitle(), /^edge-3:/);
+  await scriptedPage.keyboard.press("Enter");
+  assert.match(await scriptedPage.locator("#node-detail").innerText(), /^edge-3: ready/);
+});
+
 test("links to each of several sites, with its health", async (context) => {
   assert.equal(await page.locator("#sites").isVisible(), false);
   const { scriptedPage, overview } = await openScriptedPage(context);
