@@ -348,6 +348,25 @@ test("keeps the keyboard focus on a node across updates, and when another node i
   assert.match(await scriptedPage.locator("#node-detail").innerText(), /^edge-3: ready/);
 });
 
+test("highlights a canary that fails 58% of its calls, and lists its function first", async (context) => {
+  const { scriptedPage, overview, waitForUpdate } = await openScriptedPage(context);
+  const version = overview.versions.findLast((version) => version.function === "/port/weigh");
+  const traffic = overview.recent_traffic.find(
+    (traffic) => traffic.function === "/port/weigh" && traffic.version === "2",
+  );
+  assert.ok(version && traffic);
+  Object.assign(version, { gets_requests: true, is_failing: false, share_ppm: 50_000 });
+  Object.assign(traffic, { results: { run: 42, merged: 0, cached: 0, stored: 0 }, busy: 0, failures: 58 });
+  await waitForUpdate();
+  assert.match(await scriptedPage.locator("#health.warning").innerText(), /version 2 of \/port\/weigh has failed 58%/);
+  assert.deepEqual(await scriptedPage.locator("#versions .badge").allInnerTexts(), ["2 (canary, 5%)", "58%"]);
+  assert.match(await scriptedPage.locator("#versions").innerText(), /^\/port\/weigh/);
+  traffic.failures = 4;
+  await waitForUpdate();
+  assert.doesNotMatch(await scriptedPage.locator("#health").innerText(), /has failed/);
+  assert.equal(await scriptedPage.locator("#versions .badge").count(), 0);
+});
+
 test("links to each of several sites, with its health", async (context) => {
   assert.equal(await page.locator("#sites").isVisible(), false);
   const { scriptedPage, overview } = await openScriptedPage(context);

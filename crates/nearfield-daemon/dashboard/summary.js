@@ -3,7 +3,7 @@
 import { createElement, getElement } from "./dom.js";
 import { countEdges, findInterval } from "./edges.js";
 import { formatBytes, formatDuration, formatNumber, formatPercent } from "./format.js";
-import { countResults, formatVersion } from "./functions.js";
+import { countResults, findVersionWarnings, formatVersion } from "./functions.js";
 
 /**
  * @param {"good" | "warning" | "error"} severity
@@ -20,7 +20,8 @@ export function setHealth(severity, text) {
  * @param {Overview} overview
  * @returns {["good" | "warning" | "error", string]}
  */
-export function describeHealth({ nodes, outages, failing_versions, under_replicated_shards }) {
+export function describeHealth(overview) {
+  const { nodes, outages, failing_versions, under_replicated_shards } = overview;
   const readyCount = nodes.filter((node) => node.state === "ready").length;
   const memberCount = nodes.filter((node) => node.state !== "removed").length;
   const allOutages = [...outages, ...failing_versions];
@@ -28,6 +29,7 @@ export function describeHealth({ nodes, outages, failing_versions, under_replica
     ...allOutages.map((outage) => `Outage: ${outage}`),
     readyCount < memberCount && `${readyCount} of ${memberCount} nodes ready`,
     under_replicated_shards && `${formatNumber(under_replicated_shards)} shards under-replicated`,
+    ...findVersionWarnings(overview).values(),
   ].filter(Boolean);
   if (problems.length === 0) return ["good", `All ${memberCount} nodes ready`];
   return [allOutages.length ? "error" : "warning", problems.join(" · ")];
