@@ -229,6 +229,14 @@ test("names a canary that fails every call, in the page and in status, beside an
   await waitForText("#failures tr", MARKUP);
 });
 
+test("gives a failure's version, and a digest that inspect accepts", async () => {
+  const row = page.locator("#failures tr", { hasText: "unbroken-end" }).first();
+  assert.match(await row.innerText(), /\/port\/weigh 2 /);
+  const digest = (await row.locator(".digest").textContent()) ?? "";
+  const output = await runCommand("inspect", "/port/weigh", "--function-version=2", `--params-sha256=${digest}`);
+  assert.match(output, /Outcome: saved function-error/);
+});
+
 test("shows a whole failure at every width, and keeps its selection across updates", async () => {
   const message = page.locator("#failures td", { hasText: "unbroken-end" }).first();
   await selectCell(page, "#failures td", "unbroken-end");

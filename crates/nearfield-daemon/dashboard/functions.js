@@ -3,7 +3,7 @@
 import { createElement } from "./dom.js";
 import { describeEmptyList, findInterval } from "./edges.js";
 import { formatBytes, formatDuration, formatNumber, formatPercent, formatTime } from "./format.js";
-import { renderRows } from "./tables.js";
+import { createDigest, renderRows } from "./tables.js";
 
 const STAGES = ["upload", "queue", "claim", "run", "store"];
 /** A share of failures or of refusals is highlighted from this fraction of the replies, and from this count. */
@@ -145,7 +145,7 @@ export function renderSlowRequests(overview) {
       formatTime(request.unix_ms),
       formatDuration(request.latency_us / 1000),
       request.function,
-      createElement("code", "", request.params_sha256.slice(0, 8)),
+      createDigest(request.params_sha256),
       request.device,
       request.edge,
       `${request.node} (${request.source})`,

@@ -32,6 +32,14 @@ function createBarCells(fraction, color) {
   return [Object.assign(createElement("progress", color), { value: fraction }), formatPercent(fraction)];
 }
 
+/**
+ * Shows the start of `digest`. A click selects all of it, which `nearfield inspect` needs.
+ * @param {string} digest
+ */
+export function createDigest(digest) {
+  return Object.assign(createElement("code", "digest", digest), { title: digest });
+}
+
 /** @param {ResultSources} rates */
 export function renderSources(rates) {
   const sources = [
@@ -50,7 +58,7 @@ export function renderExecutions(executions) {
   getElement("execution-count").textContent = `${executions.length} running`;
   const rows = executions.map((execution) => [
     execution.attempt > 1 ? `${execution.function} (rerun)` : execution.function,
-    createElement("code", "", execution.params_sha256.slice(0, 8)),
+    createDigest(execution.params_sha256),
     execution.node,
     formatDuration(execution.elapsed_ms),
     ...(execution.fraction === null ? ["not reported", ""] : createBarCells(execution.fraction, "primary")),
@@ -64,7 +72,9 @@ export function renderFailures(overview) {
   const rows = overview.recent_failures.map((failure) => [
     formatTime(failure.unix_ms),
     failure.device || "unknown",
-    failure.function,
+    failure.params_sha256
+      ? createElement("span", "", `${failure.function} ${failure.version} `, createDigest(failure.params_sha256))
+      : failure.function,
     createElement("span", `badge ${failure.code === "busy" ? "warning" : "error"}`, failure.code),
     failure.node,
     failure.message,

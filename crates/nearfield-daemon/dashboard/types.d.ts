@@ -33,6 +33,8 @@ interface FailureRecord {
   unix_ms: number;
   device: string;
   function: string;
+  version: string;
+  params_sha256: string | null;
   code: string;
   message: string;
   node: string;
