@@ -375,6 +375,20 @@ test("highlights a canary that fails 58% of its calls, and lists its function fi
   assert.equal(await scriptedPage.locator("#versions .badge").count(), 0);
 });
 
+test("says that a table has more rows or columns than it shows", async (context) => {
+  const { scriptedPage, overview, waitForUpdate } = await openScriptedPage(context);
+  const hint = scriptedPage.locator(".card:has(#versions) .scroll-hint");
+  const [version] = overview.versions;
+  assert.ok(version);
+  assert.equal(await hint.textContent(), "");
+  overview.versions = Array.from({ length: 30 }, (_, index) => ({ ...version, function: `/port/function-${index}` }));
+  await waitForUpdate();
+  assert.equal(await hint.innerText(), "Scroll to see all 30 rows");
+  await scriptedPage.setViewportSize({ width: 390, height: 800 });
+  await waitForUpdate();
+  assert.equal(await hint.innerText(), "Scroll to see all 30 rows and all columns");
+});
+
 test("links to each of several sites, with its health", async (context) => {
   assert.equal(await page.locator("#sites").isVisible(), false);
   const { scriptedPage, overview } = await openScriptedPage(context);

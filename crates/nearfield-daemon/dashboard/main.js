@@ -8,7 +8,7 @@ import { formatVersion, renderSlowRequests, renderVersions } from "./functions.j
 import { renderNodes } from "./nodes.js";
 import { fetchOverview, renderSites } from "./sites.js";
 import { computeSourceRates, describeHealth, renderTiles, setHealth } from "./summary.js";
-import { renderExecutions, renderFailures, renderSources } from "./tables.js";
+import { renderExecutions, renderFailures, renderScrollHints, renderSources } from "./tables.js";
 
 /** The controller reuses a poll of the nodes for 1.5 s, so every second request only shows that it still answers. */
 const POLL_INTERVAL_MS = 1000;
@@ -87,6 +87,7 @@ function renderPage() {
   renderNodes(overview);
   renderExecutions(overview.executions);
   renderFailures(overview);
+  renderScrollHints();
 }
 
 /**

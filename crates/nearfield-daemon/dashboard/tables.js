@@ -81,3 +81,16 @@ export function renderFailures(overview) {
   ]);
   renderRows("failures", rows, describeEmptyList(overview, "No failures."));
 }
+
+/** Says below each scrolling box what it hides, since most browsers show no scroll bar at rest. */
+export function renderScrollHints() {
+  for (const box of document.querySelectorAll(".scroll")) {
+    const hiddenParts = [
+      box.scrollHeight > box.clientHeight && `all ${box.querySelectorAll("tbody tr, li").length} rows`,
+      box.scrollWidth > box.clientWidth && "all columns",
+    ].filter(Boolean);
+    const card = box.parentElement;
+    const hint = card?.querySelector(".scroll-hint") ?? card?.appendChild(createElement("p", "scroll-hint muted"));
+    if (hint) hint.textContent = hiddenParts.length ? `Scroll to see ${hiddenParts.join(" and ")}` : "";
+  }
+}
