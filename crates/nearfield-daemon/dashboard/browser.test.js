@@ -389,6 +389,19 @@ test("says that a table has more rows or columns than it shows", async (context)
   assert.equal(await hint.innerText(), "Scroll to see all 30 rows and all columns");
 });
 
+test("warns of a disk with under a day left", async (context) => {
+  const { scriptedPage, overview, waitForUpdate } = await openScriptedPage(context);
+  overview.nodes = createPortNodes().map((node) => ({ ...node, disk_days_left: node.role === "compute" ? 1.5 : null }));
+  await waitForUpdate();
+  assert.equal(await scriptedPage.locator("#health.good").innerText(), "All 570 nodes ready");
+  for (const node of overview.nodes) {
+    node.disk_days_left = { "compute-3": 0.9, "compute-7": 0.25 }[node.name] ?? node.disk_days_left;
+  }
+  await waitForUpdate();
+  assert.match(await scriptedPage.locator("#health.warning").innerText(), /compute-7 will be full in 6 hours.* 1 more/);
+  assert.equal(await scriptedPage.locator("#tiles .warning").innerText(), "6 hours");
+});
+
 test("links to each of several sites, with its health", async (context) => {
   assert.equal(await page.locator("#sites").isVisible(), false);
   const { scriptedPage, overview } = await openScriptedPage(context);

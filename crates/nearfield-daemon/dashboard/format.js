@@ -11,6 +11,11 @@ export function formatDuration(milliseconds) {
   return `${formatNumber(milliseconds / 1000)} s`;
 }
 
+/** @param {number} days */
+export function formatDays(days) {
+  return days < 1 ? `${formatNumber(days * 24)} hours` : `${formatNumber(days)} days`;
+}
+
 /** @param {number} byteCount */
 export function formatBytes(byteCount) {
   const exponent = Math.floor(Math.log10(Math.max(byteCount, 1)) / 3);

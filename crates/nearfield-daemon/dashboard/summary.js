@@ -2,8 +2,30 @@
 
 import { createElement, getElement } from "./dom.js";
 import { countEdges, findInterval } from "./edges.js";
-import { formatBytes, formatDuration, formatNumber, formatPercent } from "./format.js";
+import { formatBytes, formatDays, formatDuration, formatNumber, formatPercent } from "./format.js";
 import { countResults, findVersionWarnings, formatVersion } from "./functions.js";
+
+const MIN_DISK_DAYS = 1;
+
+/**
+ * Returns the nodes whose stores grow, the first to be full first.
+ * @param {NodeSummary[]} nodes
+ */
+function listGrowingDisks(nodes) {
+  return nodes
+    .flatMap(({ name, disk_days_left }) => (disk_days_left === null ? [] : [{ name, days: disk_days_left }]))
+    .sort((left, right) => left.days - right.days);
+}
+
+/**
+ * Returns undefined unless a disk has less than `MIN_DISK_DAYS` left.
+ * @param {NodeSummary[]} nodes
+ */
+function describeDiskWarning(nodes) {
+  const [first, ...others] = listGrowingDisks(nodes).filter(({ days }) => days < MIN_DISK_DAYS);
+  const suffix = others.length ? `, and ${others.length} more within a day` : "";
+  return first && `the disk of ${first.name} will be full in ${formatDays(first.days)} at its recent growth${suffix}`;
+}
 
 /**
  * @param {"good" | "warning" | "error"} severity
@@ -30,6 +52,7 @@ export function describeHealth(overview) {
     readyCount < memberCount && `${readyCount} of ${memberCount} nodes ready`,
     under_replicated_shards && `${formatNumber(under_replicated_shards)} shards under-replicated`,
     ...findVersionWarnings(overview).values(),
+    describeDiskWarning(nodes),
   ].filter(Boolean);
   if (problems.length === 0) return ["good", `All ${memberCount} nodes ready`];
   return [allOutages.length ? "error" : "warning", problems.join(" · ")];
@@ -50,12 +73,12 @@ export function computeSourceRates(versions) {
  * @param {string | undefined | null} value
  * @param {string} detail
  */
-function createTile(label, value, detail) {
+function createTile(label, value, detail, isWarning = false) {
   return createElement(
     "div",
     "card",
     createElement("dt", "muted", label),
-    createElement("dd", "value", value ?? "–"),
+    createElement("dd", isWarning ? "value badge warning" : "value", value ?? "–"),
     createElement("dd", "muted", detail),
   );
 }
@@ -98,9 +121,7 @@ export function renderTiles(overview, versionName) {
   const { nodes, device_connections, pending_entries, recent_traffic } = overview;
   const traffic = recent_traffic.find((version) => formatVersion(version) === versionName);
   const rates = computeSourceRates(recent_traffic);
-  const [firstFull] = nodes
-    .flatMap(({ name, disk_days_left }) => (disk_days_left === null ? [] : [{ name, days: disk_days_left }]))
-    .sort((left, right) => left.days - right.days);
+  const [firstFull] = listGrowingDisks(nodes);
   const usedSlots = nodes.reduce((sum, node) => sum + node.used_slots, 0);
   const totalSlots = nodes.reduce((sum, node) => sum + node.total_slots, 0);
   getElement("tiles").replaceChildren(
@@ -126,8 +147,9 @@ export function renderTiles(overview, versionName) {
     ),
     createTile(
       "Disk left",
-      firstFull && `${formatNumber(firstFull.days)} days`,
+      firstFull && formatDays(firstFull.days),
       firstFull ? `on ${firstFull.name}` : "no store has grown recently",
+      firstFull && firstFull.days < MIN_DISK_DAYS,
     ),
     createTile("Pending entries", formatNumber(pending_entries), "in all routers"),
     createTile(
