@@ -639,6 +639,7 @@ Bug records:
 - [Wrong figures on the dashboard](dashboard-figures.md)
 - [The dashboard's failures omitted jobs and unreachable edge routers](failures-without-an-edge.md)
 - [The health line missed outages and reported a false one](outages-from-replies.md)
+- [The dashboard was green during a hang, and red during a planned restart](dashboard-false-states.md)
 - [Deleting `[stand_ins]` left an outage](removed-stand-ins.md)
 - [Replies without a route did not count for their function](replies-without-a-route.md)
 - [`requests --at` searched the day before](requests-at-future-time.md)
