@@ -8,5 +8,6 @@ pub mod control;
 pub mod credentials;
 pub mod deploy;
 pub mod monitor;
+pub mod output;
 mod revocations;
 mod sites;

@@ -116,11 +116,10 @@ impl AdminClient {
         node: &NodeConfig,
         path: &str,
     ) -> Result<T, AdminError> {
-        parse_response(
-            node,
-            self.send_request(node, Method::GET, path, Vec::new())
-                .await?,
-        )
+        let response = self
+            .send_request(node, Method::GET, path, Vec::new())
+            .await?;
+        parse_json(node, &check_status(node, response)?)
     }
 
     pub async fn post_json<T: DeserializeOwned>(
@@ -129,8 +128,18 @@ impl AdminClient {
         path: &str,
         body: &impl Serialize,
     ) -> Result<T, AdminError> {
+        parse_json(node, &self.post_for_bytes(node, path, body).await?)
+    }
+
+    /// Posts `body` as JSON, and returns the body of a successful response.
+    pub async fn post_for_bytes(
+        &self,
+        node: &NodeConfig,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<Bytes, AdminError> {
         let body = serde_json::to_vec(body).expect("request types have text keys");
-        parse_response(
+        check_status(
             node,
             self.send_request(node, Method::POST, path, body).await?,
         )
@@ -209,17 +218,21 @@ impl AdminClient {
     }
 }
 
-fn parse_response<T: DeserializeOwned>(
+fn check_status(
     node: &NodeConfig,
     (status, body): (StatusCode, Bytes),
-) -> Result<T, AdminError> {
-    let node = node.name.clone();
+) -> Result<Bytes, AdminError> {
     if !status.is_success() {
         return Err(AdminError::Refused {
-            node,
+            node: node.name.clone(),
             status,
             failure: Failure::from_json(&body),
         });
     }
-    serde_json::from_slice(&body).map_err(|error| AdminError::InvalidResponse { node, error })
+    Ok(body)
+}
+
+fn parse_json<T: DeserializeOwned>(node: &NodeConfig, body: &[u8]) -> Result<T, AdminError> {
+    let node = node.name.clone();
+    serde_json::from_slice(body).map_err(|error| AdminError::InvalidResponse { node, error })
 }

@@ -1,12 +1,12 @@
 //! The `call`, `submit`, `lookup` and `cancel` commands.
 
-use std::io::{self, IsTerminal, Read, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use indicatif::{ProgressBar, ProgressStyle};
+use nearfield_admin::output::write_result;
 use nearfield_client::{
     Blob, Client, ClientConfig, DeviceCredentials, Priority, Progress, Request, RequestStatus,
     Traceparent, VersionedStatus,
@@ -253,20 +253,6 @@ impl QueryArguments {
 
 fn read_text(path: &Path) -> Result<String> {
     std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
-}
-
-/// Writes exactly the function's bytes, and a final newline only to a terminal.
-fn write_result(content: &[u8]) -> io::Result<()> {
-    let mut stdout = io::stdout().lock();
-    let ending: &[u8] = if stdout.is_terminal() && !content.ends_with(b"\n") {
-        b"\n"
-    } else {
-        b""
-    };
-    match io::copy(&mut content.chain(ending), &mut stdout).and_then(|_| stdout.flush()) {
-        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
-        result => result,
-    }
 }
 
 /// A spinner or a bar on a terminal, and otherwise one line a second.

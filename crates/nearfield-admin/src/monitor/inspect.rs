@@ -1,12 +1,16 @@
 //! `nearfield inspect`.
 
-use anyhow::{Context, bail};
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, bail, ensure};
+use bytes::Bytes;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, stream};
 use nearfield_daemon::config::ClusterConfig;
 use nearfield_daemon::monitor::inspection::{
-    GrantSummary, INSPECT_PATH, InspectRequest, Inspection, OutcomeSummary, ReplicaRecord,
+    CONTENT_PATH, ContentRequest, GrantSummary, INSPECT_PATH, InspectRequest, Inspection,
+    OutcomeSummary, ReplicaRecord,
 };
 use nearfield_daemon::monitor::search::{SearchKind, TargetArguments, search_node};
 use nearfield_transport::{AdminClient, AdminError};
@@ -14,10 +18,13 @@ use nearfield_wire::{ErrorCode, Role, Selector};
 use serde::Serialize;
 
 use super::{CommonArguments, format_table};
-use crate::sites::{AbsentError, print_reports};
+use crate::output::write_result;
+use crate::sites::{AbsentError, print_reports, visit_sites};
 
 /// The number of compute nodes asked at once for an identity's replicas.
 const LOCATE_CONCURRENCY: usize = 64;
+/// The least timeout for reading a result, which the node paces.
+const CONTENT_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("target").required(true)))]
@@ -27,6 +34,9 @@ pub struct Arguments {
     /// Version of the function [default: the one that a call gets]
     #[arg(long, value_name = "VERSION")]
     function_version: Option<String>,
+    /// Print only the saved result's bytes
+    #[arg(long, conflicts_with = "json")]
+    content: bool,
     #[command(flatten)]
     common: CommonArguments,
 }
@@ -57,28 +67,87 @@ struct Replica {
 pub(super) async fn print_report(arguments: Arguments) -> anyhow::Result<()> {
     let (sites, client) = arguments.common.load_sites()?;
     let (identity, selector) = arguments.target.parse_target(arguments.function_version)?;
-    print_reports(&sites, arguments.common.json, async |site| {
-        let request = match &identity {
+    let inspect_site = async |site: &ClusterConfig| {
+        let mut request = match &identity {
             Some(identity) => InspectRequest::new(identity, selector.version.clone()),
             None => find_identity(site, &client, &selector).await?,
         };
-        let report = create_report(site, &client, request, &selector).await?;
-        arguments.common.format_report(&report, format_identity)
+        let report = create_report(site, &client, &mut request, &selector).await?;
+        anyhow::Ok((request, report))
+    };
+    if !arguments.content {
+        return print_reports(&sites, arguments.common.json, async |site| {
+            let (_, report) = inspect_site(site).await?;
+            arguments.common.format_report(&report, format_identity)
+        })
+        .await;
+    }
+    let client = (client.clone()).with_timeout(CONTENT_TIMEOUT.max(arguments.common.timeout));
+    let (results, outcome) = visit_sites(&sites, async |site| {
+        let (request, report) = inspect_site(site).await?;
+        Ok((
+            site.get_site(),
+            read_content(site, &client, request, &report).await?,
+        ))
     })
-    .await
+    .await;
+    // A site that was missed may have another result.
+    outcome?;
+    let names = Vec::from_iter(results.iter().map(|(site, _)| *site)).join(", ");
+    ensure!(
+        results.len() == 1,
+        "the sites {names} each have a result; select one with --site"
+    );
+    write_result(&results[0].1).context("cannot write the result")
 }
 
-/// Reads the replicas of `request` in the site that `config` is the view of.
+/// Reads the result in `report` from the first replica that can supply it.
+async fn read_content(
+    config: &ClusterConfig,
+    client: &AdminClient,
+    identity: InspectRequest,
+    report: &Report,
+) -> anyhow::Result<Bytes> {
+    let Some(outcome) = (report.outcome.as_ref()).filter(|outcome| outcome.kind == "result") else {
+        let (version, outcome) = (&report.version, describe_outcome(report));
+        let message = format!("version {version} has no saved result; its outcome is: {outcome}");
+        let is_certain = report
+            .replicas
+            .iter()
+            .all(|replica| replica.error.is_none());
+        return Err(if is_certain {
+            AbsentError::create(message)
+        } else {
+            anyhow!(message)
+        });
+    };
+    let request = ContentRequest {
+        identity,
+        ballot: outcome.ballot.clone(),
+    };
+    let holders =
+        (report.replicas.iter()).filter(|replica| replica.record.outcome == report.outcome);
+    let mut errors = Vec::new();
+    for node in holders.filter_map(|replica| config.find_node(&replica.node)) {
+        match client.post_for_bytes(node, CONTENT_PATH, &request).await {
+            Ok(content) => return Ok(content),
+            Err(error) => errors.push(error.to_string()),
+        }
+    }
+    bail!("cannot read the result: {}", errors.join("; "))
+}
+
+/// Sets the version of `request`, and reads its replicas in the site that `config` is the view of.
 async fn create_report(
     config: &ClusterConfig,
     client: &AdminClient,
-    mut request: InspectRequest,
+    request: &mut InspectRequest,
     selector: &Selector,
 ) -> anyhow::Result<Report> {
-    let location = locate_identity(config, client, &request).await?;
+    let location = locate_identity(config, client, request).await?;
     request.version = Some(location.version.clone());
     let replicas = join_all(location.replicas.into_iter().map(async |node| {
-        let record = read_replica(config, client, &node, &request).await;
+        let record = read_replica(config, client, &node, request).await;
         Replica {
             node,
             error: record.as_ref().err().map(ToString::to_string),
@@ -92,7 +161,7 @@ async fn create_report(
         .flat_map(|record| &record.grants)
         .filter(|grant| grant.holder_is_alive);
     Ok(Report {
-        function: request.function,
+        function: request.function.clone(),
         version: location.version,
         params_sha256: selector.params_sha256.map(hex::encode).unwrap_or_default(),
         shard: location.shard,
@@ -194,6 +263,16 @@ fn find_repeated<T: PartialEq>(mut items: impl Iterator<Item = T> + Clone) -> Op
     None
 }
 
+fn describe_outcome(report: &Report) -> String {
+    let is_partial = (report.replicas.iter())
+        .any(|replica| replica.error.is_some() || replica.record.outcome.is_some());
+    match &report.outcome {
+        Some(outcome) => format!("saved {}", format_outcome(outcome)),
+        None if is_partial => "none confirmed by two replicas".into(),
+        None => "none".into(),
+    }
+}
+
 fn format_identity(report: &Report) -> String {
     let Report {
         function,
@@ -204,17 +283,10 @@ fn format_identity(report: &Report) -> String {
         replicas,
         ..
     } = report;
-    let is_partial = replicas
-        .iter()
-        .any(|replica| replica.error.is_some() || replica.record.outcome.is_some());
-    let outcome = match &report.outcome {
-        Some(outcome) => format!("saved {}", format_outcome(outcome)),
-        None if is_partial => "none confirmed by two replicas".into(),
-        None => "none".into(),
-    };
+    let outcome = describe_outcome(report);
     let retention_seconds = (report.outcome.as_ref()).and_then(|outcome| outcome.retention_seconds);
     let retention = retention_seconds.map_or(String::new(), |seconds| {
-        let duration = humantime::format_duration(std::time::Duration::from_secs(seconds));
+        let duration = humantime::format_duration(Duration::from_secs(seconds));
         format!("Expires: {duration} after it was saved\n")
     });
     let rows = replicas.iter().map(

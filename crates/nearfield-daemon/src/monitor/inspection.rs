@@ -4,6 +4,8 @@ use nearfield_wire::{IdentityRef, format_name};
 use serde::{Deserialize, Serialize};
 
 pub const INSPECT_PATH: &str = "/v1/admin/inspect";
+/// `POST` of a [`ContentRequest`] returns the bytes of the node's copy of a result.
+pub const CONTENT_PATH: &str = "/v1/admin/content";
 /// Clears the saved failure of the identity in an [`InspectRequest`].
 pub const RESET_PATH: &str = "/v1/admin/reset";
 /// The only refusal of a reset that leaves no failure. Every release sends this text.
@@ -34,6 +36,13 @@ impl InspectRequest {
             params_hex: request.with_wire_params(|params| hex::encode(params)),
         }
     }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ContentRequest {
+    pub identity: InspectRequest,
+    /// That of an [`OutcomeSummary`] which two replicas have reported. Another copy may be unconfirmed.
+    pub ballot: String,
 }
 
 /// One node's local view of an identity. Producing it changes nothing and contacts no other node.

@@ -1,5 +1,6 @@
 //! What the engine tells operators about itself and about one identity.
 
+use bytes::Bytes;
 use nearfield_membership::{ConfigurationNumber, Incarnation, Members, NodeId, SHARD_COUNT};
 use nearfield_wire::{FaceId, Key, Shard, Time};
 
@@ -222,6 +223,27 @@ impl<S: Storage> Engine<S> {
             damaged_shards: self.count_damaged_shards(),
             is_disk_full: self.acceptor.replica.database.is_full(),
             ..self.shared.counters
+        }
+    }
+
+    /// Reads part `index` of the local result of `key`. An inline result has one part, and a part past the
+    /// end is empty. Returns `None` unless the result was stored under `ballot`, and the part is intact.
+    pub fn read_result_part(
+        &self,
+        key: Key,
+        ballot: Ballot,
+        index: u32,
+    ) -> Result<Option<Bytes>, StorageError> {
+        let replica = &self.acceptor.replica;
+        let result = replica.read_live_outcome(key)?.filter(|outcome| {
+            (outcome.header.kind, outcome.header.ballot) == (OutcomeKind::Result, ballot)
+        });
+        match result.map(|result| result.body) {
+            Some(Body::Inline(content)) if index == 0 => Ok(Some(content)),
+            Some(Body::Segmented(body)) if index < body.count_segments() => {
+                replica.database.read_segment(key, body, index)
+            }
+            body => Ok(body.map(|_| Bytes::new())),
         }
     }
 

@@ -488,6 +488,68 @@ fn inspect_and_reset_find_the_error_of_a_canary() -> Result<()> {
 }
 
 #[test]
+fn inspect_prints_the_bytes_that_a_device_was_sent() -> Result<()> {
+    let (_file, cluster) = start_cluster()?;
+    let inspect = |version: &str| {
+        let digest = format!("--params-sha256={}", compute_params_sha256("{}")?);
+        let arguments = [
+            "inspect",
+            PROGRAM,
+            "--content",
+            &digest,
+            "--function-version",
+            version,
+        ];
+        anyhow::Ok(cluster.build_command(&arguments).output()?)
+    };
+    // Empty, inline, a whole number of segments, and a partial last segment.
+    let mut results = Vec::new();
+    for byte_count in [0, 100, 131_072, 3_000_001] {
+        let version = byte_count.to_string();
+        deploy_script(
+            &cluster,
+            &version,
+            &format!("head -c {byte_count} /dev/urandom"),
+        )?;
+        cluster.run_command(&["function", "activate", PROGRAM, &version])?;
+        let reply = cluster.call(EDGES[0], PROGRAM, "{}")?;
+        assert_eq!((reply.status, reply.body.len()), (200, byte_count));
+        results.push((version, reply.body));
+    }
+    deploy_script(&cluster, "failing", "echo no scale >&2; false")?;
+    cluster.run_command(&["function", "activate", PROGRAM, "failing"])?;
+    assert_eq!(cluster.call(EDGES[0], PROGRAM, "{}")?.status, 422);
+    let output = inspect("failing")?;
+    assert!(!output.status.success() && output.stdout.is_empty());
+    assert!(String::from_utf8(output.stderr)?.contains("no scale"));
+
+    for (version, content) in &results {
+        let output = inspect(version)?;
+        assert!(
+            output.status.success(),
+            "{}",
+            String::from_utf8(output.stderr)?
+        );
+        assert!(
+            output.stdout == *content,
+            "the result of version {version} differs"
+        );
+    }
+
+    cluster.run_command(&["delete", PROGRAM, "--function-version=100", "--yes"])?;
+    let output = inspect("100")?;
+    assert!(!output.status.success() && output.stdout.is_empty());
+
+    cluster.apply_fault(Kill, "compute-0")?;
+    let (version, content) = &results[3];
+    wait_until(
+        "two replicas supply the result",
+        Duration::from_secs(60),
+        || Ok(inspect(version)?.stdout == *content),
+    )
+}
+
+#[test]
 fn failures_prints_the_digest_that_reset_takes() -> Result<()> {
     let (_file, cluster) = start_cluster()?;
     cluster.call(EDGES[0], FUNCTION, &format_params(0, "error"))?;

@@ -6,10 +6,11 @@ use nearfield_wire::ErrorCode;
 use crate::support::*;
 
 const READS: [&str; 2] = ["GET /metrics", "GET /v1/status"];
-const ADMINISTRATION: [&str; 8] = [
+const ADMINISTRATION: [&str; 9] = [
     "GET /v1/admin/map",
     "GET /v1/admin/revocations",
     "POST /v1/admin/bootstrap",
+    "POST /v1/admin/content",
     "POST /v1/admin/inspect",
     "POST /v1/admin/operations",
     "POST /v1/admin/packages",

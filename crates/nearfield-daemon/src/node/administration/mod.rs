@@ -1,5 +1,6 @@
 //! The node's HTTP endpoints: status, inspection and reset.
 
+mod content;
 mod search;
 
 use std::rc::Rc;
@@ -8,7 +9,7 @@ use std::time::Duration;
 use hyper::{Method, StatusCode};
 use nearfield_executor::ComputeNode;
 use nearfield_membership::Incarnation;
-use nearfield_replication::{OutcomeKind, ResetResult};
+use nearfield_replication::{Ballot, OutcomeKind, ResetResult};
 use nearfield_store::DiskStorage;
 use nearfield_transport::Reactor;
 use nearfield_transport::http::{
@@ -25,8 +26,8 @@ use crate::monitor::functions::{
     CHUNKS_PATH, FUNCTIONS_PATH, PACKAGES_PATH, RETIREMENT_LEASE_PATH,
 };
 use crate::monitor::inspection::{
-    GrantSummary, HAS_RESULT_MESSAGE, INSPECT_PATH, InspectRequest, Inspection, OutcomeSummary,
-    RESET_PATH, ReplicaRecord,
+    CONTENT_PATH, GrantSummary, HAS_RESULT_MESSAGE, INSPECT_PATH, InspectRequest, Inspection,
+    OutcomeSummary, RESET_PATH, ReplicaRecord,
 };
 use crate::monitor::saved_results::RESULT_SAMPLE_PATH;
 use crate::monitor::search::{AGE_PATH, MAP_VERSION_PATH, SEARCH_PATH};
@@ -54,6 +55,7 @@ pub(crate) async fn handle_request(
     }
     let result = match (request.method(), request.uri().path()) {
         (&Method::POST, INSPECT_PATH) => handle_inspection(&reactor, request).await,
+        (&Method::POST, CONTENT_PATH) => content::handle_content(&reactor, request).await,
         (&Method::POST, SEARCH_PATH) => search::handle_search(&reactor, request).await,
         (&Method::GET, RESULT_SAMPLE_PATH) => search::handle_result_sample(&reactor).await,
         (&Method::GET, MAP_VERSION_PATH) => search::handle_map_version(&reactor),
@@ -128,14 +130,14 @@ async fn handle_inspection(
     reactor: &Reactor<Driver>,
     request: Request,
 ) -> Result<Response, Failure> {
-    let identity = read_identity(reactor, request).await?;
+    let identity = resolve_identity(reactor, read_json(request).await?)?;
     let inspection = reactor.inspect(|driver| inspect_identity(&driver.node, &identity))?;
     Ok(create_json_response(StatusCode::OK, &inspection))
 }
 
 /// Answers with whether anything was cleared.
 async fn handle_reset(reactor: &Reactor<Driver>, request: Request) -> Result<Response, Failure> {
-    let identity = read_identity(reactor, request).await?;
+    let identity = resolve_identity(reactor, read_json(request).await?)?;
     let refuse = |message| Err(Failure::new(ErrorCode::InvalidParams, message));
     match reset_identity(reactor, &identity).await? {
         ResetResult::Cleared => Ok(create_json_response(StatusCode::OK, &true)),
@@ -171,8 +173,10 @@ async fn reset_identity(
     ))
 }
 
-async fn read_identity(reactor: &Reactor<Driver>, request: Request) -> Result<Identity, Failure> {
-    let request: InspectRequest = read_json(request).await?;
+fn resolve_identity(
+    reactor: &Reactor<Driver>,
+    request: InspectRequest,
+) -> Result<Identity, Failure> {
     let refuse = |message: String| Failure::new(ErrorCode::InvalidParams, message);
     let function: FunctionName = request
         .function
@@ -259,7 +263,7 @@ fn inspect_identity(
             OutcomeKind::Job => "job",
         }
         .into(),
-        ballot: format!("{:?}", outcome.ballot),
+        ballot: format_ballot(outcome.ballot),
         size_bytes: outcome.size_bytes,
         message: outcome.message,
         retention_seconds: outcome.retention_seconds,
@@ -274,6 +278,10 @@ fn inspect_identity(
             outcome,
         }),
     })
+}
+
+fn format_ballot(ballot: Ballot) -> String {
+    format!("{ballot:?}")
 }
 
 fn create_unregistered_error() -> Failure {

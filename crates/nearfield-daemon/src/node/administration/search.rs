@@ -22,7 +22,7 @@ use crate::monitor::search::{
 use crate::node::driver::Driver;
 
 /// Leaves the event loop to requests between two batches.
-const BATCH_PAUSE: Duration = Duration::from_millis(1);
+pub(super) const BATCH_PAUSE: Duration = Duration::from_millis(1);
 
 /// A count of results reads this many shards between two checks of its page's duration.
 const SHARDS_PER_BLOCK: Shard = 128;
@@ -188,7 +188,7 @@ pub(super) fn handle_age(reactor: &Reactor<Driver>) -> Result<Response, Failure>
     Ok(create_json_response(StatusCode::OK, &seconds))
 }
 
-fn read_engine<T>(
+pub(super) fn read_engine<T>(
     reactor: &Reactor<Driver>,
     read: impl FnOnce(&mut Engine<DiskStorage>) -> T,
 ) -> Result<T, Failure> {
