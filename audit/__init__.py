@@ -1,1 +1,1 @@
-"""An independent check of the documented promises; see docs/internals/audit.md."""
+"""An independent check of the documented promises; see docs/reference/audit.md."""

@@ -1,4 +1,4 @@
-"""Checks a Nearfield cluster against its documented promises; see docs/internals/audit.md."""
+"""Checks a Nearfield cluster against its documented promises; see docs/reference/audit.md."""
 
 import asyncio
 import signal
@@ -11,9 +11,10 @@ from audit.administration import Administrator
 from audit.clock import Clock
 from audit.functions import SHORT_FUNCTION, declare_functions, declare_parent, format_functions_file
 from audit.history import load_history
+from audit.libraries import LIBRARIES
 from audit.links import NdnPorts, record_links
 from audit.load import STOP_FILE, LoadOptions, run_load, send_bulk_plans, send_crash_requests
-from audit.local import FAULTS, LocalAudit, Schedule
+from audit.local import EDGE_FAULT, FAULTS, LocalAudit, Schedule
 from audit.node_crashes import serve_crash_requests
 from audit.operations import OPERATIONS
 from audit.probes import run_probes
@@ -22,6 +23,7 @@ from audit.replay import run_replay
 from audit.report import report_history
 from audit.scenarios import SCENARIOS, run_scenario
 from audit.scenarios.scenario import ScenarioOptions
+from audit.stores import STORE_SCENARIOS, StoreAudit
 from audit.transport import Target, parse_tokens
 from audit.upgrade import UPGRADE_CHECKS, UpgradeAudit
 
@@ -45,13 +47,23 @@ def build_parser() -> ArgumentParser:
     local = add_command("local", "Audit a temporary cluster on this machine", binary)
     local.add_argument("--rounds", type=int, default=0, help="additional rounds of random faults")
     local.add_argument("--seed", type=int, default=0, help="selects those faults")
-    faults = [*FAULTS, *OPERATIONS, "none"]
+    faults = [*FAULTS, EDGE_FAULT, *OPERATIONS, "none"]
     local.add_argument("--faults", nargs="+", choices=faults, default=(), help="run only these")
     local.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=(), help="likewise")
+    local.add_argument(
+        "--libraries",
+        nargs="+",
+        choices=LIBRARIES,
+        default=(),
+        help="also send the load with these",
+    )
+    store = add_command("store", "Audit large stores under power losses; needs root", binary)
+    store.add_argument("name", choices=STORE_SCENARIOS)
+    store.add_argument("--old-binary", help="the release that `migration` starts from")
     upgrade = add_command("upgrade", "Audit an upgrade from an earlier release", binary)
     upgrade.add_argument("--old-binary", required=True, help="the old release's executable")
     upgrade.add_argument("--old-python", type=Path, required=True, help="its python/ directory")
-    for command in (local, upgrade):
+    for command in (local, store, upgrade):
         command.add_argument("output_directory", type=Path, help="new directory for all files")
     add_command("functions", "Print the functions file of the audit's worker", history)
     load = add_command("load", "Send load and record it", history, target, processes)
@@ -98,13 +110,28 @@ def read_target(arguments: Namespace) -> Target:
 def run_command(arguments: Namespace) -> bool:
     """Returns False if a check failed."""
     if arguments.command == "local":
-        schedule = Schedule(arguments.rounds, arguments.seed, arguments.faults, arguments.scenarios)
+        schedule = Schedule(
+            arguments.rounds,
+            arguments.seed,
+            arguments.faults,
+            arguments.scenarios,
+            arguments.libraries,
+        )
         if schedule.is_directed() and schedule.round_count < 1:
             sys.exit("--faults and --scenarios apply to the random rounds; pass --rounds 1 or more")
         audit = LocalAudit(arguments.binary, arguments.output_directory)
         audit.record_history(schedule)
         history = load_history(audit.cluster.history_directory, is_shared_host=True)
+        for name in schedule.scenarios:
+            history.probes += SCENARIOS[name].probe_states(history)
         return report_history(history, allows_unexercised=schedule.is_directed())
+    if arguments.command == "store":
+        if (arguments.name == "migration") != bool(arguments.old_binary):
+            sys.exit("`migration` needs --old-binary, and no other scenario takes it")
+        store = StoreAudit(arguments.binary, arguments.old_binary, arguments.output_directory)
+        store.record_history(arguments.name)
+        history = load_history(store.cluster.history_directory, is_shared_host=True)
+        return report_history(history, allows_unexercised=True)
     if arguments.command == "upgrade":
         upgrade = UpgradeAudit(
             arguments.old_binary, arguments.old_python, arguments.output_directory

@@ -63,6 +63,10 @@ class Client:
         self._lags: list[tuple[float, float]] = []
         self._lag_task = asyncio.create_task(self._measure_lag())
 
+    def is_supported(self, key: str) -> bool:
+        """Returns whether this client can record the reply to `key` in full."""
+        return True
+
     async def call_with_retries(
         self, key: str, deadline: float, attempt_count: int = 1, **options: Any
     ) -> Call:

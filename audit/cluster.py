@@ -6,7 +6,7 @@ import shutil
 import signal
 import subprocess
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import contextmanager
 from multiprocessing import get_context
@@ -17,10 +17,12 @@ from audit.administration import Administrator
 from audit.clock import Clock
 from audit.functions import NICENESS, Declaration, format_functions_file
 from audit.host import NodeClocks
+from audit.libraries import Driver
 from audit.load import STOP_FILE, LoadOptions, run_load
 from audit.node_crashes import serve_crash_requests
 from audit.process import Process
 from audit.records import Isolation, Phase, Recorder
+from audit.replay import run_replay
 from audit.scenarios import run_scenario
 from audit.scenarios.scenario import ScenarioOptions
 from audit.transport import Target
@@ -49,11 +51,16 @@ class LocalCluster:
 
     @contextmanager
     def run_nodes(
-        self, declarations: list[Declaration], *settings: str, has_node_clocks: bool = False
+        self,
+        declarations: list[Declaration],
+        *settings: str,
+        has_node_clocks: bool = False,
+        compute_node_count: int = 6,
     ) -> Iterator[None]:
         self._functions_file.write_text(format_functions_file(declarations))
         command = [self.binary, "up", "--secure", "--data-dir", str(self.data_directory)]
         command += ["--functions", str(self._functions_file)]
+        command += ["--compute-nodes", str(compute_node_count)]
         command += [f"--set={setting}" for setting in settings]
         environment = os.environ | (self.clocks.build_library() if has_node_clocks else {})
         with (
@@ -62,6 +69,8 @@ class LocalCluster:
                 command, stdout=subprocess.PIPE, text=True, env=environment
             ) as process,
         ):
+            # `fault` must be of the release of `up`, also after an upgrade has replaced its file.
+            self._fault_binary = f"/proc/{process.pid}/exe"
             try:
                 if not any("is ready" in line for line in process.stdout or []):
                     raise RuntimeError(f"`nearfield up` exited with status {process.wait()}")
@@ -72,17 +81,32 @@ class LocalCluster:
                 process.communicate()
 
     @contextmanager
-    def send_load(self, options: LoadOptions) -> Iterator[None]:
+    def send_load(self, options: LoadOptions, libraries: Sequence[str] = ()) -> Iterator[None]:
         # The load's thread must not remove the file: a short body may have created it by then.
         stop_file = self.history_directory / STOP_FILE
         stop_file.unlink(missing_ok=True)
         with ThreadPoolExecutor() as pool:
-            load = pool.submit(run_load, options, PROCESS_COUNT)
+            drivers = [Driver(name, self._list_library_edges(name)) for name in libraries]
+            load = pool.submit(run_load, options, PROCESS_COUNT, drivers)
             try:
                 yield
             finally:
                 stop_file.touch()
             load.result()
+
+    def _list_library_edges(self, library: str) -> list[str]:
+        key = "http_address" if library == "typescript" else "ndn_address"
+        return [node[key] for node in self.list_nodes("edge")]
+
+    def replay_requests(self, target: Target) -> None:
+        """Restarts the routers first, so that no cache answers."""
+        self.mark_phase("router restart", stopped_edges=target.edges)
+        routers = self.list_names("edge", "zone-router")
+        self.inject_fault("kill", *routers)
+        self.inject_fault("restart", *routers)
+        self.wait_until_recovered()
+        self.mark_phase("replay", healthy=True)
+        run_replay(target, self.history_directory, PROCESS_COUNT)
 
     @contextmanager
     def run_scenarios(self, target: Target, duration: float, *names: str) -> Iterator[None]:
@@ -116,7 +140,7 @@ class LocalCluster:
         self.recorder.append_record(phase)
 
     def inject_fault(self, action: str, *nodes: str) -> None:
-        command = [self.binary, "fault", "--data-dir", str(self.data_directory), action]
+        command = [self._fault_binary, "fault", "--data-dir", str(self.data_directory), action]
         with ThreadPoolExecutor(len(nodes)) as pool:
             list(pool.map(subprocess.check_output, ([*command, node] for node in nodes)))
 

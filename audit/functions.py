@@ -22,12 +22,21 @@ RETAINED_FUNCTION = "/audit/retained"
 # Calls IMAGE_FUNCTION twice: with its own blob, and with a reference to that result.
 PARENT_FUNCTION = "/audit/parent"
 PARENT_VERSION = f"1,{IMAGE_FUNCTION}@1"
+# These three use the product's Python module.
+FRAME_FUNCTION = "/audit/frame"
+ELASTIC_FUNCTION = "/audit/elastic"
+ASYNC_FUNCTION = "/audit/async"
+# Its results share result files with those of RETAINED_FUNCTION, and expire during the audit.
+SHORT_LIVED_FUNCTION = "/audit/short-lived"
 PROGRAM_FUNCTION = "/audit/program"
 EXPIRING_FUNCTION = "/audit/expiring"
 EXPIRING_ERROR_FUNCTION = "/audit/expiring-error"
 # In seconds.
 PROGRAM_MAX_RUNTIME = 4
 RETENTION = 3
+IDLE_TIMEOUT = 1
+# Of each worker of ASYNC_FUNCTION.
+MAX_REQUESTS_IN_FLIGHT = 32
 # A blocked job has transient errors while the history directory has this file.
 OUTAGE_FILE = "outage"
 REPOSITORY = Path(__file__).resolve().parent.parent
@@ -80,6 +89,12 @@ def declare_parent(history: Path) -> Declaration:
     """Is separate, because the releases that the upgrade audits start from have no `calls`."""
     keys = {"version": "1", "blobs": ["chunks"], "calls": [IMAGE_FUNCTION]}
     return declare_worker(history, PARENT_FUNCTION, PARENT_VERSION) | keys
+
+
+def declare_handler(history: Path, name: str, **keys: object) -> Declaration:
+    """Needs the `nearfield` package in `python3`."""
+    command = [*PYTHON_COMMAND, "audit.handler", str(history.resolve()), name, "1"]
+    return declare_worker(history, name, blobs=["chunks"], command=command) | keys
 
 
 def format_functions_file(declarations: list[Declaration]) -> str:

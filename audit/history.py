@@ -23,6 +23,7 @@ from audit.records import (
     Removal,
     Stall,
     Start,
+    ThreadTime,
     WorkerFault,
     read_records,
 )
@@ -55,6 +56,7 @@ class History:
     removals: list[Removal] = field(default_factory=list)
     deployments: list[Deployment] = field(default_factory=list)
     probe_attempts: list[ProbeAttempt] = field(default_factory=list)
+    thread_times: list[ThreadTime] = field(default_factory=list)
     # The clients and nodes competed for CPU time, so timing checks are coarse or skipped.
     is_shared_host: bool = False
 
@@ -236,5 +238,6 @@ def load_history(directory: Path, *, is_shared_host: bool = False) -> History:
         removals=list(read_records(directory, Removal)),
         deployments=list(read_records(directory, Deployment)),
         probe_attempts=list(read_records(directory, ProbeAttempt)),
+        thread_times=list(read_records(directory, ThreadTime)),
         is_shared_host=is_shared_host,
     )

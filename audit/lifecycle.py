@@ -18,7 +18,7 @@ from audit.records import Probe, Recorder
 from audit.replies import find_execution_id
 from audit.transport import Target, open_connection
 
-# docs/internals/claims.md: a replica deletes an outcome within about two seconds of its expiry.
+# docs/reference/resources.md: an outcome expires up to a second, plus a sync and a commit, late.
 EXPIRY_DELAY = 3
 # How long a program fails before it starts to succeed, in seconds.
 FAILURE_DURATION = 5

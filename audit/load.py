@@ -3,7 +3,7 @@
 import asyncio
 import os
 import secrets
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 from functools import partial
@@ -13,6 +13,7 @@ from random import Random
 
 from audit.client import Client
 from audit.functions import NICENESS
+from audit.libraries import LIBRARIES, Driver, LibraryClient
 from audit.records import Call
 from audit.transport import Target
 from audit.workload import NEAR_IDENTICAL_VALUES
@@ -45,9 +46,9 @@ class LoadOptions:
 
 
 class LoadGenerator:
-    def __init__(self, options: LoadOptions) -> None:
+    def __init__(self, options: LoadOptions, client: Client) -> None:
         self._options = options
-        self._client = Client(options.target, options.history_directory)
+        self._client = client
         self._get_time = self._client.clock.get_time
         self._start_time = self._get_time()
         self._random = Random()
@@ -134,6 +135,8 @@ class LoadGenerator:
     def _start_call(self, key: str, deadline: float, attempt_count: int) -> None:
         if (self._options.history_directory / PAUSE_FILE).exists():
             return
+        if not self._client.is_supported(key):
+            return
         task = asyncio.create_task(self._client.call_with_retries(key, deadline, attempt_count))
         self._tasks.add(task)
         task.add_done_callback(self._discard_task)
@@ -146,16 +149,32 @@ class LoadGenerator:
 
 def run_load_process(options: LoadOptions, is_bulk: bool) -> None:
     async def generate_load() -> None:
-        generator = LoadGenerator(options)
+        generator = LoadGenerator(options, Client(options.target, options.history_directory))
         await (generator.generate_bulk_load() if is_bulk else generator.generate_load())
 
     asyncio.run(generate_load())
 
 
-def run_load(options: LoadOptions, process_count: int) -> None:
+def run_library_process(options: LoadOptions, driver: Driver) -> None:
+    async def generate_load() -> None:
+        client = LibraryClient(options.target, options.history_directory)
+        async with client.run_driver(driver):
+            await LoadGenerator(options, client).generate_load()
+
+    asyncio.run(generate_load())
+
+
+def run_load(options: LoadOptions, process_count: int, drivers: Sequence[Driver] = ()) -> None:
     """Bulk transfers get an additional process, because they block its event loop."""
-    with ProcessPoolExecutor(process_count + 1, get_context("spawn"), os.nice, (NICENESS,)) as pool:
+    context = get_context("spawn")
+    with (
+        ProcessPoolExecutor(process_count + 1, context, os.nice, (NICENESS,)) as pool,
+        # A library's timing is under test, so it has the nodes' priority.
+        ProcessPoolExecutor(len(LIBRARIES), context) as library_pool,
+    ):
+        libraries = library_pool.map(partial(run_library_process, options), drivers)
         list(pool.map(partial(run_load_process, options), [True] + [False] * process_count))
+        list(libraries)
 
 
 async def send_crash_requests(target: Target, history_directory: Path) -> None:

@@ -11,12 +11,12 @@ from random import Random
 
 from audit.checks.recovery import HEARTBEAT_TIMEOUT
 from audit.client import Client
-from audit.cluster import PROCESS_COUNT, WORKER_CONCURRENCY, LocalCluster
+from audit.cluster import WORKER_CONCURRENCY, LocalCluster
 from audit.functions import SHORT_FUNCTION, declare_functions, declare_parent
 from audit.load import LoadOptions, send_crash_requests
 from audit.operations import JOB_MEMORY_SETTING, JOB_OPERATIONS, OPERATIONS, run_operation
 from audit.probes import run_probes
-from audit.replay import run_replay
+from audit.scenarios import SCENARIOS
 
 # `deployment` is absent, because it runs once in a cluster's life, and `crash-cancellation`,
 # because it kills nodes beside the round's fault.
@@ -37,6 +37,10 @@ FAULTS = [
     *("pause", "isolate", "kill", "pause-and-kill", "kill-zone", "kill-all"),
     *("pause-router", "isolate-router", "replace-disks", "restart"),
 ]
+# Is not in FAULTS, so that a seed selects the same rounds with and without libraries.
+EDGE_FAULT = "kill-edge"
+# The seconds in which the clients notice an edge router's exit, which must be in that phase.
+DISCONNECT_DELAY = 1
 
 
 @dataclass(frozen=True)
@@ -47,6 +51,7 @@ class Schedule:
     seed: int
     faults: Sequence[str] = ()
     scenarios: Sequence[str] = ()
+    libraries: Sequence[str] = ()  # The device libraries that also send the load.
 
     def is_directed(self) -> bool:
         """A directed schedule replaces the standard phases, so it exercises only some checks."""
@@ -61,24 +66,20 @@ class LocalAudit:
         cluster, history_directory = self.cluster, self.cluster.history_directory
         declarations = declare_functions(history_directory, WORKER_CONCURRENCY)
         declarations.append(declare_parent(history_directory))
+        for name in schedule.scenarios:
+            declarations += SCENARIOS[name].declare_functions(history_directory, cluster.binary)
         settings = [JOB_MEMORY_SETTING] if set(schedule.faults) & set(JOB_OPERATIONS) else []
         has_node_clocks = "step-clock" in schedule.faults
         with cluster.run_nodes(declarations, *settings, has_node_clocks=has_node_clocks):
             self._target = target = cluster.create_target()
             options = LoadOptions(target, history_directory, 86400, rate=30, plan_duration=8)
-            with cluster.send_load(options):
+            with cluster.send_load(options, schedule.libraries):
                 if not schedule.is_directed():
                     self._run_healthy_phases()
                     self._run_fault_phases()
                 for index in range(schedule.round_count):
                     self._run_random_round(Random(f"{schedule.seed}/{index}"), schedule)
-            cluster.mark_phase("router restart", stopped_edges=target.edges)
-            routers = cluster.list_names("edge", "zone-router")
-            cluster.inject_fault("kill", *routers)
-            cluster.inject_fault("restart", *routers)
-            cluster.wait_until_recovered()
-            cluster.mark_phase("replay", healthy=True)
-            run_replay(target, history_directory, PROCESS_COUNT)
+            cluster.replay_requests(target)
             run_probes(target, history_directory, cluster.administrator)
 
     def _run_scenarios(self, duration: float, *names: str) -> AbstractContextManager[None]:
@@ -113,6 +114,7 @@ class LocalAudit:
         plan = asyncio.create_task(client.call_with_retries("plan/drain/8000", 20))
         await asyncio.sleep(0.2)
         await asyncio.gather(plan, asyncio.to_thread(self.cluster.restart_gracefully, "edge-0"))
+        await asyncio.sleep(DISCONNECT_DELAY)
 
     def _run_fault_phases(self) -> None:
         cluster = self.cluster
@@ -142,6 +144,7 @@ class LocalAudit:
 
         cluster.mark_phase("router kills", stopped_edges=[self._target.edges[1]])
         cluster.inject_fault("restart", "zone-router-0", "edge-1")
+        time.sleep(DISCONNECT_DELAY)
         cluster.wait_until_recovered()
 
         cluster.mark_phase("kill of every compute node")
@@ -153,7 +156,11 @@ class LocalAudit:
         fault = random.choice(schedule.faults or FAULTS)
         scenarios = schedule.scenarios or sorted(random.sample(RANDOM_SCENARIOS, 2))
         name, is_healthy = f"{fault} during {' and '.join(scenarios)}", fault == "none"
-        self.cluster.mark_phase(name, healthy=is_healthy, overloaded=is_healthy)
+        # The libraries list the first edge router first.
+        stopped_edges = self._target.edges[:1] if fault == EDGE_FAULT else ()
+        self.cluster.mark_phase(
+            name, healthy=is_healthy, overloaded=is_healthy, stopped_edges=stopped_edges
+        )
         with self._run_scenarios(8, *scenarios):
             time.sleep(random.uniform(1, 3))
             self._inject_fault(fault, random)
@@ -186,6 +193,8 @@ class LocalAudit:
                 self._replace_disks(node)
             case "restart":
                 cluster.restart_gracefully(node)
+            case _ if fault == EDGE_FAULT:
+                self._hold_fault("kill", duration, cluster.list_names("edge")[0])
             case _ if fault in OPERATIONS:
                 run_operation(fault, cluster, self._target, random)
 

@@ -1,5 +1,6 @@
 """Identifies a process on this machine, and tells whether it is alive."""
 
+import contextlib
 import os
 import re
 import signal
@@ -41,6 +42,26 @@ class Process:
         except OSError:
             status_text = ""
         return not (has_pending_sigkill(status_text) or self.has_exited())
+
+
+def measure_thread_time(pid: int, name_prefix: str) -> float:
+    """Returns the CPU seconds of the threads of `pid` whose names start with `name_prefix`."""
+    tick_count = 0
+    with contextlib.suppress(OSError):
+        for task in Path(f"/proc/{pid}/task").iterdir():
+            name, _, status = (task / "stat").read_text().partition("(")[2].rpartition(")")
+            if name.startswith(name_prefix):
+                tick_count += sum(map(int, status.split()[11:13]))
+    return tick_count / os.sysconf("SC_CLK_TCK")
+
+
+def read_cpu_waits(pid: int) -> dict[str, float]:
+    """Maps each thread of `pid` to the seconds for which it has been runnable without a CPU."""
+    waits = {}
+    for path in Path(f"/proc/{pid}/task").glob("*/schedstat"):
+        with contextlib.suppress(OSError):
+            waits[path.parent.name] = int(path.read_text().split()[1]) / 1e9
+    return waits
 
 
 def find_parent(pid: int) -> int:

@@ -196,6 +196,11 @@ class Probe:
     exhausted_at: float = 0
 
 
+def build_state_probe(name: str, is_reached: bool) -> Probe:
+    """`name` describes the state that a scenario must reach, with the measured values."""
+    return Probe("state", name, "reached", "reached" if is_reached else "not reached")
+
+
 @dataclass(slots=True)
 class ProbeAttempt:
     """The start of a probe's execution. It is recorded again after a transient error."""
@@ -205,6 +210,14 @@ class ProbeAttempt:
     time: float
     worker: str = ""  # Empty for a program.
     has_transient_error: bool = False
+
+
+@dataclass(slots=True)
+class ThreadTime:
+    """The CPU time that an executor's I/O threads have used so far."""
+
+    executor: str
+    seconds: float
 
 
 @dataclass(slots=True)

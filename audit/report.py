@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 from collections.abc import Collection, Sequence
 
-from audit.checks import CHECKS, TIMED_CHECKS
+from audit.checks import CHECKS, OPTIONAL_CHECKS, TIMED_CHECKS
 from audit.history import History
 
 EXAMPLES_PER_PHASE = 3
@@ -14,6 +14,11 @@ def print_table(header: Sequence[str], rows: Sequence[Sequence[object]]) -> None
     for row in (header, ["---"] * len(header), *rows):
         cells = (f"{cell:,}" if isinstance(cell, int) else str(cell) for cell in row)
         print(f"| {' | '.join(cells)} |")
+
+
+def print_summary(request_count: int, fault_count: int, violation_count: int) -> None:
+    counts = f"{request_count:,} requests, {fault_count} faults, {violation_count:,} violations"
+    print(f"\nSummary: {counts}")
 
 
 def print_phase_table(history: History, violations: Counter[str]) -> None:
@@ -50,11 +55,18 @@ def report_history(
                 if violations[phase] <= EXAMPLES_PER_PHASE:
                     print(f"VIOLATION of {promise} ({phase}): {verdict.violation}")
                     print(f"  {verdict.evidence}")
+        if not checked_count and (allows_unexercised or check in OPTIONAL_CHECKS):
+            continue
         if not checked_count:
             print(f"NOT EXERCISED: {promise}")
         rows.append((promise, checked_count, violations.total()))
         phase_violations += violations
+    for probe in history.probes:
+        if probe.topic == "state":
+            print(f"State {probe.actual}: {probe.name}")
     print_phase_table(history, phase_violations)
     print_table(("Promise", "Checked", "Violations"), rows)
-    is_exercised = allows_unexercised or all(checked_count for _, checked_count, _ in rows)
+    fault_count = sum(not phase.healthy for phase in history.phases)
+    print_summary(len(history.calls), fault_count, phase_violations.total())
+    is_exercised = all(checked_count for _, checked_count, _ in rows)
     return is_exercised and not phase_violations

@@ -28,10 +28,28 @@ STEADY_DURATION = 8
 STOP_ORDER = ("edge", "controller", "compute", "zone-router")
 
 
+def install_binary(cluster: LocalCluster, binary: str) -> None:
+    """Replaces `cluster.binary` as `install` does, so that only restarted nodes run `binary`."""
+    Path(cluster.binary).unlink(missing_ok=True)
+    shutil.copy(shutil.which(binary) or binary, cluster.binary)
+
+
+def replace_release(cluster: LocalCluster, target: Target, new_binary: str) -> None:
+    """Stops every node, and installs `new_binary`."""
+    # Every node drains, so requests may fail but none may run again.
+    cluster.mark_phase("whole-cluster restart", no_reruns=True, stopped_edges=target.edges)
+    with ThreadPoolExecutor() as pool:
+        for role in STOP_ORDER:
+            list(pool.map(cluster.stop_gracefully, cluster.list_names(role)))
+    install_binary(cluster, new_binary)
+    cluster_file = cluster.administrator.cluster_file
+    cluster_file.write_text(cluster_file.read_text().replace("sync_grants_first = false\n", ""))
+    cluster.administrator.run_command("credentials", "create")
+
+
 class UpgradeAudit:
     def __init__(self, old_binary: str, old_python: Path, output_directory: Path) -> None:
-        self._installed_binary = output_directory.resolve() / "nearfield"
-        self.cluster = LocalCluster(str(self._installed_binary), output_directory)
+        self.cluster = LocalCluster(str(output_directory.resolve() / "nearfield"), output_directory)
         self._programs = OldPrograms(
             self.cluster, old_binary, old_python, output_directory / "module"
         )
@@ -39,7 +57,7 @@ class UpgradeAudit:
         # That release has no packages, cancellations, deletions or transient errors.
         self._is_0_3_0 = self._release == "0.3.0"
         self._results: dict[str, dict[Path, str]] = defaultdict(dict)
-        self._install_binary(old_binary)
+        install_binary(self.cluster, old_binary)
 
     def record_history(self, new_binary: str) -> None:
         cluster, history_directory = self.cluster, self.cluster.history_directory
@@ -82,23 +100,10 @@ class UpgradeAudit:
             for declaration in declare_functions(self.cluster.history_directory, WORKER_CONCURRENCY)
         ]
 
-    def _install_binary(self, binary: str) -> None:
-        """Replaces the file as `install` does, so that only restarted nodes run `binary`."""
-        self._installed_binary.unlink(missing_ok=True)
-        shutil.copy(shutil.which(binary) or binary, self._installed_binary)
-
     def _restart_cluster(self, target: Target, new_binary: str) -> None:
         cluster = self.cluster
-        # Every node drains, so requests may fail but none may run again.
-        cluster.mark_phase("whole-cluster restart", no_reruns=True, stopped_edges=target.edges)
         started_at = time.monotonic()
-        with ThreadPoolExecutor() as pool:
-            for role in STOP_ORDER:
-                list(pool.map(cluster.stop_gracefully, cluster.list_names(role)))
-        self._install_binary(new_binary)
-        cluster_file = cluster.administrator.cluster_file
-        cluster_file.write_text(cluster_file.read_text().replace("sync_grants_first = false\n", ""))
-        cluster.administrator.run_command("credentials", "create")
+        replace_release(cluster, target, new_binary)
         cluster.inject_fault("restart", *cluster.list_names(*ROLES))
         cluster.wait_until_recovered()
         print(f"The restart took {time.monotonic() - started_at:.1f} s", flush=True)

@@ -1,6 +1,6 @@
 """The audited function: `python3 -m audit.worker HISTORY_DIRECTORY FUNCTION VERSION [MODEL_FILE]`.
 
-It implements the protocol of docs/internals/worker-protocol.md, and records its executions.
+It implements the protocol of docs/reference/worker-protocol.md, and records its executions.
 """
 
 import hashlib
@@ -53,7 +53,9 @@ def read_request(reader: BinaryIO) -> dict[str, Any] | None:
     return request
 
 
-class Worker:
+class RecordingWorker:
+    """Records the starts of a worker's executions, and its node's heartbeats."""
+
     def __init__(
         self, history_directory: str, function: str, version: str, model_file: str = ""
     ) -> None:
@@ -63,12 +65,44 @@ class Worker:
         self._history_directory = Path(history_directory)
         self._clock = Clock(self._history_directory)
         self._recorder = Recorder(self._history_directory)
-        self._outage_file = self._history_directory / OUTAGE_FILE
         self._name = Process(os.getpid()).name
         self._executor = find_executor()
-        self._socket = socket.socket(fileno=0)
         self._is_executing = threading.Event()
-        if function == PARENT_FUNCTION:
+
+    def _start_execution(self, params: dict[str, Any], batch_size: int) -> str:
+        identity = f"{self._function} {self._version} {compute_digest(params)}"
+        start = Start(secrets.token_hex(8), identity, self._executor.name, self._clock.get_time())
+        start.worker, start.batch_size = self._name, batch_size
+        start.model = Path(self._model_file).read_text() if self._model_file else ""
+        self._recorder.append_record(start)
+        return start.execution_id
+
+    def _record_heartbeats(self) -> None:
+        spawned_at = self._clock.convert_boot_time(self._executor.start_seconds)
+        heartbeat = Heartbeat(self._executor.name, 0, spawned_at=spawned_at)
+        heartbeat.worker, heartbeat.function = self._name, self._function
+        heartbeat.node = os.environ["NEARFIELD_NODE"]
+        while True:
+            # Reading the time first keeps `alive_at` a lower bound if this process is paused.
+            now = self._clock.get_time()
+            if self._executor.is_alive():
+                heartbeat.alive_at = heartbeat.existed_at = now
+            else:
+                heartbeat.orphaned_for += REPORT_INTERVAL
+                if not self._executor.has_exited():
+                    heartbeat.existed_at = now
+            self._recorder.replace_record(heartbeat)
+            time.sleep(REPORT_INTERVAL)
+            if self._function != SHORT_FUNCTION and not heartbeat.orphaned_for:
+                self._is_executing.wait(IDLE_HEARTBEAT_DELAY)
+
+
+class Worker(RecordingWorker):
+    def __init__(self, *arguments: str) -> None:
+        super().__init__(*arguments)
+        self._outage_file = self._history_directory / OUTAGE_FILE
+        self._socket = socket.socket(fileno=0)
+        if self._function == PARENT_FUNCTION:
             # The other workers start faster without asyncio and TLS.
             from audit.parent import Parent
 
@@ -113,14 +147,6 @@ class Worker:
             self._inject_faults(execution_id, request["params"])
             self._finish_execution(execution_id, request["id"], request["params"])
 
-    def _start_execution(self, params: dict[str, Any], batch_size: int) -> str:
-        identity = f"{self._function} {self._version} {compute_digest(params)}"
-        start = Start(secrets.token_hex(8), identity, self._executor.name, self._clock.get_time())
-        start.worker, start.batch_size = self._name, batch_size
-        start.model = Path(self._model_file).read_text() if self._model_file else ""
-        self._recorder.append_record(start)
-        return start.execution_id
-
     def _inject_faults(self, execution_id: str, params: dict[str, Any]) -> None:
         append_record, get_time = self._recorder.append_record, self._clock.get_time
         if stall := params.get("stall_ms", 0) / 1000:
@@ -164,25 +190,6 @@ class Worker:
 
     def _send_message(self, message: dict[str, object], body: bytes = b"") -> None:
         self._socket.sendall(json.dumps(message).encode() + b"\n" + body)
-
-    def _record_heartbeats(self) -> None:
-        spawned_at = self._clock.convert_boot_time(self._executor.start_seconds)
-        heartbeat = Heartbeat(self._executor.name, 0, spawned_at=spawned_at)
-        heartbeat.worker, heartbeat.function = self._name, self._function
-        heartbeat.node = os.environ["NEARFIELD_NODE"]
-        while True:
-            # Reading the time first keeps `alive_at` a lower bound if this process is paused.
-            now = self._clock.get_time()
-            if self._executor.is_alive():
-                heartbeat.alive_at = heartbeat.existed_at = now
-            else:
-                heartbeat.orphaned_for += REPORT_INTERVAL
-                if not self._executor.has_exited():
-                    heartbeat.existed_at = now
-            self._recorder.replace_record(heartbeat)
-            time.sleep(REPORT_INTERVAL)
-            if self._function != SHORT_FUNCTION and not heartbeat.orphaned_for:
-                self._is_executing.wait(IDLE_HEARTBEAT_DELAY)
 
 
 if __name__ == "__main__":

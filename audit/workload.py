@@ -5,8 +5,11 @@ from dataclasses import dataclass
 from typing import cast
 
 from audit.functions import (
+    ASYNC_FUNCTION,
     BATCH_FUNCTION,
     DEPLOYED_FUNCTION,
+    ELASTIC_FUNCTION,
+    FRAME_FUNCTION,
     IMAGE_FUNCTION,
     JOB_FUNCTION,
     LONG_FUNCTION,
@@ -14,6 +17,7 @@ from audit.functions import (
     RETAINED_FUNCTION,
     SERIAL_FUNCTION,
     SHORT_FUNCTION,
+    SHORT_LIVED_FUNCTION,
     SIBLING_FUNCTION,
     VOLATILE_FUNCTION,
 )
@@ -35,6 +39,10 @@ MAX_ATTACHED_BYTES = 256 << 10
 VOLATILE_OUTCOMES: list[dict[str, object]] = [{}, {"error": True}, {"result_bytes": 50_000}]
 # The kinds whose ARGUMENT is the runtime in ms.
 TIMED_FUNCTIONS = {"plan": LONG_FUNCTION, "serial": SERIAL_FUNCTION}
+# The same, with one chunk.
+HANDLER_FUNCTIONS = {"elastic": ELASTIC_FUNCTION, "async": ASYNC_FUNCTION}
+# The kinds whose ARGUMENT is the result's size in bytes.
+STORED_FUNCTIONS = {"retained": RETAINED_FUNCTION, "short-lived": SHORT_LIVED_FUNCTION}
 
 
 @dataclass(frozen=True)
@@ -97,10 +105,15 @@ def build_request(key: str) -> Request:
     if kind == "blocked-job":
         blob = generate_bytes(name, int(argument))
         return build_blob_request(JOB_FUNCTION, blob, fails_in_outage=True)
-    if kind == "retained":
+    if kind in STORED_FUNCTIONS:
         return Request(
-            RETAINED_FUNCTION, {"name": name, "run_ms": 0, "result_bytes": int(argument)}
+            STORED_FUNCTIONS[kind], {"name": name, "run_ms": 0, "result_bytes": int(argument)}
         )
+    if kind in HANDLER_FUNCTIONS:
+        blob = generate_bytes(name, 4 * CHUNK_BYTES)
+        return build_blob_request(HANDLER_FUNCTIONS[kind], blob, run_ms=int(argument))
+    if kind == "frame":
+        return build_blob_request(FRAME_FUNCTION, generate_bytes(name, int(argument)))
     if kind == "bulk-blob":
         return build_blob_request(IMAGE_FUNCTION, generate_bytes(name, int(argument)))
     if kind in ("bulk-result", "bulk-plan"):

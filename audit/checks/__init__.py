@@ -35,6 +35,7 @@ CHECKS: dict[str, Check] = {
     "3d saved outcomes are never refused": storage.check_saved_is_served,
     "3e removed outcomes never return": storage.check_removal,
     "3f references end with their results": observations.check_references,
+    "3g a repaired or converted disk is complete": observations.check_survivors,
     "4a one run per live executor": execution.check_single_run,
     "4b at most one rerun": execution.check_rerun_limit,
     "4c exhausted only by two crashes": execution.check_exhaustion,
@@ -54,6 +55,9 @@ CHECKS: dict[str, Check] = {
     "8b rerun in the documented time": recovery.check_rerun_time,
     "8c available with two replicas": recovery.check_availability,
     "9 reset, retention and exit codes": observations.check_outcome_lifecycle,
+    "10 scenarios reach their states": observations.check_scenario_states,
 }
+# The checks that only the store audits and the scenarios of the Python module exercise.
+OPTIONAL_CHECKS = {observations.check_survivors, observations.check_scenario_states}
 # The checks of speed, which a shared host does not exercise.
 TIMED_CHECKS = {recovery.check_rerun_time}

@@ -31,7 +31,7 @@ METHOD_REPLIES = {
     "lookup": {"queued": (202, False), "running": (202, False), "not-found": (404, False)},
     "cancel": {"cancelled": (200, False), "forbidden": (403, False), "not-found": (404, False)},
 }
-# docs/internals/protocol.md: the edge router sends `deadline-exceeded` at most 50 ms early.
+# docs/reference/protocol.md: the edge router sends `deadline-exceeded` at most 50 ms early.
 MAX_DEADLINE_ADVANCE = 0.05
 TIMER_RESOLUTION = 0.002
 # The kernel does not timestamp a close, so the client must notice it within this many seconds.

@@ -30,6 +30,14 @@ def check_references(history: History) -> Iterator[Verdict]:
     return compare_probes(history, "reference")
 
 
+def check_survivors(history: History) -> Iterator[Verdict]:
+    return compare_probes(history, "survivor")
+
+
+def check_scenario_states(history: History) -> Iterator[Verdict]:
+    return compare_probes(history, "state")
+
+
 def compare_probes(history: History, topic: str) -> Iterator[Verdict]:
     for probe in history.probes:
         if probe.topic == topic:

@@ -12,7 +12,7 @@ from audit.workload import build_request
 PROGRESS_TIMEOUT = 3
 # docs/guarantees.md: the notice is at most 0.2 s late, apart from network delay.
 NOTICE_LIMIT = PROGRESS_TIMEOUT + 0.2
-# docs/internals/protocol.md: the seconds between a compute node's progress reports.
+# docs/reference/protocol.md: the seconds between a compute node's progress reports.
 NODE_REPORT_INTERVAL = 0.25
 
 

@@ -1,4 +1,4 @@
-"""Audits two sites or two rooms under partitions; see docs/internals/audit.md."""
+"""Audits two sites or two rooms under partitions; see docs/reference/audit.md."""
 
 import signal
 import sys

@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 
 from audit.partitions import liveness, safety
 from audit.partitions.records import History
-from audit.report import EXAMPLES_PER_PHASE, print_table
+from audit.report import EXAMPLES_PER_PHASE, print_summary, print_table
 
 CHECKS = {
     "P1 identity": safety.check_identity,
@@ -54,5 +54,8 @@ def report_history(history: History) -> bool:
         rows.append((promise, len(verdicts), sum(map(len, violations.values()))))
     print_period_table(history)
     print_table(("Promise", "Checked", "Violations"), rows)
+    fault_count = sum(period.name.startswith("start of ") for period in history.periods)
+    total_violation_count = sum(violation_count for _, _, violation_count in rows)
+    print_summary(len(history.exchanges), fault_count, total_violation_count)
     has_results = any(exchange.result for exchange in history.exchanges)
-    return has_results and not any(violation_count for _, _, violation_count in rows)
+    return has_results and not total_violation_count

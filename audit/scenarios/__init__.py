@@ -11,10 +11,12 @@ from audit.scenarios.cancellation import (
 from audit.scenarios.composition import ReferenceDeletionScenario, RollbackScenario
 from audit.scenarios.deletion import DeletionScenario
 from audit.scenarios.deployment import DeploymentScenario
+from audit.scenarios.frames import FrameScenario
 from audit.scenarios.pipeline import PipelineScenario
 from audit.scenarios.queueing import OverloadScenario
 from audit.scenarios.scenario import Scenario, ScenarioOptions
 from audit.scenarios.submission import SubmissionScenario
+from audit.scenarios.worker_pools import AsyncWorkerScenario, ElasticWorkerScenario
 from audit.scenarios.workers import BatchCrashScenario, WorkerFaultScenario
 
 SCENARIOS: dict[str, type[Scenario]] = {
@@ -31,6 +33,9 @@ SCENARIOS: dict[str, type[Scenario]] = {
     "submission": SubmissionScenario,
     "reference-deletion": ReferenceDeletionScenario,
     "rollback": RollbackScenario,
+    "frames": FrameScenario,
+    "elastic-workers": ElasticWorkerScenario,
+    "async-workers": AsyncWorkerScenario,
 }
 
 

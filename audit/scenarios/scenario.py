@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 import secrets
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterator
 from dataclasses import dataclass, replace
 from pathlib import Path
 from random import Random
@@ -11,6 +11,9 @@ from typing import Any
 
 from audit.administration import Administrator
 from audit.client import Client
+from audit.functions import Declaration
+from audit.history import History
+from audit.records import Probe
 from audit.transport import Target
 
 
@@ -30,6 +33,16 @@ class Scenario:
         self.client = Client(options.target, options.history_directory)
         self.random = Random()
         self._end_time = self.client.clock.get_time() + options.duration
+
+    @staticmethod
+    def declare_functions(history_directory: Path, binary: str) -> list[Declaration]:
+        """Returns the functions that the cluster needs beside the standard ones."""
+        return []
+
+    @staticmethod
+    def probe_states(history: History) -> Iterator[Probe]:
+        """Yields whether all rounds together reached the states that the scenario aims at."""
+        yield from ()
 
     async def run_steps(self) -> None:
         raise NotImplementedError

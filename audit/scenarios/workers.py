@@ -5,11 +5,12 @@ import contextlib
 import os
 import secrets
 import signal
+from collections.abc import Sequence
 
 from audit.functions import BATCH_FUNCTION, IMAGE_FUNCTION, LONG_FUNCTION, SERIAL_FUNCTION
 from audit.process import Process
 from audit.records import Heartbeat, WorkerFault, read_records
-from audit.scenarios.scenario import Scenario
+from audit.scenarios.scenario import Scenario, ScenarioOptions
 
 # In seconds; the second exceeds the progress timeout.
 STOP_DURATIONS = [0.5, 4.5]
@@ -30,8 +31,16 @@ class BatchCrashScenario(Scenario):
 class WorkerFaultScenario(Scenario):
     """Signals the workers on this machine that have a heartbeat in the history directory."""
 
-    async def run_steps(self) -> None:
+    functions: Sequence[str] = (
+        *(SERIAL_FUNCTION, IMAGE_FUNCTION, SERIAL_FUNCTION),
+        *(BATCH_FUNCTION, LONG_FUNCTION),
+    )
+
+    def __init__(self, options: ScenarioOptions) -> None:
+        super().__init__(options)
         self._signalled: set[str] = set()
+
+    async def run_steps(self) -> None:
         await asyncio.gather(
             self.repeat_step(0.5, self._signal_worker), self.repeat_step(0.5, self._occupy_worker)
         )
@@ -40,14 +49,7 @@ class WorkerFaultScenario(Scenario):
         await self.client.call_with_retries(f"serial/{secrets.token_hex(6)}/1500", 20, 5)
 
     async def _signal_worker(self, index: int) -> None:
-        functions = [
-            SERIAL_FUNCTION,
-            IMAGE_FUNCTION,
-            SERIAL_FUNCTION,
-            BATCH_FUNCTION,
-            LONG_FUNCTION,
-        ]
-        function = functions[index % len(functions)]
+        function = self.functions[index % len(self.functions)]
         if not (workers := await asyncio.to_thread(self._list_workers, function)):
             return
         worker = self.random.choice(workers)

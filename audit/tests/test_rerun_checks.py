@@ -18,6 +18,7 @@ from audit.records import (
     Removal,
     Start,
     WorkerFault,
+    build_state_probe,
 )
 from audit.tests.test_checks import (
     CHECK_NUMBERS,
@@ -102,6 +103,8 @@ def build_rerun_history() -> History:
     history.probes += [
         Probe("binding", "callees", "1", "1"),
         Probe("reference", "use", "424", "424"),
+        Probe("survivor", "compute-0", "6000", "6000"),
+        build_state_probe("power loss during an import", True),
     ]
     return history
 
@@ -180,6 +183,7 @@ DEFECTS: list[tuple[str, str, Mutation]] = [
     ("3d", "lookup misses it", change_call(142, **LOOKUP_MISS)),
     ("3e", "stale cache", lambda history: add_result(history, "deleted-1", 104.2)),
     ("3f", "deleted input", change_record("probes", 5, actual="200")),
+    ("3g", "lost by a repair", change_record("probes", 6, actual="5999")),
     ("4a", "rerun of a saved error", save_transient_error),
     ("4a", "worker killed by the node", lambda history: history.worker_faults.clear()),
     ("4a", "worker killed too late", change_record("worker_faults", 0, time=161)),
@@ -197,6 +201,7 @@ DEFECTS: list[tuple[str, str, Mutation]] = [
     ("4i", "restarted from a copy", lambda history: add_run(history, "withdrawn-1", 148)),
     ("4j", "restarted for a waiter", change_call(120, execution_id="cancelled-2", ended_at=124)),
     ("5c", "stopped worker counts as progress", stop_worker),
+    ("10", "missed state", change_record("probes", 7, actual="not reached")),
 ]
 
 
