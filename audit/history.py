@@ -1,5 +1,6 @@
 """A recorded history, with the indexes that the checks share."""
 
+import math
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Callable, Iterable
@@ -9,6 +10,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from audit.clock import CLOCK_TOLERANCE
+from audit.functions import ELASTIC_FUNCTION
 from audit.network import Network
 from audit.records import (
     Call,
@@ -29,9 +31,11 @@ from audit.records import (
 )
 
 Item = TypeVar("Item")
-# A node that is cut off keeps its runs for at least 8.5 s, and an idle worker's last heartbeat can
-# precede its death by 1.1 s.
-MIN_LEASE_REMAINDER = 7.4
+# A node that is cut off keeps its runs for at least this many seconds.
+MIN_LEASE_DURATION = 8.5
+# An idle worker's last heartbeat can precede its death by this many seconds.
+MAX_HEARTBEAT_AGE = 1.1
+MIN_LEASE_REMAINDER = MIN_LEASE_DURATION - MAX_HEARTBEAT_AGE
 
 
 def group_items(items: Iterable[Item], get_key: Callable[[Item], str]) -> dict[str, list[Item]]:
@@ -154,18 +158,40 @@ class History:
             return max(self.worker_killed_at[start.worker], self.worker_alive_at[start.worker])
         if start.worker in self._expired_workers:
             return self.worker_alive_at[start.worker]
-        return self.executor_alive_at[start.executor]
+        return min(self.executor_alive_at[start.executor], self._find_idle_stop_expiry(start))
+
+    def _find_idle_stop_expiry(self, start: Start) -> float:
+        """Returns the earliest lease expiry of an isolated node that could not save `start`.
+
+        It is infinite unless an elastic worker finished the run and stopped before that expiry.
+        """
+        finish = self.finish_by_id.get(start.execution_id)
+        if not (finish and start.identity.startswith(f"{ELASTIC_FUNCTION} ")):
+            return math.inf
+        return min(
+            (
+                isolation.started_at + MIN_LEASE_DURATION
+                for isolation in self.isolations
+                for beat in self.heartbeats
+                if (beat.worker, beat.node) == (start.worker, isolation.node)
+                and isolation.started_at - CLOCK_TOLERANCE < finish.time
+                and beat.alive_at < isolation.started_at + MIN_LEASE_DURATION < isolation.ended_at
+            ),
+            default=math.inf,
+        )
 
     def find_lease_expiry(self, start: Start) -> float | None:
         """Returns when the executor's lease expired, if that ended the run `start`."""
         if (isolation := self._expired_workers.get(start.worker)) is None:
             return None
-        # An idle worker's heartbeat is up to 1.1 s old, so only the latest one dates the expiry.
+        # The latest heartbeat dates the expiry. Workers without a run may outlive it by seconds.
+        latest_time = self.worker_alive_at[start.worker] + MAX_HEARTBEAT_AGE
         expired_at = max(
             beat.alive_at
             for beat in self.heartbeats
             if beat.executor == start.executor
             and self._expired_workers.get(beat.worker) is isolation
+            and beat.alive_at < latest_time
         )
         finish = self.finish_by_id.get(start.execution_id)
         has_finished_before = finish and finish.time < isolation.started_at - CLOCK_TOLERANCE

@@ -195,6 +195,7 @@ class LocalAudit:
                 cluster.restart_gracefully(node)
             case _ if fault == EDGE_FAULT:
                 self._hold_fault("kill", duration, cluster.list_names("edge")[0])
+                time.sleep(DISCONNECT_DELAY)
             case _ if fault in OPERATIONS:
                 run_operation(fault, cluster, self._target, random)
 

@@ -16,7 +16,11 @@ from audit.scenarios.pipeline import PipelineScenario
 from audit.scenarios.queueing import OverloadScenario
 from audit.scenarios.scenario import Scenario, ScenarioOptions
 from audit.scenarios.submission import SubmissionScenario
-from audit.scenarios.worker_pools import AsyncWorkerScenario, ElasticWorkerScenario
+from audit.scenarios.worker_pools import (
+    AsyncWorkerScenario,
+    ElasticWorkerScenario,
+    PoolFaultScenario,
+)
 from audit.scenarios.workers import BatchCrashScenario, WorkerFaultScenario
 
 SCENARIOS: dict[str, type[Scenario]] = {
@@ -36,6 +40,7 @@ SCENARIOS: dict[str, type[Scenario]] = {
     "frames": FrameScenario,
     "elastic-workers": ElasticWorkerScenario,
     "async-workers": AsyncWorkerScenario,
+    "pool-faults": PoolFaultScenario,
 }
 
 

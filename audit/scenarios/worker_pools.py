@@ -15,7 +15,7 @@ from audit.functions import (
 )
 from audit.history import History
 from audit.records import Probe, build_state_probe
-from audit.scenarios.scenario import ScenarioOptions
+from audit.scenarios.scenario import Scenario, ScenarioOptions
 from audit.scenarios.workers import WorkerFaultScenario
 
 # A worker whose node outlives it by this many seconds did not die with the node.
@@ -37,10 +37,8 @@ def count_concurrent_starts(history: History) -> int:
     return sum(start.batch_size > 1 for start in starts)
 
 
-class ElasticWorkerScenario(WorkerFaultScenario):
+class ElasticWorkerScenario(Scenario):
     """Sends bursts about one `idle_timeout` apart, so that they arrive while workers stop."""
-
-    functions = (ELASTIC_FUNCTION,)
 
     @staticmethod
     def declare_functions(history_directory: Path, binary: str) -> list[Declaration]:
@@ -48,9 +46,6 @@ class ElasticWorkerScenario(WorkerFaultScenario):
         return [declare_handler(history_directory, ELASTIC_FUNCTION, **keys)]
 
     async def run_steps(self) -> None:
-        await asyncio.gather(self._send_bursts(), self.repeat_step(1.5, self._signal_worker))
-
-    async def _send_bursts(self) -> None:
         while self.is_running():
             size = self.random.choice([1, 4, 24])
             keys = [f"elastic/{secrets.token_hex(6)}/100" for _ in range(size)]
@@ -63,10 +58,8 @@ class ElasticWorkerScenario(WorkerFaultScenario):
         yield build_state_probe(f"{stop_count} elastic workers stopped when idle", stop_count > 0)
 
 
-class AsyncWorkerScenario(WorkerFaultScenario):
-    """Cancels running requests, and kills and stops workers that have several in flight."""
-
-    functions = (ASYNC_FUNCTION,)
+class AsyncWorkerScenario(Scenario):
+    """Keeps many requests in flight in each worker, and cancels some."""
 
     def __init__(self, options: ScenarioOptions) -> None:
         super().__init__(options)
@@ -81,7 +74,6 @@ class AsyncWorkerScenario(WorkerFaultScenario):
         await asyncio.gather(
             self.repeat_step(0.015, self._send_request),
             self.repeat_step(1, self._cancel_request),
-            self.repeat_step(1, self._signal_worker),
         )
 
     async def _send_request(self, _: int) -> None:
@@ -102,3 +94,10 @@ class AsyncWorkerScenario(WorkerFaultScenario):
         yield build_state_probe(
             f"{start_count} runs started beside another in their worker", start_count > 0
         )
+
+
+class PoolFaultScenario(WorkerFaultScenario):
+    """Kills and stops the workers of the other two scenarios."""
+
+    # WorkerFaultScenario alternates between SIGSTOP and SIGKILL.
+    functions = (ELASTIC_FUNCTION, ASYNC_FUNCTION, ASYNC_FUNCTION, ELASTIC_FUNCTION)

@@ -1,10 +1,11 @@
-"""Check 4c counts a lease expiry as a crash only for a recorded run that it ended."""
+"""A lease expiry counts as a crash only for a recorded run that it ended."""
 
 import unittest
 
-from audit.functions import SHORT_FUNCTION
+from audit.checks.execution import check_single_run
+from audit.functions import ELASTIC_FUNCTION, SHORT_FUNCTION
 from audit.history import History
-from audit.records import Finish, Heartbeat, Isolation, WorkerFault
+from audit.records import Finish, Heartbeat, Isolation, Start, WorkerFault
 from audit.tests.test_checks import build_history, find_violated_checks
 
 
@@ -79,3 +80,30 @@ class LeaseExpiryTests(unittest.TestCase):
         history.worker_faults.append(WorkerFault("busy", SHORT_FUNCTION, 53))
         del history.starts[2], history.heartbeats[0]
         assert not is_exhaustion_accepted(history)
+
+    def test_worker_that_outlives_the_expiry_does_not_date_it(self) -> None:
+        history = build_expiry_history(53)
+        history.heartbeats.append(Heartbeat("second", 55.9, worker="idle", node="second"))
+        assert is_exhaustion_accepted(history)
+
+    def test_unsaved_run_of_a_stopped_elastic_worker_is_repeated_only_after_the_lease(self) -> None:
+        for function, isolation, worker_alive_at, rerun_time, is_allowed in [
+            (ELASTIC_FUNCTION, Isolation("n", 60, 73), 61.2, 71, True),
+            (ELASTIC_FUNCTION, Isolation("n", 60, 73), 61.2, 68, False),
+            (ELASTIC_FUNCTION, Isolation("n", 60, 73), 80, 71, False),
+            (ELASTIC_FUNCTION, Isolation("n", 60, 64), 61.2, 71, False),
+            (ELASTIC_FUNCTION, Isolation("n", 61, 74), 61.2, 71, False),
+            (ELASTIC_FUNCTION, Isolation("other", 60, 73), 61.2, 71, False),
+            (SHORT_FUNCTION, Isolation("n", 60, 73), 61.2, 71, False),
+        ]:
+            with self.subTest(function, isolation=isolation, times=(worker_alive_at, rerun_time)):
+                history, identity = build_history(), f"{function} 1 unsaved"
+                history.isolations.append(isolation)
+                history.starts.append(Start("unsaved", identity, "survivor", 60, "w"))
+                history.finishes.append(Finish("unsaved", "body", 60.2))
+                history.heartbeats.append(
+                    Heartbeat("survivor", worker_alive_at, worker="w", node="n")
+                )
+                history.starts.append(Start("rerun", identity, "third", rerun_time))
+                violations = [verdict.violation for verdict in check_single_run(history)]
+                assert any(violations) != is_allowed
