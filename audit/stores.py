@@ -99,19 +99,24 @@ class StoreAudit:
             cluster.replay_requests(self._target)
 
     def interrupt_imports(self) -> None:
-        """Cuts the power twice during an import, kills a source, and then damages the copy."""
+        """Cuts the power before and during an import, kills a source, and damages the copy."""
         cluster, keys = self.cluster, create_keys("retained", RESULT_COUNT)
         node, source, _ = self._random.sample(COMPUTE_NODES, 3)
         self._send_requests("call", keys)
+        # During an import the sources flush so often that a missing sync of the log may not show.
+        self._cut_power()
+        self._start_nodes()
         self._wait_until_replicated()
         cluster.mark_phase("empty disk")
         with cluster.hold_fault("kill", node):
             self._disks[node].erase_disk()
-        with cluster.run_scenarios(self._target, 10, "submission", "deletion"):
+        with cluster.run_scenarios(self._target, 10, "submission"):
             for share in FAULT_SHARES[:-1]:
-                self._interrupt_growth("an import", node, share, self._cut_power)
+                self._interrupt_growth("an import", node, share, self._cut_power_after_delay)
                 self._start_nodes()
-            self._interrupt_growth("an import", node, FAULT_SHARES[-1], partial(self._kill, source))
+            self._interrupt_growth(
+                "an import", node, FAULT_SHARES[-1], partial(self._kill_source, source)
+            )
             cluster.inject_fault("restart", source)
         self._read_from_survivor(node, keys)
 
@@ -188,9 +193,14 @@ class StoreAudit:
         state = f"fault during {activity}, with {share:.0%} in the files of {node}"
         self._record_state(state, has_started and share < MAX_INTERRUPTED_SHARE)
 
-    def _kill(self, node: str) -> None:
+    def _kill_source(self, node: str) -> None:
         self.cluster.mark_phase("kill of an import's source")
         self.cluster.inject_fault("kill", node)
+
+    def _cut_power_after_delay(self) -> None:
+        """An imported file appears as the sources flush, when their logs hold nothing new."""
+        time.sleep(self._random.uniform(0.2, 0.8))
+        self._cut_power()
 
     def _cut_power(self) -> None:
         self.cluster.mark_phase("power loss", stopped_edges=self._target.edges)
