@@ -673,6 +673,7 @@ Measurements and reviews:
 
 - [The independent check](independent-check.md)
 - [The audit lacked the operations that lost data](audit-of-operations.md)
+- [Auditing stores, power losses, worker pools and device libraries](audit-of-stores.md)
 - [What faults on real processes found](fault-tests.md)
 - [An independent test of five rewritten mechanisms together](five-mechanisms-together.md)
 - [Which known issues no system can fix](review-of-limits.md)
