@@ -190,6 +190,29 @@ fn sites_do_not_give_one_version_to_different_code_unnoticed() -> Result<()> {
 }
 
 #[test]
+fn inspect_prints_the_content_of_one_site_only() -> Result<()> {
+    let cluster = start_sites(&[])?;
+    let inspect = |options: &[&str]| {
+        let arguments = ["inspect", FUNCTION, "--params", PARAMS, "--content"];
+        cluster.run_command(&[&arguments, options].concat())
+    };
+    let call = |edge| anyhow::Ok(cluster.call(edge, FUNCTION, PARAMS)?.get_text());
+    deploy_version(&cluster, "1", "home = 'site-1'", &["--activate"])?;
+    assert_eq!(call("edge-0")?, inspect(&[])?);
+
+    deploy_version(&cluster, "2", SITE_SCOPE, &["--activate"])?;
+    for (edge, site) in [("edge-0", "site-0"), ("edge-1", "site-1")] {
+        assert_eq!(call(edge)?, inspect(&["--site", site])?);
+    }
+    let error = inspect(&[]).unwrap_err();
+    assert!(
+        error.to_string().contains("select one with --site"),
+        "{error}"
+    );
+    Ok(())
+}
+
+#[test]
 fn inspect_delete_and_reset_find_the_sites_of_a_function() -> Result<()> {
     let cluster = start_sites(&[])?;
     for (version, keys, sites) in [
