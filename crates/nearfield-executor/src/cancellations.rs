@@ -5,22 +5,13 @@ use std::time::Duration;
 
 use nearfield_replication::{Engine, Storage, StorageError};
 use nearfield_wire::{Key, Time};
-use serde::{Deserialize, Serialize};
 
+use crate::peer_message::{Cancellation, Fence};
 use crate::recent_map::{MAX_ENTRY_COUNT, RecentMap};
 
 /// A lock ends after this long if its coordinator has failed. If the rounds take longer and a run
 /// starts, the commit finds it and the cancellation fails.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// Marks the work of an identity that was requested before a cancellation as cancelled.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Fence {
-    /// Exceeds that of every earlier cancellation of the identity.
-    pub epoch: u64,
-    /// The only device whose work is cancelled, or `None` if the token may cancel any.
-    pub caller: Option<u64>,
-}
 
 /// A time on this node's clock at which the cancellation of a fence had not yet been answered.
 /// The calls that started before it are cancelled.
@@ -32,44 +23,6 @@ pub(crate) enum Cutoff {
     /// The cancellation fails no call, or no replica knows its time.
     Absent,
     Known(Time),
-}
-
-/// A job, and the time on its node's clock at which a cancellation has locked it. Each node also
-/// names itself with an identifier that no job has.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct LockedJob {
-    pub id: u64,
-    pub locked_at_ns: u64,
-}
-
-/// One cancellation. Its first round determines the epoch and the jobs.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Cancellation {
-    pub id: u64,
-    /// It concerns the child of a cancelled parent. Any caller refuses it, and it fails no call.
-    pub is_for_orphan: bool,
-    pub fence: Fence,
-    pub jobs: Vec<LockedJob>,
-}
-
-impl Cancellation {
-    pub fn new(id: u64, caller: u64, is_privileged: bool) -> Self {
-        let caller = (!is_privileged).then_some(caller);
-        Self {
-            id,
-            fence: Fence { epoch: 0, caller },
-            ..Self::default()
-        }
-    }
-
-    pub fn is_privileged(&self) -> bool {
-        self.fence.caller.is_none()
-    }
-
-    pub fn find_lock_time(&self, job_id: u64) -> Option<Time> {
-        let jobs = self.jobs.iter().filter(|job| job.id == job_id);
-        jobs.map(|job| Time::from_nanos(job.locked_at_ns)).max()
-    }
 }
 
 #[derive(Debug)]

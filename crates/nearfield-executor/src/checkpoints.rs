@@ -8,8 +8,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use nearfield_membership::{ClusterMap, NodeId};
 use nearfield_wire::limits::MAX_CHECKPOINT_BYTES;
-use nearfield_wire::{FaceId, Identity, Key, Selector, Time};
-use serde::{Deserialize, Serialize};
+use nearfield_wire::{FaceId, Key, Time};
+
+use crate::peer_message::{CheckpointHeader, CheckpointSegment};
 
 const MAX_TABLE_BYTES: usize = 64 << 20;
 /// Covers the identity, and bounds the number of entries.
@@ -18,34 +19,6 @@ pub(crate) const SEGMENT_BYTES: usize = 64 << 10;
 /// The least time between two copies of one run's checkpoints.
 const COPY_INTERVAL: Duration = Duration::from_secs(1);
 const PURGE_INTERVAL: Duration = Duration::from_secs(60);
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct CheckpointHeader {
-    pub identity: Identity,
-    /// That of the executor at the report. Later deletions apply to the checkpoint.
-    pub map_version: u64,
-    /// How long the function had run.
-    pub runtime: Duration,
-    /// How long a node keeps the checkpoint unless it is discarded.
-    pub lifetime: Duration,
-}
-
-impl CheckpointHeader {
-    /// A checkpoint has neither an outcome's class nor its date, so those conditions are ignored.
-    pub fn is_deleted(&self, map: &ClusterMap) -> bool {
-        let deletions = map.get_deletions().iter().rev();
-        deletions
-            .take_while(|deletion| deletion.number > self.map_version)
-            .any(|deletion| {
-                let selector = Selector {
-                    version: deletion.selector.version.clone(),
-                    params_sha256: deletion.selector.params_sha256,
-                    ..Selector::new(deletion.selector.function.clone())
-                };
-                selector.matches(self.identity.as_ref(), Some(0))
-            })
-    }
-}
 
 #[derive(Clone, Debug)]
 pub(crate) struct Checkpoint {
@@ -70,16 +43,6 @@ impl Checkpoint {
     pub fn count_bytes(&self) -> usize {
         self.content.len() + ENTRY_OVERHEAD_BYTES
     }
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct CheckpointSegment {
-    header: CheckpointHeader,
-    /// It goes from a replica to a node that claims a last attempt, not from the executor to a replica.
-    pub is_for_rerun: bool,
-    offset: usize,
-    total_length: usize,
-    bytes: Bytes,
 }
 
 #[derive(Debug)]

@@ -6,8 +6,8 @@ use nearfield_replication::Ballot;
 use nearfield_wire::link::RequestState;
 use nearfield_wire::{FaceId, Failure, Identity, Source, Stage, StageTimes, Time};
 
-use crate::cancellations::Cancellation;
 use crate::inputs::{BlobFetch, Inputs, ReferencedResults};
+use crate::peer_message::Cancellation;
 use crate::queries::Requester;
 use crate::scheduler::{RunId, Ticket};
 use crate::waiters::Waiters;

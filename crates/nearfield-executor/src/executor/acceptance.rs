@@ -9,9 +9,10 @@ use nearfield_wire::{ErrorCode, Identity, InterestFlags, Key, Outbox, Time};
 use super::Executor;
 use super::admission::Preparation;
 use crate::job::{Job, Phase, UploadStep, Work};
-use crate::queries::{Purpose, QueryKind, QueryResult};
+use crate::peer_message::{QueryKind, QueryResult, Rejection};
+use crate::queries::Purpose;
 use crate::reply::{Refusal, Reply};
-use crate::submissions::{Rejection, Submit, Submitters};
+use crate::submissions::{Submit, Submitters};
 use crate::waiters::Waiter;
 
 /// How long a job waits for an outcome that a replica has reported, before it asks again.

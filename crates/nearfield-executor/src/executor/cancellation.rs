@@ -8,9 +8,9 @@ use nearfield_wire::{Key, Outbox, Source, Time};
 
 use super::Executor;
 use crate::Action;
-use crate::cancellations::{Cancellation, LockedJob};
 use crate::job::{Job, Phase, Work};
-use crate::queries::{Answer, JobQuery, QueryResult, Requester};
+use crate::peer_message::{Answer, Cancellation, JobQuery, LockedJob, QueryResult};
+use crate::queries::Requester;
 
 impl<S: Storage> Executor<S> {
     /// Describes this node's work, and changes nothing. `caller` is as in a fence.

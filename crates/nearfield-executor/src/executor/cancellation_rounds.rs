@@ -8,9 +8,8 @@ use nearfield_wire::{ErrorCode, Identity, InterestFlags, Key, Outbox, Time};
 
 use super::Executor;
 use crate::job::Phase;
-use crate::queries::{
-    Answer, CancellationRequest, Purpose, QueryKind, QueryResult, Round, may_miss_submission,
-};
+use crate::peer_message::{Answer, QueryKind, QueryResult};
+use crate::queries::{CancellationRequest, Purpose, Round, may_miss_submission};
 use crate::reply::Reply;
 use crate::submissions::Continuation;
 use crate::waiters::Waiter;

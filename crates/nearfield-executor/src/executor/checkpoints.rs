@@ -9,9 +9,9 @@ use nearfield_wire::limits::MAX_CHECKPOINT_BYTES;
 use nearfield_wire::{Channel, FaceId, Key, Outbox, Time, encode_message};
 
 use super::Executor;
-use crate::checkpoints::{Checkpoint, CheckpointHeader, CheckpointSegment, SEGMENT_BYTES};
+use crate::checkpoints::{Checkpoint, SEGMENT_BYTES};
 use crate::job::Phase;
-use crate::peer_message::PeerMessage;
+use crate::peer_message::{CheckpointHeader, CheckpointSegment, PeerMessage};
 
 /// A checkpoint outlasts its run's `max_runtime` by this much, for the crash's proof and the rerun's queue.
 const RERUN_PERIOD: Duration = Duration::from_mins(10);

@@ -10,9 +10,9 @@ use nearfield_wire::link::{CallCutoff, PendingCall, convert_cutoff};
 use nearfield_wire::{FaceId, Key, Outbox, Time};
 
 use super::Executor;
-use crate::cancellations::{Cancellation, Cutoff, Fence};
-use crate::peer_message::PeerMessage;
-use crate::queries::{Answer, Purpose, QueryKind, QueryResult, has_replica_quorum};
+use crate::cancellations::Cutoff;
+use crate::peer_message::{Answer, Cancellation, Fence, PeerMessage, QueryKind, QueryResult};
+use crate::queries::{Purpose, has_replica_quorum};
 use crate::reply::Reply;
 use crate::waiters::Waiter;
 

@@ -12,9 +12,9 @@ use nearfield_wire::{ErrorCode, FaceId, Key, Outbox, Time};
 
 use super::Executor;
 use super::admission::Preparation;
-use crate::cancellations::{Cancellation, Cutoff, Fence};
+use crate::cancellations::Cutoff;
 use crate::job::{Phase, Work};
-use crate::peer_message::PeerMessage;
+use crate::peer_message::{Cancellation, Fence, PeerMessage};
 use crate::reply::Reply;
 
 /// A call of cancelled work fails if its device has not confirmed it within this time.

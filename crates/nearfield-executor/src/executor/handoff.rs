@@ -19,9 +19,8 @@ use nearfield_wire::{
 
 use super::Executor;
 use crate::job::Phase;
-use crate::peer_message::{PeerMessage, VersionName};
+use crate::peer_message::{PeerMessage, SubmissionMessage, VersionName};
 use crate::reply::Reply;
-use crate::submissions::SubmissionMessage;
 use crate::waiters::Waiters;
 use crate::work_stealer::Offer;
 

@@ -10,9 +10,8 @@ use nearfield_wire::{
 
 use super::Executor;
 use crate::job::{Job, Phase};
-use crate::queries::{
-    Answer, Purpose, Query, QueryKind, QueryResult, has_replica_quorum, may_miss_submission,
-};
+use crate::peer_message::{Answer, QueryKind, QueryResult};
+use crate::queries::{Purpose, Query, has_replica_quorum, may_miss_submission};
 use crate::reply::{Refusal, Reply};
 use crate::submissions::Continuation;
 use crate::waiters::Waiter;

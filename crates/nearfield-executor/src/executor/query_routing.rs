@@ -5,11 +5,10 @@ use nearfield_replication::Storage;
 use nearfield_wire::{Channel, FaceId, Identity, Key, Outbox, Time, encode_message};
 
 use super::Executor;
-use crate::cancellations::Cancellation;
 use crate::job::Phase;
 use crate::job_directory::{REGISTRATION_INTERVAL, compute_directory_key};
-use crate::peer_message::PeerMessage;
-use crate::queries::{Answer, JobQuery, Purpose, QueryKind, QueryResult, Requester};
+use crate::peer_message::{Answer, Cancellation, JobQuery, PeerMessage, QueryKind, QueryResult};
+use crate::queries::{Purpose, Requester};
 
 impl<S: Storage> Executor<S> {
     /// Tells the replicas of a job on this node, unless this node is one of them. The message

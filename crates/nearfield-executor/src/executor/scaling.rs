@@ -5,8 +5,8 @@ use nearfield_wire::{FaceId, Outbox, Time, compute_sha256};
 
 use super::Executor;
 use crate::Action;
-use crate::peer_message::{PeerMessage, VersionName};
-use crate::scaler::{PoolReport, PoolState};
+use crate::peer_message::{PeerMessage, PoolReport, VersionName};
+use crate::scaler::PoolState;
 use crate::scheduler::{Admission, SchedulingOptions};
 
 /// The most jobs of one function that wait for workers to start.

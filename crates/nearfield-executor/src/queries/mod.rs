@@ -3,7 +3,6 @@
 //! A query goes to the identity's replicas. Each answers for its own job, and relays the query
 //! to the nodes that have registered one. See `journal/lookup-and-cancel.md`.
 
-mod message;
 mod rounds;
 
 use std::collections::BTreeMap;
@@ -14,13 +13,11 @@ use nearfield_replication::{Engine, Storage};
 use nearfield_wire::link::{LinkMessage, ProgressReport};
 use nearfield_wire::{FaceId, Identity, InterestFlags, Key, Outbox, Time};
 
-pub(crate) use self::message::{Answer, JobQuery, QueryKind, QueryResult};
 pub(crate) use self::rounds::{
     CancellationRequest, Round, has_replica_quorum, may_miss_submission,
 };
-use crate::cancellations::Fence;
 use crate::job_directory::JobDirectory;
-use crate::peer_message::PeerMessage;
+use crate::peer_message::{Answer, Fence, JobQuery, PeerMessage, QueryKind, QueryResult};
 use crate::waiters::Waiter;
 
 /// A node that has not answered by then counts as silent.

@@ -4,8 +4,7 @@ use nearfield_membership::QUORUM;
 use nearfield_replication::{Ballot, Engine, Storage};
 use nearfield_wire::{Identity, Key};
 
-use super::{Answer, QueryResult};
-use crate::cancellations::Cancellation;
+use crate::peer_message::{Answer, Cancellation, QueryResult};
 use crate::waiters::Waiter;
 
 #[derive(Clone, Copy, Debug)]

@@ -12,8 +12,8 @@ use std::time::Duration;
 
 use nearfield_wire::{FaceId, Key, Time};
 
-pub(crate) use self::plan::PoolReport;
 use self::plan::{compute_horizon, plan_workers, select_node};
+use crate::peer_message::PoolReport;
 
 /// Work stealing has had time to remove a backlog of this age.
 const MIN_BACKLOG_AGE: Duration = Duration::from_millis(50);

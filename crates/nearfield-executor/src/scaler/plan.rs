@@ -3,41 +3,13 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use crate::peer_message::PoolReport;
 
 /// Workers are added until steady demand keeps at most this share of them busy.
 const TARGET_UTILIZATION: f64 = 0.7;
 
 /// A backlog that the present workers finish within this time never justifies another.
 const MIN_HORIZON: Duration = Duration::from_secs(1);
-
-/// One node's demand for a function, and its workers.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct PoolReport {
-    /// The rate of requests from routers, including refused ones.
-    pub jobs_per_second: f64,
-    pub waiting_count: u32,
-    /// The workers that the running, waiting and recently refused jobs could occupy.
-    pub occupiable_count: u32,
-    /// The worker time of one job.
-    pub job_cost: Duration,
-    /// False while `job_cost` is unknown, or may include a model's first call.
-    pub is_cost_reliable: bool,
-    pub ready_count: u32,
-    pub starting_count: u32,
-    /// The most workers that the node can have and has slots for.
-    pub max_count: u32,
-    pub startup_duration: Duration,
-    pub is_memory_short: bool,
-    /// The node's rendezvous weight for the function.
-    pub rank: u64,
-}
-
-impl PoolReport {
-    pub fn count_workers(&self) -> u32 {
-        self.ready_count + self.starting_count
-    }
-}
 
 /// Returns the time over which demand is averaged and a backlog is spread. A worker that is started
 /// for less than that would be ready only after the work has ended.

@@ -7,7 +7,7 @@ use nearfield_wire::Time;
 
 use super::function::FunctionState;
 use super::{DEFAULT_RANK, LOWEST_PRECEDENCE, Rank, Scheduler};
-use crate::scaler::PoolReport;
+use crate::peer_message::PoolReport;
 
 /// A run of the class `long` is assumed to take at least this long until one has been measured.
 const MIN_LONG_RUNTIME: Duration = Duration::from_secs(1);

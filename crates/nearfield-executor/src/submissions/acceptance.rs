@@ -10,29 +10,12 @@ use std::time::Duration;
 use nearfield_membership::{NodeId, QUORUM};
 use nearfield_replication::{Ballot, JobDescription, JobInputs, JobRequest, JobUpdate};
 use nearfield_wire::{ErrorCode, FaceId, Identity, Key, Time};
-use serde::{Deserialize, Serialize};
 
-use super::SubmissionMessage;
+use crate::peer_message::{Rejection, SubmissionMessage};
 use crate::reply::{Refusal, Reply};
 
 /// How long a submit waits for its reservations, and for its device's confirmation.
 const STEP_TIMEOUT: Duration = Duration::from_secs(2);
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize, thiserror::Error)]
-pub(crate) enum Rejection {
-    #[error("{}", Refusal::NoSubmissionMemory)]
-    NoCapacity,
-    #[error("the version, or one that it calls, is being retired and accepts no job")]
-    Retiring,
-    #[error("this node's map does not publish the version, or one that it calls")]
-    Unpublished,
-    #[error("fewer than two replicas of the request have answered")]
-    NoQuorum,
-    #[error(
-        "an earlier job of the request has ended or had a cancel, and the device has not confirmed this one"
-    )]
-    Unconfirmed,
-}
 
 impl From<Rejection> for Reply {
     fn from(rejection: Rejection) -> Self {

@@ -14,47 +14,16 @@ use std::time::Duration;
 use nearfield_membership::NodeId;
 use nearfield_replication::{Engine, JobDescription, Storage};
 use nearfield_wire::{FaceId, Identity, Key, Outbox, Time};
-use serde::{Deserialize, Serialize};
 
-pub(crate) use self::acceptance::{Acceptances, Rejection, Submit, Submitters};
+pub(crate) use self::acceptance::{Acceptances, Submit, Submitters};
 pub(crate) use self::register::{Conclusion, Continuation, RegisterClient};
 pub use self::retirement::RetirementLease;
 use self::retirement::RetirementLeases;
 use self::table::SubmissionTable;
-use crate::peer_message::PeerMessage;
+use crate::peer_message::{Rejection, SubmissionMessage};
 
 /// A node that works on a job tells its replicas this often.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum SubmissionMessage {
-    /// Asks a replica for capacity. It precedes the store, since catch-up copies a record to every
-    /// replica once one has it.
-    Reserve(Identity, JobDescription),
-    Reservation(Key, Result<(), Rejection>),
-    /// The sender will store nothing for its reservation.
-    Release(Key),
-    /// The sender accepts, queues or runs these jobs.
-    Heartbeat(Vec<Key>),
-    /// A replica that cannot run the job asks the receiver to start it.
-    Assignment(Identity),
-}
-
-impl SubmissionMessage {
-    pub fn send(self, face: FaceId, out: &mut impl Outbox) {
-        PeerMessage::Submission(self).send(face, out);
-    }
-
-    /// Dials the other replicas of `key` that have no face, since a large cluster is no full mesh.
-    fn send_to_replicas(&self, key: Key, engine: &mut Engine<impl Storage>, out: &mut impl Outbox) {
-        for node in Vec::from_iter(engine.iter_other_replicas(key)) {
-            match engine.find_face(node) {
-                Some(face) => self.clone().send(face, out),
-                None => engine.connect_node(node, out),
-            }
-        }
-    }
-}
 
 pub(crate) struct Submissions {
     pub table: SubmissionTable,

@@ -8,7 +8,8 @@ use nearfield_replication::{
 };
 use nearfield_wire::{Identity, Key, Time};
 
-use crate::queries::{CancellationRequest, QueryResult};
+use crate::peer_message::QueryResult;
+use crate::queries::CancellationRequest;
 use crate::waiters::Waiter;
 
 /// What the executor does with the record.

@@ -6,8 +6,8 @@ use std::time::Duration;
 use nearfield_replication::{Engine, JobDescription, Storage};
 use nearfield_wire::{Identity, Key, Time};
 
-use super::{HEARTBEAT_INTERVAL, RegisterClient, Rejection};
-use crate::peer_message::VersionName;
+use super::{HEARTBEAT_INTERVAL, RegisterClient};
+use crate::peer_message::{Rejection, VersionName};
 
 /// A replica starts a job, or forgets a reservation, after this long without a heartbeat.
 const TAKEOVER_DELAY: Duration = HEARTBEAT_INTERVAL.saturating_mul(3);

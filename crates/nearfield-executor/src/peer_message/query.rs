@@ -1,11 +1,56 @@
 //! The queries and answers that compute nodes exchange.
 
 use nearfield_membership::Incarnation;
-use nearfield_wire::Key;
 use nearfield_wire::link::RequestState;
+use nearfield_wire::{Key, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::cancellations::{Cancellation, LockedJob};
+/// Marks the work of an identity that was requested before a cancellation as cancelled.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Fence {
+    /// Exceeds that of every earlier cancellation of the identity.
+    pub epoch: u64,
+    /// The only device whose work is cancelled, or `None` if the token may cancel any.
+    pub caller: Option<u64>,
+}
+
+/// A job, and the time on its node's clock at which a cancellation has locked it. Each node also
+/// names itself with an identifier that no job has.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct LockedJob {
+    pub id: u64,
+    pub locked_at_ns: u64,
+}
+
+/// One cancellation. Its first round determines the epoch and the jobs.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Cancellation {
+    pub id: u64,
+    /// It concerns the child of a cancelled parent. Any caller refuses it, and it fails no call.
+    pub is_for_orphan: bool,
+    pub fence: Fence,
+    pub jobs: Vec<LockedJob>,
+}
+
+impl Cancellation {
+    pub fn new(id: u64, caller: u64, is_privileged: bool) -> Self {
+        let caller = (!is_privileged).then_some(caller);
+        Self {
+            id,
+            fence: Fence { epoch: 0, caller },
+            ..Self::default()
+        }
+    }
+
+    pub fn is_privileged(&self) -> bool {
+        self.fence.caller.is_none()
+    }
+
+    pub fn find_lock_time(&self, job_id: u64) -> Option<Time> {
+        let jobs = self.jobs.iter().filter(|job| job.id == job_id);
+        jobs.map(|job| Time::from_nanos(job.locked_at_ns)).max()
+    }
+}
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum QueryKind {

@@ -2,6 +2,11 @@
 //!
 //! They affect only where and when a job claims. Losing one never affects who runs.
 
+mod checkpoint;
+mod pool_report;
+mod query;
+mod submission;
+
 use std::time::Duration;
 
 use nearfield_membership::ConfigurationNumber;
@@ -9,11 +14,12 @@ use nearfield_wire::binding::strip_callees;
 use nearfield_wire::{Channel, FaceId, FunctionName, IdentityRef, Key, Outbox, Sha256Digest};
 use serde::{Deserialize, Serialize};
 
-use crate::cancellations::{Cancellation, Fence};
-use crate::checkpoints::CheckpointSegment;
-use crate::queries::{JobQuery, QueryResult};
-use crate::scaler::PoolReport;
-use crate::submissions::SubmissionMessage;
+pub(crate) use self::checkpoint::{CheckpointHeader, CheckpointSegment};
+pub(crate) use self::pool_report::PoolReport;
+pub(crate) use self::query::{
+    Answer, Cancellation, Fence, JobQuery, LockedJob, QueryKind, QueryResult,
+};
+pub(crate) use self::submission::{Rejection, SubmissionMessage};
 
 /// A function's qualified version. Its index differs between nodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
