@@ -13,7 +13,7 @@ use super::phases::create_timeout_reply;
 use crate::inputs::find_sole_caller;
 use crate::job::{Phase, Work};
 use crate::reply::{Refusal, Reply};
-use crate::scheduler::Admission;
+use crate::scheduler::{Admission, SchedulingOptions};
 use crate::waiters::Waiter;
 
 /// What has happened to a job before its admission.
@@ -248,11 +248,8 @@ impl<S: Storage> Executor<S> {
                 true => usize::MAX,
                 false => self.work_stealer.get_donor(index).handoff_count,
             };
-        if let Some(pool) = self.scaler.pools.get_mut(&index)
-            && preparation == Preparation::None
-            && !job.waiters.has_handoff()
-        {
-            pool.record_arrival(now);
+        if preparation == Preparation::None && !job.waiters.has_handoff() {
+            self.scaler.record_arrival(now, index);
         }
         let admission = self.decide_admission(now, index, &options, remote_count);
         let job = self.jobs.get_job(key);
@@ -290,6 +287,30 @@ impl<S: Storage> Executor<S> {
             }
             (None, None) => self.request_inputs(now, key, index, preparation, out),
         }
+    }
+
+    /// Like [`Scheduler::decide_admission`](crate::scheduler::Scheduler::decide_admission), which
+    /// counts only ready workers. A job may also wait for those that its function can still get, but
+    /// such jobs leave half of the input memory to other functions.
+    fn decide_admission(
+        &mut self,
+        now: Time,
+        index: usize,
+        options: &SchedulingOptions,
+        remote_count: usize,
+    ) -> Admission {
+        let config = self.catalog.get_installed(index);
+        let admission =
+            (self.scheduler).decide_admission(now, index, config, options, remote_count);
+        if let Admission::TooLate { .. } | Admission::QueueFull { .. } = admission {
+            if self.scaler.can_extend_queue(now, index, &self.scheduler)
+                && !self.inputs.is_half_full()
+            {
+                return Admission::Queued;
+            }
+            self.scaler.record_miss(index);
+        }
+        admission
     }
 
     /// A saved outcome needs neither a worker nor an upload, so a lookup precedes the refusal.
@@ -344,6 +365,10 @@ impl<S: Storage> Executor<S> {
             }
             (result, _) => result,
         }
+    }
+
+    pub(super) fn can_claim(&self, now: Time) -> bool {
+        self.load.reaches_replicas && self.find_refusal(now).is_none()
     }
 
     /// Returns why this node makes no claim at present, whatever its load.

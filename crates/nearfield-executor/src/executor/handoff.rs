@@ -173,18 +173,25 @@ impl<S: Storage> Executor<S> {
                 self.handle_rerun_answer(now, face, key, is_offer, out)
             }
             PeerMessage::PoolQuery { name, index } => {
-                self.answer_pool_query(now, face, name, index, out)
+                let report = self.register_version(name).map(|own_index| {
+                    let can_claim = self.can_claim(now);
+                    (self.scaler).create_report(now, own_index, &self.scheduler, can_claim)
+                });
+                PeerMessage::PoolAnswer { index, report }.send(face, out);
             }
             PeerMessage::PoolAnswer { index, report } => {
-                if let Some(pool) = self.scaler.pools.get_mut(&index) {
-                    pool.record_answer(face, report);
-                }
+                self.scaler.record_answer(index, face, report)
             }
             PeerMessage::PoolPlan {
                 name,
                 worker_count,
                 can_grow,
-            } => self.handle_pool_plan(now, name, worker_count, can_grow),
+            } => {
+                let action = self.register_version(name).and_then(|index| {
+                    (self.scaler).apply_plan(now, index, worker_count, can_grow, &self.scheduler)
+                });
+                self.actions.extend(action);
+            }
             PeerMessage::PackageQuery => self.packages.send_report(face, out),
             PeerMessage::PackageReport { digests, is_stored } => {
                 self.packages.handle_report(face, &digests, is_stored)

@@ -10,11 +10,9 @@ use super::Executor;
 impl<S: Storage> Executor<S> {
     /// Returns the [`FunctionLoad::delay_ms`] of the installed function `index`.
     pub(super) fn compute_delay_ms(&self, now: Time, index: usize) -> u32 {
-        let can_serve = self.load.reaches_replicas
-            && self.catalog.is_runnable(index)
-            && self.find_refusal(now).is_none();
+        let can_serve = self.catalog.is_runnable(index) && self.can_claim(now);
         let wait = self.scheduler.predict_lasting_wait(now, index);
-        if can_serve && wait.is_none() && self.scaler.pools.contains_key(&index) {
+        if can_serve && wait.is_none() && self.scaler.has_pool(index) {
             return STARTS_ON_DEMAND;
         }
         wait.filter(|_| can_serve).map_or(CANNOT_SERVE, |wait| {

@@ -24,7 +24,6 @@ mod redundancy;
 mod references;
 mod reruns;
 mod routers;
-mod scaling;
 mod stealing;
 mod submitted_jobs;
 mod sweep;
@@ -53,7 +52,7 @@ use crate::package_directory::PackageDirectory;
 use crate::queries::Queries;
 use crate::reply::Replier;
 use crate::rerun_gate::RerunGate;
-use crate::scaler::Scaler;
+use crate::scaler::{PoolState, Scaler, SurveyContext};
 use crate::scheduler::Scheduler;
 use crate::submissions::Submissions;
 use crate::work_stealer::WorkStealer;
@@ -153,6 +152,20 @@ impl<S: Storage> Executor<S> {
         self.catalog.get_installed(function_index)
     }
 
+    /// Describes the workers of an installed function that are not ready. From the first call on, the
+    /// node asks for workers with [`Action::StartWorkers`].
+    pub fn set_pool_state(&mut self, function_index: usize, state: PoolState) {
+        let config = self.catalog.get_installed(function_index);
+        self.scheduler.register_function(function_index, config);
+        (self.scaler).set_pool_state(
+            function_index,
+            state,
+            &self.replier.node_name,
+            &self.catalog,
+        );
+        self.load.request_check();
+    }
+
     pub fn count_jobs(&self) -> usize {
         self.jobs.count_jobs()
     }
@@ -234,7 +247,7 @@ impl<S: Storage> Executor<S> {
             self.checkpoints.next_purge,
             self.scheduler.poll_timeout(self.last_batch_at),
             Some(self.work_stealer.get_balancing_time()),
-            self.scaler.next_check,
+            self.scaler.poll_timeout(),
             self.queries.poll_timeout(),
             self.lookup_batches.poll_timeout(),
             self.rerun_gate.poll_timeout(),
@@ -290,7 +303,14 @@ impl<S: Storage> Executor<S> {
             self.start_claim(now, key, out);
             self.process_events(now, out);
         }
-        self.scale_pools(now, out);
+        let mut context = SurveyContext {
+            can_claim: self.can_claim(now),
+            catalog: &self.catalog,
+            scheduler: &self.scheduler,
+            work_stealer: &self.work_stealer,
+            actions: &mut self.actions,
+        };
+        self.scaler.advance_surveys(now, &mut context, out);
         self.report_load(now, out);
         self.inform_requesters(out);
         self.engine.handle_batch_end(now, out);

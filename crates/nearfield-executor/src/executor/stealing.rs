@@ -60,8 +60,7 @@ impl<S: Storage> Executor<S> {
         for index in SmallVec::<[_; 4]>::from_iter(indexes) {
             self.hand_off_excess_jobs(now, index, out);
         }
-        let can_claim = self.load.reaches_replicas && self.find_refusal(now).is_none();
-        if can_claim {
+        if self.can_claim(now) {
             (self.work_stealer).send_offers(now, &self.catalog, &self.scheduler, &self.load, out);
         }
     }

@@ -6,194 +6,212 @@
 //! in their queues without a claim, and a worker that has become ready takes them by work stealing.
 
 mod plan;
+mod pool;
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use nearfield_wire::{FaceId, Key, Time};
+use nearfield_wire::{FaceId, Outbox, Time, compute_sha256};
 
-use self::plan::{compute_horizon, plan_workers, select_node};
-use crate::peer_message::PoolReport;
+use self::pool::Pool;
+pub use self::pool::PoolState;
+use crate::Action;
+use crate::catalog::Catalog;
+use crate::peer_message::{PeerMessage, PoolReport};
+use crate::scheduler::Scheduler;
+use crate::work_stealer::WorkStealer;
 
-/// Work stealing has had time to remove a backlog of this age.
-const MIN_BACKLOG_AGE: Duration = Duration::from_millis(50);
+/// The most jobs of one function that wait for workers to start.
+const MAX_EXTENDED_QUEUE_LENGTH: usize = 2048;
 
-const SURVEY_INTERVAL: Duration = Duration::from_millis(250);
-
-/// Other nodes' surveys postpone a node's own up to this interval. Its answers may not reach them.
-const MAX_SURVEY_INTERVAL: Duration = Duration::from_secs(2);
-
-/// A survey leaves out the peers that have not answered by then.
-const SURVEY_TIMEOUT: Duration = Duration::from_millis(250);
-
-/// A queue that has not moved for this long gets another worker, although the plan has enough. The
-/// others may hang, wait for this queue, or be unable to take its jobs.
-const STALL_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// For this many horizons after growth has ended, the queue may still hold what has arrived during it.
-const DRAIN_HORIZON_COUNT: u32 = 4;
-
-/// The workers of one function on this node that are not ready.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct PoolState {
-    pub starting_count: u32,
-    /// How many more [`Action::StartWorkers`](crate::Action::StartWorkers) can start.
-    pub startable_count: u32,
-    /// How long the last start took.
-    pub startup_duration: Duration,
-    /// The node then starts only a function's first worker, and only if no other node can.
-    pub is_memory_short: bool,
-}
-
-#[derive(Debug)]
-struct Survey {
-    deadline: Time,
-    pending_faces: Vec<FaceId>,
-    reports: Vec<(FaceId, PoolReport)>,
-}
-
-/// What a survey concludes.
-pub(crate) struct Plan {
-    pub own_count: u32,
-    pub peer_counts: Vec<(FaceId, u32)>,
-    /// Some node is starting a worker, or could.
-    pub can_grow: bool,
-}
-
-/// The demand for one function on this node.
-#[derive(Debug, Default)]
-pub(crate) struct Pool {
-    pub state: PoolState,
-    pub rank: u64,
-    jobs_per_second: f64,
-    last_arrival_at: Time,
-    /// The jobs that have found no worker in time since the last report.
-    missed_count: u32,
-    survey: Option<Survey>,
-    last_survey_at: Time,
-    next_survey_at: Time,
-    /// The last plan could not add a worker, and is valid until then.
-    exhausted_until: Time,
-    /// The backlog of the last growth may last until then.
-    draining_until: Time,
-    /// The head of the queue, and since when surveys have found it there while no worker was starting.
-    stall: Option<(Key, Time)>,
-}
-
-impl Pool {
-    pub fn record_arrival(&mut self, now: Time) {
-        let horizon = compute_horizon(self.state.startup_duration);
-        self.jobs_per_second = self.compute_arrival_rate(now) + horizon.as_secs_f64().recip();
-        self.last_arrival_at = now;
-    }
-
-    pub fn compute_arrival_rate(&self, now: Time) -> f64 {
-        let horizon = compute_horizon(self.state.startup_duration);
-        self.jobs_per_second * (-(now - self.last_arrival_at).div_duration_f64(horizon)).exp()
-    }
-
-    pub fn take_missed_count(&mut self) -> u32 {
-        std::mem::take(&mut self.missed_count)
-    }
-
-    /// Returns whether a longer queue would get more workers on some node, or recently would have.
-    pub fn has_extended_queue(&self, now: Time) -> bool {
-        now >= self.exhausted_until || now < self.draining_until
-    }
-
-    /// Adopts the conclusion of a survey by any node.
-    pub fn record_plan(&mut self, now: Time, can_grow: bool) {
-        self.exhausted_until = now + MAX_SURVEY_INTERVAL * u32::from(!can_grow);
-        if can_grow {
-            let horizon = compute_horizon(self.state.startup_duration);
-            self.draining_until = now + horizon * DRAIN_HORIZON_COUNT;
-        }
-        let latest_time = self.last_survey_at + MAX_SURVEY_INTERVAL;
-        self.next_survey_at = latest_time.min(now + SURVEY_INTERVAL);
-    }
-
-    /// Returns when the open survey ends, or else when the next one is due.
-    pub fn find_due_time(&self, backlog_start: Option<Time>) -> Option<Time> {
-        match &self.survey {
-            Some(survey) if survey.pending_faces.is_empty() => Some(Time::ZERO),
-            Some(survey) => Some(survey.deadline),
-            None if self.missed_count > 0 => Some(self.next_survey_at),
-            None => Some(self.next_survey_at.max(backlog_start? + MIN_BACKLOG_AGE)),
-        }
-    }
-
-    pub fn has_survey(&self) -> bool {
-        self.survey.is_some()
-    }
-
-    pub fn begin_survey(&mut self, now: Time, peers: Vec<FaceId>) {
-        self.last_survey_at = now;
-        self.survey = Some(Survey {
-            deadline: now + SURVEY_TIMEOUT,
-            pending_faces: peers,
-            reports: Vec::new(),
-        });
-    }
-
-    /// `report` is `None` if the peer does not serve the version.
-    pub fn record_answer(&mut self, face: FaceId, report: Option<PoolReport>) {
-        if let Some(survey) = &mut self.survey
-            && let Some(position) = survey.pending_faces.iter().position(|other| *other == face)
-        {
-            survey.pending_faces.swap_remove(position);
-            survey.reports.extend(report.map(|report| (face, report)));
-        }
-    }
-
-    /// `queue_head` is the function's next job on this node.
-    pub fn end_survey(
-        &mut self,
-        now: Time,
-        own_report: PoolReport,
-        queue_head: Option<Key>,
-    ) -> Plan {
-        let survey = self.survey.take().expect("the pool has a survey");
-        let (faces, mut reports): (Vec<_>, Vec<_>) = survey.reports.into_iter().unzip();
-        reports.push(own_report);
-        let mut counts = plan_workers(&reports);
-        let is_starting = |counts: &[u32]| {
-            (reports.iter().zip(counts)).any(|(report, count)| *count > report.ready_count)
-        };
-        let stalled_head = queue_head.filter(|_| !is_starting(&counts));
-        self.stall = (self.stall.filter(|(key, _)| Some(*key) == stalled_head))
-            .or(stalled_head.map(|key| (key, now)));
-        if (self.stall).is_some_and(|(_, since)| now - since >= STALL_TIMEOUT) {
-            let own_index = (own_report.ready_count < own_report.max_count).then_some(faces.len());
-            if let Some(index) = own_index.or_else(|| select_node(&reports, &counts)) {
-                counts[index] += 1;
-            }
-        }
-        let can_grow = is_starting(&counts) || select_node(&reports, &counts).is_some();
-        self.record_plan(now, can_grow);
-        Plan {
-            own_count: counts[faces.len()],
-            peer_counts: faces.into_iter().zip(counts).collect(),
-            can_grow,
-        }
-    }
+/// The other parts of the executor that a survey uses.
+pub(crate) struct SurveyContext<'a> {
+    pub catalog: &'a Catalog,
+    pub scheduler: &'a Scheduler,
+    /// Its peers are surveyed.
+    pub work_stealer: &'a WorkStealer,
+    pub actions: &'a mut VecDeque<Action>,
+    pub can_claim: bool,
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct Scaler {
     /// Keyed by function index. A function with a fixed number of workers has no entry.
-    pub pools: BTreeMap<usize, Pool>,
+    pools: BTreeMap<usize, Pool>,
     /// The pools that may be due without having a backlog.
-    pub watched_indexes: BTreeSet<usize>,
-    pub next_check: Option<Time>,
+    watched_indexes: BTreeSet<usize>,
+    next_check: Option<Time>,
 }
 
 impl Scaler {
+    pub fn set_pool_state(
+        &mut self,
+        index: usize,
+        state: PoolState,
+        node_name: &str,
+        catalog: &Catalog,
+    ) {
+        let function_name = &catalog.get_installed(index).name;
+        let digest = compute_sha256(format!("{node_name} {function_name}").as_bytes());
+        let pool = self.pools.entry(index).or_default();
+        pool.rank = u64::from_le_bytes(*digest.first_chunk().expect("a digest has 32 bytes"));
+        pool.state = state;
+    }
+
+    pub fn has_pool(&self, index: usize) -> bool {
+        self.pools.contains_key(&index)
+    }
+
+    pub fn record_arrival(&mut self, now: Time, index: usize) {
+        if let Some(pool) = self.pools.get_mut(&index) {
+            pool.record_arrival(now);
+        }
+    }
+
     /// A job has been refused or dropped for lack of a worker. Its deadline may be too short for any
     /// backlog to last.
     pub fn record_miss(&mut self, index: usize) {
         if let Some(pool) = self.pools.get_mut(&index) {
-            pool.missed_count += 1;
+            pool.record_miss();
             self.watched_indexes.insert(index);
         }
+    }
+
+    /// Returns whether one more job may wait for the workers that the function can still get.
+    pub fn can_extend_queue(&self, now: Time, index: usize, scheduler: &Scheduler) -> bool {
+        (self.pools.get(&index)).is_some_and(|pool| pool.has_extended_queue(now))
+            && scheduler.count_waiting_jobs(index) < MAX_EXTENDED_QUEUE_LENGTH
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.next_check
+    }
+
+    /// Begins and ends the surveys that are due.
+    pub fn advance_surveys(
+        &mut self,
+        now: Time,
+        context: &mut SurveyContext,
+        out: &mut impl Outbox,
+    ) {
+        self.next_check = None;
+        if self.pools.is_empty() {
+            return;
+        }
+        let mut indexes = std::mem::take(&mut self.watched_indexes);
+        indexes.extend(context.scheduler.iter_backlogs());
+        indexes.retain(|&index| {
+            let backlog_start = context.scheduler.get_backlog_start(index);
+            while let Some(pool) = self.pools.get_mut(&index)
+                && let Some(due_time) = pool.find_due_time(backlog_start)
+            {
+                if now < due_time {
+                    let next_check = self.next_check.get_or_insert(due_time);
+                    *next_check = due_time.min(*next_check);
+                    return true;
+                } else if pool.has_survey() {
+                    self.end_survey(now, index, context, out);
+                } else {
+                    pool.begin_survey(now, context.work_stealer.iter_peers().collect());
+                    let name = context.catalog.get_version_name(index);
+                    let message = PeerMessage::PoolQuery { name, index };
+                    (context.work_stealer.iter_peers()).for_each(|face| message.send(face, out));
+                }
+            }
+            false
+        });
+        self.watched_indexes = indexes;
+    }
+
+    /// `report` is `None` if the peer does not serve the version.
+    pub fn record_answer(&mut self, index: usize, face: FaceId, report: Option<PoolReport>) {
+        if let Some(pool) = self.pools.get_mut(&index) {
+            pool.record_answer(face, report);
+        }
+    }
+
+    /// Adopts the plan of another node's survey, and returns the action that it needs here.
+    pub fn apply_plan(
+        &mut self,
+        now: Time,
+        index: usize,
+        worker_count: u32,
+        can_grow: bool,
+        scheduler: &Scheduler,
+    ) -> Option<Action> {
+        self.pools.get_mut(&index)?.record_plan(now, can_grow);
+        self.request_workers(index, worker_count, scheduler)
+    }
+
+    pub fn create_report(
+        &mut self,
+        now: Time,
+        index: usize,
+        scheduler: &Scheduler,
+        can_claim: bool,
+    ) -> PoolReport {
+        let pool = self.pools.get_mut(&index);
+        let (state, rank, jobs_per_second, missed_count) =
+            pool.map_or_else(Default::default, |pool| {
+                let jobs_per_second = pool.compute_arrival_rate(now);
+                (
+                    pool.state,
+                    pool.rank,
+                    jobs_per_second,
+                    pool.take_missed_count(),
+                )
+            });
+        let mut report = PoolReport {
+            jobs_per_second,
+            starting_count: state.starting_count,
+            startup_duration: state.startup_duration,
+            is_memory_short: state.is_memory_short,
+            rank,
+            ..scheduler.describe_demand(now, index, missed_count)
+        };
+        if !can_claim {
+            (report.starting_count, report.max_count) = (0, 0);
+        }
+        let mut limit = report.count_workers() + state.startable_count;
+        if state.is_memory_short {
+            limit = limit.min(report.count_workers().max(1));
+        }
+        report.max_count = report.max_count.min(limit);
+        report
+    }
+
+    fn end_survey(
+        &mut self,
+        now: Time,
+        index: usize,
+        context: &mut SurveyContext,
+        out: &mut impl Outbox,
+    ) {
+        let scheduler = context.scheduler;
+        let report = self.create_report(now, index, scheduler, context.can_claim);
+        let pool = (self.pools.get_mut(&index)).expect("the pool has a survey");
+        let plan = pool.end_survey(now, report, scheduler.iter_queue(index).next());
+        for (face, worker_count) in plan.peer_counts {
+            let message = PeerMessage::PoolPlan {
+                name: context.catalog.get_version_name(index),
+                worker_count,
+                can_grow: plan.can_grow,
+            };
+            message.send(face, out);
+        }
+        (context.actions).extend(self.request_workers(index, plan.own_count, scheduler));
+    }
+
+    fn request_workers(
+        &self,
+        function_index: usize,
+        worker_count: u32,
+        scheduler: &Scheduler,
+    ) -> Option<Action> {
+        let starting_count = self.pools[&function_index].state.starting_count;
+        let present_count = scheduler.count_ready_workers(function_index) + starting_count;
+        (worker_count > present_count).then_some(Action::StartWorkers {
+            function_index,
+            worker_count,
+        })
     }
 }
