@@ -3,15 +3,17 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use nearfield_replication::{Notice, Outcome, Storage};
+use bytes::Bytes;
+use nearfield_replication::{MAX_ATTEMPTS, Notice, Outcome, Storage};
 use nearfield_wire::binding::list_callees;
 use nearfield_wire::{ErrorCode, Key, Outbox, Source, Stage, Time};
 use smallvec::SmallVec;
 
 use super::Executor;
 use super::admission::Preparation;
+use crate::checkpoints::Checkpoint;
 use crate::job::{Phase, Running};
-use crate::peer_message::{Answer, PeerMessage};
+use crate::peer_message::{Answer, CheckpointHeader, PeerMessage};
 use crate::reply::{Refusal, Reply};
 use crate::scheduler::{RunId, Succession};
 use crate::{Action, Execution, ExecutionResult};
@@ -23,12 +25,37 @@ const MIN_SHARED_RUNTIME: Duration = Duration::from_secs(1);
 /// A request is not run again for this long after a transient error, or for its run's duration.
 const MIN_TRANSIENT_RETRY_DELAY: Duration = Duration::from_secs(1);
 
+/// A checkpoint outlasts its run's `max_runtime` by this much, for the crash's proof and the rerun's queue.
+const RERUN_PERIOD: Duration = Duration::from_mins(10);
+
 impl<S: Storage> Executor<S> {
     /// The function of execution `id` has advanced.
     pub fn handle_execution_progress(&mut self, now: Time, id: u64, fraction: Option<f32>) {
         if let Some(key) = self.jobs.find_execution_key(id) {
             self.jobs.get_job_mut(key).record_advance(now, fraction);
             self.engine.report_progress(key, fraction);
+        }
+    }
+
+    /// The function of execution `id` has reported `content`, which has at most
+    /// [`MAX_CHECKPOINT_BYTES`](nearfield_wire::limits::MAX_CHECKPOINT_BYTES).
+    pub fn handle_execution_checkpoint(&mut self, now: Time, id: u64, content: Bytes) {
+        let Some(key) = self.jobs.find_execution_key(id) else {
+            return;
+        };
+        let job = self.jobs.get_job_mut(key);
+        if let Phase::Running(running) = &mut job.phase
+            && running.attempt < MAX_ATTEMPTS
+        {
+            running.has_checkpoint = true;
+            let config = self.catalog.get_installed(running.work.function_index);
+            let header = CheckpointHeader {
+                identity: job.identity.clone(),
+                map_version: self.engine.get_map_version(),
+                runtime: now - job.phase_started_at,
+                lifetime: config.max_runtime + RERUN_PERIOD,
+            };
+            (self.checkpoints).insert_checkpoint(now, key, Checkpoint { header, content }, true);
         }
     }
 
@@ -72,7 +99,7 @@ impl<S: Storage> Executor<S> {
         // An outcome that has won the race with a cancellation is saved.
         let is_cancelled = !cancellers.is_empty() && !result.is_outcome();
         if has_checkpoint && (is_cancelled || !matches!(result, ExecutionResult::Crashed(_))) {
-            self.discard_checkpoint(key, out);
+            self.checkpoints.discard_checkpoint(key, &self.engine, out);
         }
         for (canceller, _) in &cancellers {
             let answer = if is_cancelled {
@@ -250,7 +277,7 @@ impl<S: Storage> Executor<S> {
         // No attempt follows a rerun, and a first attempt supersedes whatever an earlier one has left.
         let checkpoint = match attempt {
             1 => self.checkpoints.take_checkpoint(key).and(None),
-            _ => self.discard_checkpoint(key, out),
+            _ => self.checkpoints.discard_checkpoint(key, &self.engine, out),
         };
 
         let job = self.jobs.get_job_mut(key);

@@ -33,7 +33,7 @@ impl<S: Storage> Executor<S> {
             if let Some(face) = self.engine.find_face(node) {
                 self.send_fence(key, face, out);
                 if is_rerun {
-                    self.send_checkpoint_to_rerun(key, node, face, out);
+                    (self.checkpoints).send_checkpoint_to_rerun(key, node, face, out);
                 }
             }
         }

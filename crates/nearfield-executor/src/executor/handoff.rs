@@ -136,7 +136,13 @@ impl<S: Storage> Executor<S> {
                     });
                 }
             }
-            PeerMessage::Checkpoint(segment) => self.handle_checkpoint_segment(now, face, segment),
+            PeerMessage::Checkpoint(segment) => (self.checkpoints).handle_segment(
+                now,
+                face,
+                segment,
+                &self.jobs,
+                self.engine.get_map(),
+            ),
             PeerMessage::DiscardCheckpoint(key) => drop(self.checkpoints.take_checkpoint(key)),
             PeerMessage::Runtime { name, runtime } => {
                 if let Some(index) = self.register_version(name) {

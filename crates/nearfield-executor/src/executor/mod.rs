@@ -8,7 +8,6 @@ mod admission;
 mod batched_lookups;
 mod cancellation;
 mod cancellation_rounds;
-mod checkpoints;
 mod claims;
 mod cutoffs;
 mod execution;
@@ -233,7 +232,11 @@ impl<S: Storage> Executor<S> {
             self.queries.prolong_confirmations(now, out);
         }
         self.queries.handle_timeout(now);
-        if self.checkpoints.next_purge.is_some_and(|time| time <= now) {
+        if self
+            .checkpoints
+            .poll_timeout()
+            .is_some_and(|time| time <= now)
+        {
             (self.checkpoints).purge_checkpoints(now, self.engine.get_map());
         }
         if self.next_sweep.is_some_and(|time| time <= now) {
@@ -244,7 +247,7 @@ impl<S: Storage> Executor<S> {
     pub(crate) fn poll_timeout(&self) -> Time {
         [
             self.next_sweep,
-            self.checkpoints.next_purge,
+            self.checkpoints.poll_timeout(),
             self.scheduler.poll_timeout(self.last_batch_at),
             Some(self.work_stealer.get_balancing_time()),
             self.scaler.poll_timeout(),

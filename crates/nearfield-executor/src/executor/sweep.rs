@@ -62,7 +62,7 @@ impl<S: Storage> Executor<S> {
         self.process_events(now, out);
         self.record_task_progress(now);
         self.report_progress(now, out);
-        self.copy_checkpoints(now, out);
+        self.checkpoints.copy_checkpoints(now, &self.engine, out);
         self.expire_waiters(now, out);
         self.look_up_queued_jobs(now);
         let is_due = |job: &Job| job.next_registration <= now && job.waiters.has_call();
