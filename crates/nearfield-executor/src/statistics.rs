@@ -2,8 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use nearfield_membership::ClusterMap;
 use nearfield_wire::{Identity, Time};
 use serde::{Deserialize, Serialize};
+
+use crate::iter_published_packages;
 
 #[derive(Clone, Debug, Default)]
 pub struct Statistics {
@@ -66,4 +69,19 @@ pub struct RedundancyStatus {
     pub map_version: u64,
     /// Names a version of each package in the map, by hexadecimal digest.
     pub published_packages: BTreeMap<String, String>,
+}
+
+impl RedundancyStatus {
+    pub(crate) fn new(map: &ClusterMap) -> Self {
+        let packages = iter_published_packages(map).map(|(function, version, digest)| {
+            (
+                hex::encode(digest),
+                format!("version {version} of {function}"),
+            )
+        });
+        Self {
+            map_version: map.get_version(),
+            published_packages: packages.collect(),
+        }
+    }
 }

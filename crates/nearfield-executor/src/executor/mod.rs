@@ -19,7 +19,6 @@ mod phases;
 mod queries;
 mod query_routing;
 mod queueing;
-mod redundancy;
 mod references;
 mod reruns;
 mod routers;
@@ -34,10 +33,9 @@ use nearfield_membership::Step;
 use nearfield_membership::function::{FunctionClass, FunctionConfig};
 use nearfield_replication::{Engine, Storage, SyncId};
 use nearfield_wire::transfer::send_to;
-use nearfield_wire::{Key, Outbox, Time};
+use nearfield_wire::{Key, Outbox, Sha256Digest, Time};
 
 use self::batched_lookups::LookupBatches;
-use self::redundancy::PackageHandover;
 use crate::announcer::Announcer;
 use crate::cancellations::CancellationTable;
 use crate::catalog::Catalog;
@@ -55,7 +53,7 @@ use crate::scaler::{PoolState, Scaler, SurveyContext};
 use crate::scheduler::Scheduler;
 use crate::submissions::Submissions;
 use crate::work_stealer::WorkStealer;
-use crate::{Action, ComputeConfig, RunningExecution, Statistics};
+use crate::{Action, ComputeConfig, RedundancyStatus, RunningExecution, Statistics};
 
 /// Answers routers' Interests, and runs the functions whose claims it wins.
 pub struct Executor<S> {
@@ -76,7 +74,6 @@ pub struct Executor<S> {
     submissions: Submissions,
     /// The jobs that may have a waiter with `Method::Submit`.
     unanswered_submit_keys: BTreeSet<Key>,
-    package_handover: PackageHandover,
     packages: PackageDirectory,
     pub(crate) load: LoadMonitor,
     rerun_gate: RerunGate,
@@ -119,7 +116,6 @@ impl<S: Storage> Executor<S> {
             cancellations,
             submissions: Submissions::new(settings.submission_memory_bytes),
             unanswered_submit_keys: BTreeSet::new(),
-            package_handover: PackageHandover::default(),
             packages: PackageDirectory::default(),
             load: LoadMonitor::default(),
             rerun_gate: RerunGate::default(),
@@ -163,6 +159,29 @@ impl<S: Storage> Executor<S> {
             &self.catalog,
         );
         self.load.request_check();
+    }
+
+    /// Tells the other compute nodes whether this one has synced the package `digest`.
+    pub fn set_package_stored(
+        &mut self,
+        digest: Sha256Digest,
+        is_stored: bool,
+        out: &mut impl Outbox,
+    ) {
+        self.packages.set_stored(digest, is_stored, out);
+    }
+
+    /// Lists the names of the connected nodes that have synced the package `digest`.
+    pub fn list_package_holders(&self, digest: &Sha256Digest) -> Vec<String> {
+        self.packages.list_holders(&self.engine, digest)
+    }
+
+    pub fn get_redundancy_status(&self) -> RedundancyStatus {
+        RedundancyStatus::new(self.engine.get_map())
+    }
+
+    pub(crate) fn is_witness(&self) -> bool {
+        self.engine.get_map()[self.engine.get_incarnation().node].is_witness
     }
 
     pub fn count_jobs(&self) -> usize {
@@ -221,7 +240,7 @@ impl<S: Storage> Executor<S> {
     fn has_finished_work(&self) -> bool {
         !self.engine.has_unfinished_claims()
             && self.replier.get_held_bytes() == 0
-            && !self.is_handover_pending()
+            && !self.packages.is_handover_pending(&self.engine)
     }
 
     pub(crate) fn handle_timeout(&mut self, now: Time, out: &mut impl Outbox) {

@@ -38,7 +38,7 @@ impl<S: Storage> Executor<S> {
             self.discard_pending_results(now, out);
             self.checkpoints.purge_checkpoints(now, map);
         }
-        self.update_package_handover(out);
+        self.packages.update_handover(&self.engine, out);
         self.submissions.retirement_leases.handle_map_change(map);
         self.catalog.set_map(map);
         (self.announcer).announce_map(&self.catalog, map, incarnation, out);
@@ -110,7 +110,7 @@ impl<S: Storage> Executor<S> {
         }
         self.load.request_check();
         self.engine.handle_open(now, face, peer);
-        self.update_package_handover(out);
+        self.packages.update_handover(&self.engine, out);
     }
 
     /// The work of a closed face continues: its Interests arrive again through another router.
@@ -125,7 +125,7 @@ impl<S: Storage> Executor<S> {
         self.packages.remove_peer(face);
         self.checkpoints.remove_face(face);
         self.engine.handle_close(face);
-        self.update_package_handover(out);
+        self.packages.update_handover(&self.engine, out);
         for key in self.jobs.list_keys(|job| job.phase.is_handed_to(face)) {
             self.look_up_handoff(now, key, out);
         }
