@@ -31,6 +31,7 @@ mod job;
 mod job_directory;
 mod job_table;
 mod load;
+mod lookup_batches;
 mod node;
 mod package_directory;
 mod peer_message;

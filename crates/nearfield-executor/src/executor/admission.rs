@@ -1,6 +1,6 @@
 //! Turns Interests into jobs, and decides whether a job queues, uploads, looks up or is refused.
 
-use nearfield_replication::Storage;
+use nearfield_replication::{Event, Storage};
 use nearfield_wire::binding::strip_digests;
 use nearfield_wire::limits::MAX_REATTACHED_BYTES;
 use nearfield_wire::{
@@ -12,6 +12,7 @@ use super::Executor;
 use super::phases::create_timeout_reply;
 use crate::inputs::find_sole_caller;
 use crate::job::{Phase, Work};
+use crate::lookup_batches::BatchEntry;
 use crate::reply::{Refusal, Reply};
 use crate::scheduler::{Admission, SchedulingOptions};
 use crate::waiters::Waiter;
@@ -131,14 +132,40 @@ impl<S: Storage> Executor<S> {
                 self.schedule_sweep(now);
                 if is_call {
                     self.register_job(now, key, out);
-                } else if is_shed && self.join_lookup_batch(key) {
-                    return;
+                } else if is_shed
+                    && (self.lookup_batches).add_job(
+                        key,
+                        self.jobs.get_job(key).id,
+                        &mut self.engine,
+                    )
+                {
+                    return self.set_phase(key, Phase::AwaitingBatch);
                 }
                 let work = is_call.then(|| self.assemble_work(key, attachments));
                 return self.admit_job(now, key, work.flatten(), Preparation::None, out);
             }
         };
         self.answer_waiter(now, identity, waiter, &reply, out);
+    }
+
+    /// Refuses the shed jobs of the batch `id` whose keys `are_absent`, and looks up the others.
+    pub(super) fn finish_lookup_batch(
+        &mut self,
+        now: Time,
+        id: u64,
+        are_absent: &[bool],
+        out: &mut impl Outbox,
+    ) {
+        let batch = self.lookup_batches.take_batch(id);
+        for (index, BatchEntry { key, job_id, .. }) in batch.into_iter().enumerate() {
+            let is_waiting = (self.jobs.find_job(key))
+                .is_some_and(|job| job.id == job_id && matches!(job.phase, Phase::AwaitingBatch));
+            if is_waiting && are_absent.get(index) == Some(&true) {
+                self.handle_engine_event(now, Event::NotFound { key }, out);
+            } else if is_waiting {
+                self.restart_with_lookup(now, key, out);
+            }
+        }
     }
 
     pub(super) fn assemble_work(

@@ -19,6 +19,7 @@ use nearfield_wire::{
 
 use super::Executor;
 use crate::job::Phase;
+use crate::lookup_batches::answer_batch;
 use crate::peer_message::{PeerMessage, SubmissionMessage, VersionName};
 use crate::reply::Reply;
 use crate::waiters::Waiters;
@@ -161,7 +162,7 @@ impl<S: Storage> Executor<S> {
                 self.send_fence(key, face, out);
             }
             PeerMessage::BatchedLookup { id, keys } => {
-                self.answer_lookup_batch(face, id, &keys, out)
+                answer_batch(face, id, &keys, &mut self.engine, out)
             }
             PeerMessage::BatchedAnswer { id, are_absent } => {
                 self.finish_lookup_batch(now, id, &are_absent, out)

@@ -5,7 +5,6 @@
 
 mod acceptance;
 mod admission;
-mod batched_lookups;
 mod cancellation;
 mod cancellation_rounds;
 mod claims;
@@ -35,7 +34,6 @@ use nearfield_replication::{Engine, Storage, SyncId};
 use nearfield_wire::transfer::send_to;
 use nearfield_wire::{Key, Outbox, Sha256Digest, Time};
 
-use self::batched_lookups::LookupBatches;
 use crate::announcer::Announcer;
 use crate::cancellations::CancellationTable;
 use crate::catalog::Catalog;
@@ -45,6 +43,7 @@ use crate::isolated_reruns::IsolatedReruns;
 use crate::job::Phase;
 use crate::job_table::JobTable;
 use crate::load::LoadMonitor;
+use crate::lookup_batches::LookupBatches;
 use crate::package_directory::PackageDirectory;
 use crate::queries::Queries;
 use crate::reply::Replier;
@@ -305,7 +304,10 @@ impl<S: Storage> Executor<S> {
     /// Starts runs only now, so that all the grants of one batch of events can share a worker.
     pub(crate) fn handle_batch_end(&mut self, now: Time, out: &mut impl Outbox) {
         self.last_batch_at = now;
-        self.advance_lookup_batches(now, out);
+        while let Some(id) = self.lookup_batches.find_expired_batch(now) {
+            self.finish_lookup_batch(now, id, &[], out);
+        }
+        self.lookup_batches.send_due_batches(now, out);
         loop {
             self.process_events(now, out);
             if let Some((run_id, members)) = self.scheduler.start_run(now) {
