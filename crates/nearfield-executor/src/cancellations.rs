@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use nearfield_replication::{Engine, Storage, StorageError};
-use nearfield_wire::{Key, Time};
+use nearfield_wire::link::convert_cutoff;
+use nearfield_wire::{FaceId, Key, Outbox, Time};
 
-use crate::peer_message::{Cancellation, Fence};
+use crate::peer_message::{Answer, Cancellation, Fence, JobQuery, PeerMessage, QueryKind};
 use crate::recent_map::{MAX_ENTRY_COUNT, RecentMap};
 
 /// A lock ends after this long if its coordinator has failed. If the rounds take longer and a run
@@ -86,9 +87,39 @@ impl CancellationTable {
         Some((entry.cancellation.fence, cutoff))
     }
 
-    /// Returns the margin that moves every node's cutoff of `key` to `time` or earlier.
-    pub fn compute_cutoff_margin(&self, key: Key, time: Time) -> Duration {
-        (self.fences.get(key)).map_or(Duration::ZERO, |entry| entry.recorded_at - time)
+    /// The query can precede the commit. The answer is then this node's lock time in `cancellation`.
+    pub fn answer_cutoff_query(
+        &self,
+        now: Time,
+        key: Key,
+        cancellation: &Cancellation,
+        sent_at_ns: u64,
+        process_id: u64,
+    ) -> Answer {
+        let cutoff = match self.find_cutoff(key) {
+            Some((fence, Cutoff::Known(cutoff))) if fence == cancellation.fence => Some(cutoff),
+            _ => cancellation.find_lock_time(process_id),
+        };
+        cutoff.map_or(Answer::Absent, |cutoff| Answer::Cutoff {
+            time_ns: convert_cutoff(now, cutoff, sent_at_ns),
+        })
+    }
+
+    /// Moves the cutoff of `key` to `time` or earlier, on this node and on `peers`.
+    pub fn move_cutoff_back(
+        &mut self,
+        key: Key,
+        fence: Fence,
+        time: Time,
+        peers: impl Iterator<Item = FaceId>,
+        out: &mut impl Outbox,
+    ) {
+        let margin =
+            (self.fences.get(key)).map_or(Duration::ZERO, |entry| entry.recorded_at - time);
+        if !margin.is_zero() {
+            self.record_cutoff_margin(key, fence, margin);
+            peers.for_each(|face| PeerMessage::CutoffMargin(key, fence, margin).send(face, out));
+        }
     }
 
     /// Does nothing unless `fence` is the latest of `key`. A margin only grows.
@@ -155,11 +186,40 @@ impl CancellationTable {
         (self.locks.get(&(key, cancellation_id))).is_some_and(|lock| now < lock.expiry)
     }
 
-    /// Lists the cancellations that lock `key`, and whose end this node relays to its directory.
-    pub fn iter_directory_locks(&self, now: Time, key: Key) -> impl Iterator<Item = u64> {
-        (self.locks.range((key, 0)..=(key, u64::MAX)))
-            .filter(move |(_, lock)| lock.includes_directory && now < lock.expiry)
-            .map(|((_, cancellation_id), _)| *cancellation_id)
+    pub fn send_fence(&self, key: Key, face: FaceId, out: &mut impl Outbox) {
+        if let Some(cancellation) = self.find_cancellation(key) {
+            PeerMessage::Fence(key, cancellation.clone()).send(face, out);
+        }
+    }
+
+    /// Relays the first round of each cancellation in progress to the node behind `face`, which has
+    /// just registered a job. It precedes this replica's vote, so that job cannot start a run.
+    pub fn relay_locks(
+        &self,
+        now: Time,
+        key: Key,
+        directory_key: Key,
+        face: FaceId,
+        out: &mut impl Outbox,
+    ) {
+        let locks = (self.locks.range((key, 0)..=(key, u64::MAX)))
+            .filter(|(_, lock)| lock.includes_directory && now < lock.expiry);
+        for (&(_, id), _) in locks {
+            let query = JobQuery {
+                key,
+                directory_key,
+                kind: QueryKind::Prepare,
+                includes_other_versions: false,
+                // Without a caller, no node refuses the lock. Only the commit ends any work.
+                cancellation: Cancellation {
+                    id,
+                    ..Cancellation::default()
+                },
+                includes_directory: false,
+            };
+            // No pending query has the identifier 0, so the answer is ignored.
+            PeerMessage::JobQuery { id: 0, query }.send(face, out);
+        }
     }
 
     pub fn acquire_lock(

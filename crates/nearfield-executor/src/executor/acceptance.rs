@@ -9,7 +9,7 @@ use nearfield_wire::{ErrorCode, Identity, InterestFlags, Key, Outbox, Time};
 use super::Executor;
 use super::admission::Preparation;
 use crate::job::{Job, Phase, UploadStep, Work};
-use crate::peer_message::{QueryKind, QueryResult, Rejection};
+use crate::peer_message::{JobQuery, QueryKind, QueryResult, Rejection};
 use crate::queries::Purpose;
 use crate::reply::{Refusal, Reply};
 use crate::submissions::{Submit, Submitters};
@@ -99,7 +99,7 @@ impl<S: Storage> Executor<S> {
         } else if job.next_outcome_query <= now {
             job.next_outcome_query = now + OUTCOME_QUERY_INTERVAL;
             let identity = &self.jobs.get_job(key).identity;
-            let query = self.create_query(identity, QueryKind::Lookup, Default::default());
+            let query = JobQuery::new(identity, QueryKind::Lookup, Default::default());
             self.query_replicas(now, Purpose::Submit(key, now), query, out);
         }
         let job = self.jobs.get_job(key);

@@ -8,7 +8,7 @@ use nearfield_wire::{ErrorCode, Identity, InterestFlags, Key, Outbox, Time};
 
 use super::Executor;
 use crate::job::Phase;
-use crate::peer_message::{Answer, QueryKind, QueryResult};
+use crate::peer_message::{Answer, JobQuery, QueryKind, QueryResult};
 use crate::queries::{CancellationRequest, Purpose, Round, may_miss_submission};
 use crate::reply::Reply;
 use crate::submissions::Continuation;
@@ -66,7 +66,7 @@ impl<S: Storage> Executor<S> {
             }
             Round::Commit => QueryKind::Commit,
         };
-        let mut query = self.create_query(&request.identity, kind, request.cancellation.clone());
+        let mut query = JobQuery::new(&request.identity, kind, request.cancellation.clone());
         query.includes_other_versions = matches!(round, Round::Prepare)
             && (request.waiter.iter())
                 .any(|waiter| waiter.flags.contains(InterestFlags::ANY_VERSION));
@@ -349,7 +349,7 @@ impl<S: Storage> Executor<S> {
 
     fn send_abort(&mut self, now: Time, request: &CancellationRequest, out: &mut impl Outbox) {
         let cancellation = request.cancellation.clone();
-        let query = self.create_query(&request.identity, QueryKind::Abort, cancellation);
+        let query = JobQuery::new(&request.identity, QueryKind::Abort, cancellation);
         self.query_replicas(now, Purpose::Notification, query, out);
     }
 

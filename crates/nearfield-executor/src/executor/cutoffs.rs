@@ -11,7 +11,9 @@ use nearfield_wire::{FaceId, Key, Outbox, Time};
 
 use super::Executor;
 use crate::cancellations::Cutoff;
-use crate::peer_message::{Answer, Cancellation, Fence, PeerMessage, QueryKind, QueryResult};
+use crate::peer_message::{
+    Answer, Cancellation, Fence, JobQuery, PeerMessage, QueryKind, QueryResult,
+};
 use crate::queries::{Purpose, has_replica_quorum};
 use crate::reply::Reply;
 use crate::waiters::Waiter;
@@ -67,26 +69,9 @@ impl<S: Storage> Executor<S> {
         };
         let cancellation = self.cancellations.find_cancellation(key).cloned();
         let cancellation = cancellation.expect("the fence is recorded");
-        let mut query = self.create_query(&self.jobs.get_job(key).identity, kind, cancellation);
+        let mut query = JobQuery::new(&self.jobs.get_job(key).identity, kind, cancellation);
         query.includes_directory = false;
         self.query_replicas(now, Purpose::Cutoff(key, fence), query, out);
-    }
-
-    /// The query can precede the commit. The answer is then this node's lock time in `cancellation`.
-    pub(super) fn answer_cutoff_query(
-        &self,
-        now: Time,
-        key: Key,
-        cancellation: &Cancellation,
-        sent_at_ns: u64,
-    ) -> Answer {
-        let cutoff = match self.cancellations.find_cutoff(key) {
-            Some((fence, Cutoff::Known(cutoff))) if fence == cancellation.fence => Some(cutoff),
-            _ => cancellation.find_lock_time(self.jobs.get_process_id()),
-        };
-        cutoff.map_or(Answer::Absent, |cutoff| Answer::Cutoff {
-            time_ns: convert_cutoff(now, cutoff, sent_at_ns),
-        })
     }
 
     pub(super) fn finish_cutoff_query(
@@ -106,27 +91,6 @@ impl<S: Storage> Executor<S> {
         // Otherwise the calls fail as unconfirmed, and the next one asks again.
         if self.cancellations.find_cutoff(key) != Some((fence, Cutoff::Unknown)) {
             self.check_callers(now, key, out);
-        }
-    }
-
-    /// Keeps every node from cancelling the call from `started_at`, which restarts the work. After a
-    /// failover it may meet a later cutoff, or a faster confirmation.
-    fn move_cutoff_back(
-        &mut self,
-        key: Key,
-        fence: Fence,
-        started_at: Time,
-        out: &mut impl Outbox,
-    ) {
-        // Another edge router may date a native client's call more precisely.
-        let margin =
-            (self.cancellations).compute_cutoff_margin(key, started_at - MAX_CONFIRMATION_DELAY);
-        if margin.is_zero() {
-            return;
-        }
-        self.cancellations.record_cutoff_margin(key, fence, margin);
-        for face in self.work_stealer.iter_peers() {
-            PeerMessage::CutoffMargin(key, fence, margin).send(face, out);
         }
     }
 
@@ -173,7 +137,11 @@ impl<S: Storage> Executor<S> {
             && call.compute_latest_start(checked_at) < cutoff;
         if call.started_at_ns >= time_ns && !needs_recheck {
             if !is_confirmed {
-                self.move_cutoff_back(key, fence, call.compute_latest_start(checked_at), out);
+                // No node may cancel the call that restarts the work. After a failover it may meet a later
+                // cutoff, a faster confirmation, or an edge router that dates it more precisely.
+                let time = call.compute_latest_start(checked_at) - MAX_CONFIRMATION_DELAY;
+                let peers = self.work_stealer.iter_peers();
+                (self.cancellations).move_cutoff_back(key, fence, time, peers, out);
             }
             return self.handle_confirmation(now, face, token, out);
         }

@@ -14,24 +14,18 @@ use super::Executor;
 use super::admission::Preparation;
 use crate::cancellations::Cutoff;
 use crate::job::{Phase, Work};
-use crate::peer_message::{Cancellation, Fence, PeerMessage};
+use crate::peer_message::{Cancellation, Fence};
 use crate::reply::Reply;
 
 /// A call of cancelled work fails if its device has not confirmed it within this time.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl<S: Storage> Executor<S> {
-    pub(super) fn send_fence(&self, key: Key, face: FaceId, out: &mut impl Outbox) {
-        if let Some(cancellation) = self.cancellations.find_cancellation(key) {
-            PeerMessage::Fence(key, cancellation.clone()).send(face, out);
-        }
-    }
-
     /// Must precede the engine's batch end, which sends the votes.
     pub(super) fn inform_requesters(&mut self, out: &mut impl Outbox) {
         while let Some((key, node, is_rerun)) = self.engine.poll_requester() {
             if let Some(face) = self.engine.find_face(node) {
-                self.send_fence(key, face, out);
+                self.cancellations.send_fence(key, face, out);
                 if is_rerun {
                     (self.checkpoints).send_checkpoint_to_rerun(key, node, face, out);
                 }
@@ -114,7 +108,7 @@ impl<S: Storage> Executor<S> {
         }
         for (face, token, is_handoff) in checks {
             if is_handoff {
-                self.send_fence(key, face, out);
+                self.cancellations.send_fence(key, face, out);
             }
             LinkMessage::CheckWaiter(token).send(face, out);
         }

@@ -157,9 +157,10 @@ impl<S: Storage> Executor<S> {
             PeerMessage::Registration { key, directory_key } => {
                 if let Some(node) = self.engine.find_node(face) {
                     (self.queries.directory).register_job(now, directory_key, node);
-                    self.relay_locks(now, key, directory_key, face, out);
+                    self.cancellations
+                        .relay_locks(now, key, directory_key, face, out);
                 }
-                self.send_fence(key, face, out);
+                self.cancellations.send_fence(key, face, out);
             }
             PeerMessage::BatchedLookup { id, keys } => {
                 answer_batch(face, id, &keys, &mut self.engine, out)

@@ -10,7 +10,7 @@ use nearfield_wire::{
 
 use super::Executor;
 use crate::job::{Job, Phase};
-use crate::peer_message::{Answer, QueryKind, QueryResult};
+use crate::peer_message::{Answer, JobQuery, QueryKind, QueryResult};
 use crate::queries::{Purpose, Query, has_replica_quorum, may_miss_submission};
 use crate::reply::{Refusal, Reply};
 use crate::submissions::Continuation;
@@ -118,7 +118,7 @@ impl<S: Storage> Executor<S> {
             }
             return self.start_cancellation(now, identity, Some(waiter), out);
         }
-        let mut query = self.create_query(&identity, QueryKind::Lookup, Default::default());
+        let mut query = JobQuery::new(&identity, QueryKind::Lookup, Default::default());
         query.includes_other_versions = waiter.flags.contains(InterestFlags::ANY_VERSION);
         self.query_replicas(now, Purpose::Lookup(identity, waiter), query, out);
     }

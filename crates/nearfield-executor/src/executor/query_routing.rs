@@ -2,12 +2,12 @@
 
 use nearfield_membership::NodeId;
 use nearfield_replication::Storage;
-use nearfield_wire::{Channel, FaceId, Identity, Key, Outbox, Time, encode_message};
+use nearfield_wire::{Channel, FaceId, Key, Outbox, Time, encode_message};
 
 use super::Executor;
 use crate::job::Phase;
 use crate::job_directory::{REGISTRATION_INTERVAL, compute_directory_key};
-use crate::peer_message::{Answer, Cancellation, JobQuery, PeerMessage, QueryKind, QueryResult};
+use crate::peer_message::{Answer, JobQuery, PeerMessage, QueryKind, QueryResult};
 use crate::queries::{Purpose, Requester};
 
 impl<S: Storage> Executor<S> {
@@ -26,50 +26,6 @@ impl<S: Storage> Executor<S> {
             out.send_lazy(face, |buffer| {
                 encode_message(buffer, Channel::Executor, &message)
             });
-        }
-    }
-
-    /// Relays the first round of each cancellation in progress to the node behind `face`, which has
-    /// just registered a job. It precedes this replica's vote, so that job cannot start a run.
-    pub(super) fn relay_locks(
-        &self,
-        now: Time,
-        key: Key,
-        directory_key: Key,
-        face: FaceId,
-        out: &mut impl Outbox,
-    ) {
-        for id in self.cancellations.iter_directory_locks(now, key) {
-            let query = JobQuery {
-                key,
-                directory_key,
-                kind: QueryKind::Prepare,
-                includes_other_versions: false,
-                // Without a caller, no node refuses the lock. Only the commit ends any work.
-                cancellation: Cancellation {
-                    id,
-                    ..Cancellation::default()
-                },
-                includes_directory: false,
-            };
-            // No pending query has the identifier 0, so the answer is ignored.
-            PeerMessage::JobQuery { id: 0, query }.send(face, out);
-        }
-    }
-
-    pub(super) fn create_query(
-        &self,
-        identity: &Identity,
-        kind: QueryKind,
-        cancellation: Cancellation,
-    ) -> JobQuery {
-        JobQuery {
-            key: identity.compute_key(),
-            directory_key: compute_directory_key(identity.as_ref()),
-            kind,
-            includes_other_versions: false,
-            cancellation,
-            includes_directory: true,
         }
     }
 
@@ -142,10 +98,17 @@ impl<S: Storage> Executor<S> {
             QueryKind::Prepare => Some(self.prepare_cancellation(now, query, out)),
             QueryKind::Stop => self.stop_run(key, cancellation, requester),
             QueryKind::Commit => Some(self.commit_cancellation(now, key, cancellation, out)),
-            QueryKind::Cutoff { sent_at_ns } => Some(
-                self.answer_cutoff_query(now, key, cancellation, sent_at_ns)
-                    .into(),
-            ),
+            QueryKind::Cutoff { sent_at_ns } => {
+                let process_id = self.jobs.get_process_id();
+                let answer = (self.cancellations).answer_cutoff_query(
+                    now,
+                    key,
+                    cancellation,
+                    sent_at_ns,
+                    process_id,
+                );
+                Some(answer.into())
+            }
             QueryKind::Abort => {
                 self.release_cancellation_lock(now, key, cancellation, out);
                 Some(QueryResult::default())

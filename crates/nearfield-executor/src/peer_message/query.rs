@@ -2,8 +2,10 @@
 
 use nearfield_membership::Incarnation;
 use nearfield_wire::link::RequestState;
-use nearfield_wire::{Key, Time};
+use nearfield_wire::{Identity, Key, Time};
 use serde::{Deserialize, Serialize};
+
+use crate::job_directory::compute_directory_key;
 
 /// Marks the work of an identity that was requested before a cancellation as cancelled.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -176,4 +178,17 @@ pub(crate) struct JobQuery {
     pub cancellation: Cancellation,
     /// The receiver also asks the nodes that have registered a job with it.
     pub includes_directory: bool,
+}
+
+impl JobQuery {
+    pub fn new(identity: &Identity, kind: QueryKind, cancellation: Cancellation) -> Self {
+        Self {
+            key: identity.compute_key(),
+            directory_key: compute_directory_key(identity.as_ref()),
+            kind,
+            includes_other_versions: false,
+            cancellation,
+            includes_directory: true,
+        }
+    }
 }
