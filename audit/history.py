@@ -33,6 +33,8 @@ from audit.records import (
 Item = TypeVar("Item")
 # A node that is cut off keeps its runs for at least this many seconds.
 MIN_LEASE_DURATION = 8.5
+# The controllers declare it dead no sooner than this many seconds after the cut.
+MIN_EVICTION_DELAY = 9.5
 # An idle worker's last heartbeat can precede its death by this many seconds.
 MAX_HEARTBEAT_AGE = 1.1
 MIN_LEASE_REMAINDER = MIN_LEASE_DURATION - MAX_HEARTBEAT_AGE
@@ -158,19 +160,21 @@ class History:
             return max(self.worker_killed_at[start.worker], self.worker_alive_at[start.worker])
         if start.worker in self._expired_workers:
             return self.worker_alive_at[start.worker]
-        return min(self.executor_alive_at[start.executor], self._find_idle_stop_expiry(start))
+        return min(
+            self.executor_alive_at[start.executor], self._find_eviction_after_idle_stop(start)
+        )
 
-    def _find_idle_stop_expiry(self, start: Start) -> float:
-        """Returns the earliest lease expiry of an isolated node that could not save `start`.
+    def _find_eviction_after_idle_stop(self, start: Start) -> float:
+        """Returns the earliest eviction of an isolated node that could not save `start`.
 
-        It is infinite unless an elastic worker finished the run and stopped before that expiry.
+        It is infinite unless an elastic worker finished the run and stopped within the lease.
         """
         finish = self.finish_by_id.get(start.execution_id)
         if not (finish and start.identity.startswith(f"{ELASTIC_FUNCTION} ")):
             return math.inf
         return min(
             (
-                isolation.started_at + MIN_LEASE_DURATION
+                isolation.started_at + MIN_EVICTION_DELAY
                 for isolation in self.isolations
                 for beat in self.heartbeats
                 if (beat.worker, beat.node) == (start.worker, isolation.node)
@@ -184,6 +188,9 @@ class History:
         """Returns when the executor's lease expired, if that ended the run `start`."""
         if (isolation := self._expired_workers.get(start.worker)) is None:
             return None
+        earliest_expiry = isolation.started_at + MIN_LEASE_DURATION
+        if isolation.ended_at < earliest_expiry:
+            return None
         # The latest heartbeat dates the expiry. Workers without a run may outlive it by seconds.
         latest_time = self.worker_alive_at[start.worker] + MAX_HEARTBEAT_AGE
         expired_at = max(
@@ -196,7 +203,7 @@ class History:
         finish = self.finish_by_id.get(start.execution_id)
         has_finished_before = finish and finish.time < isolation.started_at - CLOCK_TOLERANCE
         is_running = start.time < expired_at + CLOCK_TOLERANCE and not has_finished_before
-        return expired_at if is_running else None
+        return max(expired_at, earliest_expiry) if is_running else None
 
     @cached_property
     def _expired_workers(self) -> dict[str, Isolation]:

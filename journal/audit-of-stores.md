@@ -30,8 +30,8 @@ Every new scenario writes the existing records, so the existing checks judge it.
 | The frame scenario started no I/O thread, because `bench` lacked its function. | Its state check failed, and nothing else did. | Declare the function. |
 | The power losses missed a missing sync. | With `O_DSYNC` removed from the log by a preloaded library, three runs of `repair` passed. A new imported file triggered each cut, and the sources have then just flushed. | A random delay caught it in one run of two. A further cut before the import caught it in both. |
 | A remount reused the file system that had been shut down. | `EIO` | Wait until the dying sandboxes have released the loop device. |
-| Check 4a dated a lease's end by the death of the run's worker. | Two elastic runs finished just after their node was cut off. Their workers stopped 1 s later, and the reruns came at 11.2 s, while the evicted node's process lived. | Such a rerun needs 8.5 s of isolation. No other function gets that rule. |
-| Check 4c counted any lease expiry of a node as a crash. | Two reviewers (models) built histories that it wrongly accepted. | Only an expiry that killed the worker of a recorded run counts. |
+| Check 4a dated a lease's end by the death of the run's worker. | Two elastic runs finished just after their node was cut off. Their workers stopped 1 s later, and the reruns came at 11.2 s, while the evicted node's process lived. | Such a rerun must start at least 9.5 s into the isolation. No other function gets that rule. |
+| Check 4c counted any lease expiry of a node as a crash. | Two reviewers (models) built histories that it wrongly accepted. | Only an expiry that killed the worker of a recorded run counts, and only from 8.5 s into an isolation. |
 | The latest heartbeat of an isolation is not its expiry. | A node killed its busy workers at 9.4 s, and its idle ones lived until 13 s. | Only heartbeats within 1.1 s of that of the run's worker count. |
 | A phase ended 0.14 s after an edge router's restart. | Six calls saw the closed connections in the next phase. | The phase lasts 1 s longer. |
 | The Java and Node.js drivers waited for a CPU. | 20 of about 9,500 library calls were up to 0.64 s late. | The drivers' run-queue delay counts as the client's. A library that blocks or computes is not excused. |

@@ -81,6 +81,16 @@ class LeaseExpiryTests(unittest.TestCase):
         del history.starts[2], history.heartbeats[0]
         assert not is_exhaustion_accepted(history)
 
+    def test_expiry_does_not_count_before_the_lease_can_have_ended(self) -> None:
+        for isolation, worker_alive_at in (
+            (Isolation("second", 45.55, 53.05), 53),
+            (Isolation("second", 47, 60), 54.5),
+        ):
+            with self.subTest(isolation=isolation):
+                history = build_expiry_history(worker_alive_at)
+                history.isolations = [isolation]
+                assert not is_exhaustion_accepted(history)
+
     def test_worker_that_outlives_the_expiry_does_not_date_it(self) -> None:
         history = build_expiry_history(53)
         history.heartbeats.append(Heartbeat("second", 55.9, worker="idle", node="second"))
@@ -89,7 +99,7 @@ class LeaseExpiryTests(unittest.TestCase):
     def test_unsaved_run_of_a_stopped_elastic_worker_is_repeated_only_after_the_lease(self) -> None:
         for function, isolation, worker_alive_at, rerun_time, is_allowed in [
             (ELASTIC_FUNCTION, Isolation("n", 60, 73), 61.2, 71, True),
-            (ELASTIC_FUNCTION, Isolation("n", 60, 73), 61.2, 68, False),
+            (ELASTIC_FUNCTION, Isolation("n", 60, 73), 61.2, 69, False),
             (ELASTIC_FUNCTION, Isolation("n", 60, 73), 80, 71, False),
             (ELASTIC_FUNCTION, Isolation("n", 60, 64), 61.2, 71, False),
             (ELASTIC_FUNCTION, Isolation("n", 61, 74), 61.2, 71, False),
