@@ -6,7 +6,7 @@ import socket
 import subprocess
 import sys
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -388,6 +388,30 @@ handle_request.serve()
         reply = node.run_request(crashes=True)
         assert reply == "transient local TransientError: the decoder has crashed"
         assert node.run_request(crashes=False) == b"1"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the worker keeps its broken pool")
+def test_a_request_that_breaks_a_kept_process_pool_fails_no_other() -> None:
+    script = """
+import os
+from concurrent.futures import BrokenExecutor, ProcessPoolExecutor
+from nearfield import worker
+
+POOL = ProcessPoolExecutor(1)
+
+@worker.function
+def handle_request(request):
+    try:
+        return POOL.submit(os._exit if request.params["crashes"] else str, 1).result()
+    except BrokenExecutor as error:
+        raise worker.TransientError("the decoder has crashed") from error
+
+handle_request.serve()
+"""
+    with start_worker(script) as node:
+        node.run_request(crashes=True)
+        reply = node.run_request(crashes=False)
+    assert reply == b"1"
 
 
 @pytest.mark.parametrize(

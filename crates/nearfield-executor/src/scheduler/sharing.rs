@@ -37,6 +37,8 @@ impl<'a> Share<'a> {
     pub fn iter_other_functions(&self) -> impl Iterator<Item = &'a FunctionState> + use<'a> {
         let function = self.function;
         (self.scheduler.functions.values()).filter(move |other| {
+            #[cfg(test)]
+            known_issues::READ_COUNT.set(known_issues::READ_COUNT.get() + 1);
             other.pool_index == function.pool_index && !std::ptr::eq(*other, function)
         })
     }
@@ -154,5 +156,62 @@ impl<'a> Share<'a> {
         slot_count
             .min(self.get_pool().size / 2)
             .min(other.get_slot_limit())
+    }
+}
+
+#[cfg(test)]
+mod known_issues {
+    use std::cell::Cell;
+
+    use nearfield_membership::function::{FunctionConfig, FunctionKind};
+    use nearfield_wire::IdentityRef;
+
+    use super::*;
+    use crate::ComputeSettings;
+    use crate::scheduler::{DEFAULT_RANK, Flow, SchedulingOptions};
+
+    thread_local! {
+        /// The items that [`Share::iter_other_functions`] has read.
+        pub static READ_COUNT: Cell<usize> = const { Cell::new(0) };
+    }
+
+    /// Counts the reads of one load report, while each function has a queued job.
+    fn count_reads(function_count: usize) -> usize {
+        let mut scheduler = Scheduler::new(&ComputeSettings::default());
+        let options = SchedulingOptions {
+            flow: Flow {
+                rank: DEFAULT_RANK,
+                caller: 1,
+            },
+            deadline: Time::MAX,
+        };
+        for index in 0..function_count {
+            let name = format!("/function-{index}").parse().unwrap();
+            let config = FunctionConfig::new(name, "1", FunctionKind::Worker);
+            scheduler.set_ready_workers(index, &config, 1, false);
+            let identity = IdentityRef {
+                function: config.name.as_bytes(),
+                version: b"1",
+                params: b"\xa0",
+            };
+            let key = identity.to_identity().compute_key();
+            scheduler.enqueue_job(Time::ZERO, index, key, &options, None);
+        }
+        READ_COUNT.set(0);
+        for index in 0..function_count {
+            scheduler.predict_lasting_wait(Time::from_millis(1000), index);
+        }
+        READ_COUNT.get()
+    }
+
+    /// See `journal/scheduler-stalls-node.md`.
+    #[test]
+    #[should_panic(expected = "the work grows faster than the functions")]
+    fn load_report_is_linear_in_the_queued_functions() {
+        let read_counts = [100, 1000].map(count_reads);
+        assert!(
+            read_counts[1] <= 20 * read_counts[0],
+            "the work grows faster than the functions: {read_counts:?} reads"
+        );
     }
 }

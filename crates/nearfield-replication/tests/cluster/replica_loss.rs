@@ -364,3 +364,24 @@ fn executor_stores_its_outcome_again_although_the_identity_is_in_doubt() {
     let event = scenario.cluster.finish_call(scenario.non_replica, 0);
     assert!(matches!(event, Event::Saved { .. }), "{event:?}");
 }
+
+mod known_issues {
+    use super::*;
+
+    /// A gap names shards and no keys, so the survivor cannot tell a new request from the one that it lacks.
+    #[test]
+    #[should_panic(expected = "the shards wait for the lost disks")]
+    fn bypassed_survivor_serves_new_requests() {
+        let mut scenario = Scenario::start();
+        let (survivor, [saved_request, new_request, _]) = (scenario.survivor, scenario.requests);
+        scenario.cluster.nodes[survivor].is_paused = true;
+        (scenario.cluster).expect_outcome(Call::Claim, scenario.lost_nodes[0], saved_request);
+        scenario.cluster.network.close_connections(survivor);
+        scenario.kill_lost_nodes();
+        scenario.cluster.nodes[survivor].is_paused = false;
+        scenario.cluster.run_for_millis(45_000);
+        let shard_count = scenario.cluster.get_map().count_unavailable_shards();
+        assert_eq!(shard_count, 0, "the shards wait for the lost disks");
+        (scenario.cluster).expect_outcome(Call::Claim, survivor, new_request);
+    }
+}
