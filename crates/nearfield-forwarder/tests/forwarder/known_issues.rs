@@ -59,3 +59,19 @@ fn reply_to_a_very_long_name_stays_within_the_packet_limit() {
     });
     assert_standard_packets(&mut network, zone.devices[0]);
 }
+
+/// The router refuses the call before any node has looked for its saved result.
+#[test]
+#[should_panic(expected = "the call was refused without a lookup")]
+fn saved_result_is_served_behind_a_full_send_queue() {
+    let (mut network, zone) = create_zone(1, 1);
+    network.set_paused(zone.routers[0], true);
+    let upstream_face = network.list_faces(zone.edges[0])[0];
+    network.out.send_frame(upstream_face, vec![0; 65 << 20]);
+    network.send_call(zone.devices[0], &Call::new(1));
+    let replies = network.take_replies(zone.devices[0]);
+    assert!(
+        !replies.contains(&Err(ErrorCode::Busy)),
+        "the call was refused without a lookup"
+    );
+}
