@@ -21,6 +21,7 @@ Every new scenario writes the existing records, so the existing checks judge it.
 - **A bulk import dropped the commit mark of about 1% of results**: 48 and 63 of 6,000, against none before the import and none in release 0.6.0.
   The mark that follows a flush is a repeated record, which the export skipped. Nothing was lost, but the repaired replica could not serve
   those results alone. The first version of the completeness check, which only stopped the peers, showed it.
+- **A saved result got `busy`** when a router's queue to its replica was full: 6 of 22,350 requests, with frames on nodes that lacked CPU time.
 - The upgrade audit no longer ran, since it sent the new release's `fault` to the old release's `up`.
 
 ## Where the audit itself was wrong
@@ -37,5 +38,9 @@ Every new scenario writes the existing records, so the existing checks judge it.
 | The Java and Node.js drivers waited for a CPU. | 20 of about 9,500 library calls were up to 0.64 s late. | The drivers' run-queue delay counts as the client's. A library that blocks or computes is not excused. |
 
 ## Not covered
+
+The library and frame scenarios need idle cores. At a load average of 150 to 200 on 20 cores, no event loop reached the half core that starts I/O
+threads. The Node.js driver fell behind its open-loop load and answered many calls seconds late, while C and Python kept their
+deadlines. Whether its cost per call grows with the backlog was not measured.
 
 A power loss keeps the boot ID, tears no sector, and hits all nodes at once. The libraries send no jobs or references.
