@@ -38,6 +38,7 @@ struct ProcessUsage {
     role: &'static str,
     initial_ticks: u64,
     ticks: u64,
+    start_ticks: u64,
     last_alive_us: u64,
 }
 
@@ -54,6 +55,8 @@ struct ProcessStat {
     parent: u32,
     group: u32,
     ticks: u64,
+    /// The start time since boot, which tells a process from a later one with its ID.
+    start_ticks: u64,
 }
 
 impl HostMonitor {
@@ -96,10 +99,12 @@ impl HostMonitor {
                 role,
                 initial_ticks,
                 ticks: 0,
+                start_ticks: 0,
                 last_alive_us: 0,
             };
             let usage = self.processes.entry(pid).or_insert(initial);
             usage.ticks = stat.ticks;
+            usage.start_ticks = stat.start_ticks;
             usage.last_alive_us = sample.unix_us;
         }
 
@@ -126,15 +131,13 @@ impl HostMonitor {
     /// Returns the last time at which `pid` was seen alive, or `None` if it still is. A process on
     /// another host cannot be seen, so it may have exited at any time.
     pub fn find_last_alive_time(&self, pid: u32) -> Option<u64> {
-        match self.data_directory {
-            None => Some(0),
-            Some(_) if read_process_stat(pid).is_some() => None,
-            Some(_) => Some(
-                self.processes
-                    .get(&pid)
-                    .map_or(0, |usage| usage.last_alive_us),
-            ),
+        if self.data_directory.is_none() {
+            return Some(0);
         }
+        let usage = self.processes.get(&pid);
+        let is_alive = read_process_stat(pid)
+            .is_some_and(|stat| usage.is_none_or(|usage| usage.start_ticks == stat.start_ticks));
+        (!is_alive).then(|| usage.map_or(0, |usage| usage.last_alive_us))
     }
 }
 
@@ -176,7 +179,7 @@ fn read_process_stat(pid: u32) -> Option<ProcessStat> {
 
 fn parse_process_stat(text: &str) -> Option<ProcessStat> {
     // The command name may contain spaces and parentheses.
-    let fields: Vec<_> = text.rsplit_once(") ")?.1.split(' ').take(13).collect();
+    let fields: Vec<_> = text.rsplit_once(") ")?.1.split(' ').take(20).collect();
     let [state, parent, group, .., user_ticks, system_ticks] = *fields.first_chunk::<13>()?;
     if matches!(state, "Z" | "X") {
         return None;
@@ -185,6 +188,7 @@ fn parse_process_stat(text: &str) -> Option<ProcessStat> {
         parent: parent.parse().ok()?,
         group: group.parse().ok()?,
         ticks: user_ticks.parse::<u64>().ok()? + system_ticks.parse::<u64>().ok()?,
+        start_ticks: fields.get(19)?.parse().ok()?,
     })
 }
 
@@ -194,16 +198,34 @@ mod tests {
 
     #[test]
     fn a_stopped_process_is_alive_and_a_zombie_is_not() {
-        let parse =
-            |state| parse_process_stat(&format!("7 (a) b) {state} 1 5 5 0 -1 0 9 0 0 0 30 12 0 0"));
+        let parse = |state| {
+            parse_process_stat(&format!(
+                "7 (a) b) {state} 1 5 5 0 -1 0 9 0 0 0 30 12 0 0 20 0 1 0 77 0"
+            ))
+        };
         assert_eq!(
             parse("T"),
             Some(ProcessStat {
                 parent: 1,
                 group: 5,
-                ticks: 42
+                ticks: 42,
+                start_ticks: 77,
             })
         );
         assert_eq!(parse("Z"), None);
+    }
+
+    #[test]
+    fn a_process_has_exited_if_another_has_its_id() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut monitor = HostMonitor::new(Some(directory.path().into()));
+        monitor.sample_usage().unwrap();
+        let pid = std::process::id();
+        assert_eq!(monitor.find_last_alive_time(pid), None);
+
+        let usage = monitor.processes.get_mut(&pid).unwrap();
+        usage.start_ticks -= 1;
+        let expected = Some(usage.last_alive_us);
+        assert_eq!(monitor.find_last_alive_time(pid), expected);
     }
 }
