@@ -65,7 +65,7 @@ Each router's first move is exempt from its retry budget.
 | A move after a refusal is never free | One failed node of two needs half of the requests moved, and the budget is a fifth. Not built. |
 | The edge router attaches no inputs after `unavailable` | Built. In the simulator at a low load, compute nodes received 5.5 times the devices' input bytes before, and 1.0 after. A request that another node can serve takes one more round trip, for the pull. |
 
-The next run on four compute machines, below, had the change. In those 11 s each surviving machine sent 14 MB/s by its interface counters, against 200 before. The crops' median was 73 to 91 ms
+The next run on four compute machines, below, had the change. In those 11 s each surviving machine sent 14 MB/s by its interface counters, against 200 before. From the third second, the crops' median was 73 to 91 ms
 at nearly twice the load, and 38 requests got `busy`. These were other machines. The routers still try other nodes, so compute nodes get 2.4 times the Interests.
 
 ## B. Two rooms: not shown
@@ -102,12 +102,12 @@ the device got its library's timeout, and no reply from the edge router within 3
 
 **My wrong guess was that 70% of the bare network is a safe load.** The tunnels run on the machines' own cores, so a link's capacity falls with the CPU time that the hypervisor takes, and that changes within seconds. It took
 31% of the median compute machine in the steady run on 16, and about 60% of the worst compute and edge machines. Five seconds of bare TCP give the sum over fast and slow machines at one moment. The floor, which
-has none of Nearfield's code, had a p99 of 200 to 440 ms. So these runs measure the machines, and the two sizes cannot be compared. I did not repeat them on other machines: all four clusters of this entry but the full port's had such hosts.
+has none of Nearfield's code, had a p99 of 200 to 440 ms. So these runs measure the machines, and the two sizes cannot be compared. I did not repeat them on other machines: four of this entry's five clusters had such hosts.
 
 What they do show:
 
-- **The nodes had room.** In the steady runs the busiest protocol thread was idle for 31% of the time, and a crop's p99 in the queue was 4 to 7 ms. The slowest crops waited before the node. After the loss, the one machine that
-  kept its cores ran 2,060 to 2,840 executions a second.
+- **The nodes had room.** In the steady runs the busiest protocol thread was idle for 31% of the time, and a crop's p99 in the queue was under 10 ms. The slowest crops waited before the node. After the loss, the two machines that
+  kept their cores ran 1,540 to 2,840 executions a second.
 - **Shares route around a starved compute machine.** Those that lost 55% or more ran under a tenth of their neighbours' executions before the cut.
 - **A room does not spill when its links are full.** With four nodes, the busier room's two machines lost about 30% each. Its edge routers' window refused 5% of its requests, while the other room refused none. A router leaves
   its zone only when no node there can serve. With two nodes in a room, one slow machine is half of its capacity.
