@@ -11,7 +11,8 @@ use crate::job::{Job, Phase, UploadStep};
 use crate::waiters::Waiter;
 
 pub(crate) struct JobTable {
-    jobs: HashMap<Key, Job>,
+    /// A new job then reuses the memory of one that has just ended, which is still in the CPU's cache.
+    jobs: HashMap<Key, Box<Job>>,
     keys: HashMap<(FaceId, u64), Key>,
     /// The job of each running execution.
     executions: HashMap<u64, Key>,
@@ -55,11 +56,11 @@ impl JobTable {
     }
 
     pub fn find_job(&self, key: Key) -> Option<&Job> {
-        self.jobs.get(&key)
+        self.jobs.get(&key).map(Box::as_ref)
     }
 
     pub fn find_job_mut(&mut self, key: Key) -> Option<&mut Job> {
-        self.jobs.get_mut(&key)
+        self.jobs.get_mut(&key).map(Box::as_mut)
     }
 
     pub fn find_upload_step(&mut self, key: Key) -> Option<&mut UploadStep> {
@@ -78,11 +79,11 @@ impl JobTable {
     }
 
     pub fn iter_jobs(&self) -> impl Iterator<Item = (Key, &Job)> + Clone {
-        self.jobs.iter().map(|(key, job)| (*key, job))
+        self.jobs.iter().map(|(key, job)| (*key, &**job))
     }
 
     pub fn iter_jobs_mut(&mut self) -> impl Iterator<Item = &mut Job> {
-        self.jobs.values_mut()
+        self.jobs.values_mut().map(Box::as_mut)
     }
 
     pub fn list_keys(&self, is_selected: impl Fn(&Job) -> bool) -> Vec<Key> {
@@ -92,7 +93,7 @@ impl JobTable {
 
     pub fn insert_job(&mut self, now: Time, key: Key, identity: Identity) {
         let id = self.allocate_id();
-        self.jobs.insert(key, Job::new(now, id, identity));
+        self.jobs.insert(key, Job::new(now, id, identity).into());
     }
 
     /// Returns a new identifier for a job, a claim or a submit.
@@ -107,7 +108,7 @@ impl JobTable {
     }
 
     /// Returns the job, and separately all its waiters.
-    pub fn remove_job(&mut self, key: Key) -> (Job, SmallVec<[Waiter; 1]>) {
+    pub fn remove_job(&mut self, key: Key) -> (Box<Job>, SmallVec<[Waiter; 1]>) {
         let waiters = self.remove_waiters(key, |_| true);
         let job = self.jobs.remove(&key).expect("the job is pending");
         (job, waiters)

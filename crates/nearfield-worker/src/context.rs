@@ -1,11 +1,11 @@
 //! The state that the functions of a runner, and the processes of a function, share.
 
 use std::cell::{Cell, RefCell};
-use std::collections::HashMap;
 use std::ffi::OsString;
 use std::path::PathBuf;
 use std::rc::Rc;
 
+use foldhash::HashMap;
 use nearfield_membership::function::FunctionConfig;
 
 use crate::gateway::Gateway;

@@ -1,10 +1,11 @@
 //! The state of each version that the node runs, from which its status is served.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use nearfield_executor::{ComputeNode, Execution};
 use nearfield_membership::ClusterMap;
 use nearfield_membership::function::{FunctionConfig, FunctionKind};

@@ -27,11 +27,11 @@ mod suspected_timeouts;
 mod websocket;
 
 use std::cell::RefCell;
-use std::collections::HashMap;
 use std::path::PathBuf;
 use std::rc::Rc;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use nearfield_transport::LoopbackTls;
 use nearfield_wire::Identity;
 use nearfield_wire::config::NodeConfig;

@@ -1,10 +1,10 @@
 //! Decides which arena a function's workers have, and how long each request's extent stays unchanged.
 
 use std::cell::RefCell;
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use tokio::sync::Notify;
 
 use super::arena::{Arena, Extent};
