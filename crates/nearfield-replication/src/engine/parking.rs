@@ -27,6 +27,8 @@ struct ParkedMessage {
     sender: Incarnation,
     message: Message,
     arrival_time: Time,
+    /// The keys of a catch-up message that have not been found in memory yet.
+    unloaded_keys: Vec<Key>,
 }
 
 struct ParkedOperation {
@@ -70,6 +72,18 @@ fn get_outcome_key(message: &Message) -> Option<Key> {
     }
 }
 
+/// Removes the `keys` that `prefetch_key` finds in memory, and returns whether none remains. It stops
+/// once `PREFETCH_WINDOW` reads are in flight.
+fn prefetch_keys(keys: &mut Vec<Key>, mut prefetch_key: impl FnMut(Key) -> bool) -> bool {
+    let mut kept_count = 0;
+    keys.retain(|key| {
+        let is_kept = kept_count >= PREFETCH_WINDOW || !prefetch_key(*key);
+        kept_count += usize::from(is_kept);
+        is_kept
+    });
+    keys.is_empty()
+}
+
 impl<S: Storage> Engine<S> {
     pub(super) fn dispatch_or_park(
         &mut self,
@@ -80,6 +94,7 @@ impl<S: Storage> Engine<S> {
             sender,
             message,
             arrival_time: self.shared.now,
+            unloaded_keys: Vec::new(),
         })
     }
 
@@ -117,7 +132,7 @@ impl<S: Storage> Engine<S> {
         (operations.into_iter()).try_for_each(|(key, parked)| self.offer_operation(key, parked))
     }
 
-    fn offer_message(&mut self, parked: ParkedMessage) -> StorageResult {
+    fn offer_message(&mut self, mut parked: ParkedMessage) -> StorageResult {
         let key = match &parked.message {
             // A download drops a segment that overtakes an earlier one.
             Message::Segment(key, _, SegmentMessage::Fetch(_)) => Some(*key),
@@ -127,7 +142,7 @@ impl<S: Storage> Engine<S> {
         let is_ready = key.is_none_or(|key| !self.parking.message_keys.contains_key(&key))
             && self.check_copy_rate(&parked)
             && !self.has_overtaken_map(&parked.message)
-            && self.prefetch_message(&parked.message);
+            && self.prefetch_message(&parked.message, &mut parked.unloaded_keys);
         if is_ready
             || deadline <= self.shared.now
             || self.parking.messages.len() >= MAX_PARKED_INPUTS
@@ -186,8 +201,13 @@ impl<S: Storage> Engine<S> {
     }
 
     /// Returns whether the data that `message` needs is in memory, and starts loading it otherwise.
-    fn prefetch_message(&mut self, message: &Message) -> bool {
+    fn prefetch_message(&mut self, message: &Message, unloaded_keys: &mut Vec<Key>) -> bool {
         let replica = &mut self.acceptor.replica;
+        // Every completed read retries the message, so only its first and last try check all its keys.
+        // The last one finds those that the store's cache has dropped meanwhile.
+        if !prefetch_keys(unloaded_keys, |key| replica.database.prefetch_outcome(key)) {
+            return false;
+        }
         if let Message::Read(key, ReadMessage::Request(request)) = message {
             return prefetch_range(replica, *key, request);
         }
@@ -213,20 +233,32 @@ impl<S: Storage> Engine<S> {
                 }
             },
             Message::CatchUp(_, CatchUpMessage::Fetch(keys)) => {
-                let keys = keys
-                    .iter()
-                    .copied()
-                    .take(self.repair.pacer.get_batch_size(database));
-                database.prefetch_outcomes(keys, PREFETCH_WINDOW)
+                let batch_size = self.repair.pacer.get_batch_size(database);
+                unloaded_keys.extend(keys.iter().take(batch_size));
+                prefetch_keys(unloaded_keys, |key| database.prefetch_outcome(key))
             }
             Message::CatchUp(_, CatchUpMessage::Listing { listing, .. }) => {
-                let keys: Vec<_> = (listing.entries.iter())
-                    .filter(|(key, ballot)| !database.recent_writes.contains(*key, *ballot))
-                    .map(|(key, _)| *key)
-                    .collect();
-                database.prefetch_outcomes(keys.into_iter(), PREFETCH_WINDOW)
+                let entries = (listing.entries.iter())
+                    .filter(|(key, ballot)| !database.recent_writes.contains(*key, *ballot));
+                unloaded_keys.extend(entries.map(|(key, _)| *key));
+                prefetch_keys(unloaded_keys, |key| database.prefetch_outcome(key))
             }
             _ => true,
         }
+    }
+}
+
+#[test]
+fn prefetch_keys_checks_only_one_window_after_each_completed_read() {
+    let mut keys = Vec::from_iter((0..=u8::MAX).map(|index| Key([index; 32])));
+    for loaded_count in 0..=keys.len() {
+        let mut checked_count = 0;
+        let is_complete = prefetch_keys(&mut keys, |key| {
+            checked_count += 1;
+            usize::from(key.0[0]) < loaded_count
+        });
+        assert!(checked_count <= PREFETCH_WINDOW + 1, "{checked_count}");
+        assert_eq!(keys.len(), 256 - loaded_count);
+        assert_eq!(is_complete, keys.is_empty());
     }
 }
