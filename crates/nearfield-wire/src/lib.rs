@@ -59,3 +59,40 @@ pub use selector::{OutcomeClass, Selector};
 pub use silence::{SilenceDetector, SilenceEvent};
 pub use time::Time;
 pub use traceparent::Traceparent;
+
+#[allow(missing_docs)]
+#[macro_export]
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
+            std::env::var($name).map_or($default, |value| value.parse().unwrap())
+        });
+        *VALUE
+    }};
+}
+
+#[allow(missing_docs, clippy::all)]
+pub fn probe(name: &'static str, duration: std::time::Duration) {
+    use std::sync::{LazyLock, Mutex};
+    static SAMPLES: LazyLock<Mutex<Vec<(&'static str, u32)>>> = LazyLock::new(|| {
+        std::thread::spawn(|| {
+            use std::io::Write;
+            let name = std::env::args().skip_while(|argument| argument != "--node").nth(1).unwrap_or("load".into());
+            loop {
+                std::thread::sleep(std::time::Duration::from_millis(250));
+                let samples = std::mem::replace(&mut *SAMPLES.lock().unwrap(), Vec::with_capacity(8192));
+                let mut text = Vec::new();
+                for (name, micros) in samples {
+                    writeln!(text, "{name} {micros}").unwrap();
+                }
+                if let Ok(mut file) = std::fs::File::options().append(true).create(true).open(format!("/tmp/dense-probe/{name}")) {
+                    let _ = file.write_all(&text);
+                }
+            }
+        });
+        Mutex::default()
+    });
+    if knob!("KX", 0) == 1 {
+        SAMPLES.lock().unwrap().push((name, duration.as_micros() as u32));
+    }
+}
