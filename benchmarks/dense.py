@@ -82,7 +82,6 @@ def format_functions(
                 "blobs": ["chunks"],
             }
             | ({"nodes": [SOLE_EXECUTOR]} if getattr(arguments, "sole_executor", None) else {})
-            | ({"nodes": ["compute-0", "compute-2", "compute-4"]} if os.environ.get("KA") == "21" else {})
         )
         for rank in ranks or range(1, arguments.functions + 1)
     )
@@ -158,7 +157,7 @@ def run_load(
     if is_disturbed := arguments.deploy or arguments.lose:
         third_ms = arguments.seconds * 1000 // 3
         options.append(f"--split-at={third_ms}ms,{2 * third_ms}ms")
-    command = build_bench_command(arguments, rate, arguments.seconds) + options + ['--seed=' + os.environ.get('KSEED', '1')]
+    command = build_bench_command(arguments, rate, arguments.seconds) + options
     with (
         subprocess.Popen(
             command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True
@@ -166,7 +165,6 @@ def run_load(
         ThreadPoolExecutor() as pool,
     ):
         wait_for_start(bench)
-        Path(f'/tmp/started-{os.getpid()}').touch()
         disturbance = pool.submit(disturb_cluster, arguments, cluster) if is_disturbed else None
         with measure_host() as host:
             threads = measure_threads(os.getpid(), arguments.seconds)

@@ -281,7 +281,6 @@ pub(crate) struct Job {
     pub run_function_index: Option<usize>,
     /// Names the current claim.
     pub claim_id: u64,
-    pub early_claim: Option<Option<u8>>,
     /// The job does not stem from a delayed copy of a call that was cancelled.
     pub has_confirmed_caller: bool,
     /// When the routers were last asked for that confirmation.
@@ -320,7 +319,6 @@ impl Job {
             generation: None,
             run_function_index: None,
             claim_id: 0,
- early_claim: None,
             has_confirmed_caller: false,
             callers_checked_at: now,
             orphan_deadline: Time::ZERO,

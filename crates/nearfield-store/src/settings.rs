@@ -28,7 +28,7 @@ impl Default for StoreSettings {
             max_bytes: None,
             cache_bytes: 32 * MEBIBYTE,
             index_bytes: 224 * MEBIBYTE,
-            log_segment_bytes: nearfield_wire::knob!("KL", 8) * MEBIBYTE,
+            log_segment_bytes: 8 * MEBIBYTE,
         }
     }
 }

@@ -68,15 +68,3 @@ pub use socket::{
 };
 pub use time_slice::request_short_time_slice;
 pub use yielding_stream::{YieldingStream, grow_buffer};
-
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-            std::env::var($name).map_or($default, |value| value.parse().unwrap())
-        });
-        *VALUE
-    }};
-}
-
-pub static SYNCED: (std::sync::Mutex<bool>, std::sync::Condvar) = (std::sync::Mutex::new(false), std::sync::Condvar::new());

@@ -109,7 +109,7 @@ fn send_segment(face: FaceId, ranges: &mut VecDeque<PendingRange>, out: &mut imp
         return;
     };
     let request = RangeRequest {
-        length: range.request.length.min(SEGMENT_BYTES as u32 * nearfield_wire::knob!("KG", 1) as u32),
+        length: range.request.length.min(SEGMENT_BYTES as u32),
         ..range.request
     };
     let is_complete = serve_shared_range(face, &request, Some(&range.content), &mut send_to(out));

@@ -58,10 +58,6 @@ impl SyncStatus {
             Ok(id) => _ = self.completed_id.fetch_max(id.0, SeqCst),
             Err(error) => _ = self.failure.set(error),
         }
-        if nearfield_transport::knob!("KV", 0) == 1 && self.needs_wakeup.load(SeqCst) {
-            *nearfield_transport::SYNCED.0.lock().unwrap() = true;
-            nearfield_transport::SYNCED.1.notify_one();
-        }
         if self.needs_wakeup.load(SeqCst) || self.failure.get().is_some() {
             self.changed.notify_one();
         }

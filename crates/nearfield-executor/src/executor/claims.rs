@@ -34,10 +34,7 @@ impl<S: Storage> Executor<S> {
         if !self.review_queued_job(now, key, out) {
             return;
         }
-        let early_claim = self.jobs.get_job_mut(key).early_claim.take();
-        if early_claim.is_none() {
-            self.engine.cancel_operation(now, key);
-        }
+        self.engine.cancel_operation(now, key);
         self.jobs.get_job_mut(key).end_lookup();
         let work = self.take_work(now, key, out);
         let is_long = self.catalog.get_installed(work.function_index).class == FunctionClass::Long;
@@ -48,25 +45,11 @@ impl<S: Storage> Executor<S> {
         let job = self.jobs.get_job_mut(key);
         (job.operation_started_at, job.claim_id) = (now, claim_id);
         let identity = job.identity.clone();
-        match early_claim {
-            Some(Some(attempt)) => return self.handle_grant(now, key, attempt, out),
-            Some(None) => return,
-            None => {}
-        }
         let has_started = self.engine.start_claim(now, key, identity, is_long);
         assert!(has_started, "a job has one operation at a time");
     }
 
     pub(super) fn handle_engine_event(&mut self, now: Time, event: Event, out: &mut impl Outbox) {
-        if let Event::Granted { key, attempt } = event
-            && let Some(early_claim) = &mut self.jobs.get_job_mut(key).early_claim
-        {
-            *early_claim = Some(attempt);
-            return;
-        }
-        if let Event::Attached { key } | Event::NotFound { key } = event {
-            self.jobs.get_job_mut(key).early_claim = None;
-        }
         if let Some(key) = event.get_key()
             && let Phase::Settling { is_lookup, .. } = self.jobs.get_job(key).phase
         {

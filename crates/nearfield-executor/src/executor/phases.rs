@@ -143,9 +143,6 @@ impl<S: Storage> Executor<S> {
             self.set_phase(key, Phase::Parked(work));
             return self.answer_waiters(now, key, |waiter| !waiter.is_submitter(), &reply, out);
         }
-        if job.early_claim.is_some() {
-            self.engine.cancel_operation(now, key);
-        }
         self.complete_submitted_job(now, key, &reply);
         self.leave_phase(now, key, out);
         self.engine.leave_upload_election(key, false);

@@ -98,12 +98,6 @@ impl<S: Storage> Executor<S> {
         let step = self.jobs.find_upload_step(key);
         *step.expect("only an uploading job pulls inputs") = UploadStep::FetchingParams;
         self.engine.report_upload_start(now, key);
-        if nearfield_wire::knob!("KO", 0) == 1 {
-            let job = self.jobs.get_job_mut(key);
-            if self.engine.start_claim(now, key, job.identity.clone(), false) {
-                (job.early_claim, job.operation_started_at) = (Some(None), now);
-            }
-        }
         let Job {
             identity, waiters, ..
         } = self.jobs.get_job(key);
@@ -155,9 +149,6 @@ impl<S: Storage> Executor<S> {
                 self.start_lookup(now, key);
             }
             (UploadEvent::Claimed, UploadStep::FetchingParams | UploadStep::FetchingBlobs(_)) => {
-                if self.jobs.get_job_mut(key).early_claim.take().is_some() {
-                    self.engine.cancel_operation(now, key);
-                }
                 self.leave_phase(now, key, out);
                 self.engine.leave_upload_election(key, false);
                 self.enter_lookup_phase(now, key, None);

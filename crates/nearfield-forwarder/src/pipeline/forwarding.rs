@@ -213,7 +213,7 @@ impl<O: Observer> Forwarder<O> {
             }
             return cause == Cause::NoNextHop && self.resume_interest(now, id, |_| true);
         };
-        if out.get_queued_bytes(self.fib.get_hop(hop).face) > MAX_LINK_QUEUE_BYTES / 64 * nearfield_wire::knob!("KQ", 64) as usize {
+        if out.get_queued_bytes(self.fib.get_hop(hop).face) > MAX_LINK_QUEUE_BYTES {
             record_busy_reply(now, &mut self.fib, self.pit.get(id), None);
             let message = format!("{} is overloaded", self.get_hop_name(hop));
             self.pit.get_mut(id).ensure_retries().last_refusal =

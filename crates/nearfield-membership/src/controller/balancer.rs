@@ -46,7 +46,7 @@ impl ShardBalancer {
         }
         let mut candidates =
             vec![BTreeSet::new(); zone_indexes.iter().max().map_or(0, |index| index + 1)];
-        for node in nodes.iter().filter(|node| context.is_serving(node) && is_holder(&node.name)) {
+        for node in nodes.iter().filter(|node| context.is_serving(node)) {
             let index = node.id.to_index();
             let incarnation = context.get_receiver(node);
             candidates[zone_indexes[index]]

@@ -176,7 +176,7 @@ impl ClusterMap {
             .zip(descriptors)
             .map(|(index, descriptor)| Arc::new(Node::new(NodeId(index), descriptor)))
             .collect();
-        let holders = Vec::from_iter(nodes.iter().filter(|node| !node.is_witness && is_holder(&node.name)).cloned());
+        let holders = Vec::from_iter(nodes.iter().filter(|node| !node.is_witness).cloned());
         let copysets = placement::create_copysets(&holders, copyset_width);
         let mut map = Self {
             cluster_id,
@@ -512,9 +512,4 @@ fn replace_or_push<T>(entries: &mut Vec<Arc<T>>, index: u16, entry: &Arc<T>) {
         Some(existing) => *existing = Arc::clone(entry),
         None => entries.push(Arc::clone(entry)),
     }
-}
-
-pub(crate) fn is_holder(name: &str) -> bool {
-    let index = name.strip_prefix("compute-").and_then(|index| index.parse::<u32>().ok());
-    index.is_none_or(|index| index >= 64 || nearfield_wire::knob!("KA", 0) >> index & 1 == 0)
 }

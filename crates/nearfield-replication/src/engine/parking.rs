@@ -203,7 +203,6 @@ impl<S: Storage> Engine<S> {
     /// Returns whether the data that `message` needs is in memory, and starts loading it otherwise.
     fn prefetch_message(&mut self, message: &Message, unloaded_keys: &mut Vec<Key>) -> bool {
         let replica = &mut self.acceptor.replica;
-        if nearfield_wire::knob!("KN", 0) == 1 { unloaded_keys.clear(); }
         // Every completed read retries the message, so only its first and last try check all its keys.
         // The last one finds those that the store's cache has dropped meanwhile.
         if !prefetch_keys(unloaded_keys, |key| replica.database.prefetch_outcome(key)) {

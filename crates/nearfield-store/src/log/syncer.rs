@@ -235,10 +235,7 @@ fn try_write_batch(
         batch.frames.resize((padded_end - start) as usize, 0);
     }
     let (file, path) = files.get_file(batch.position.segment);
-    let started = Instant::now();
-    let result = file.write_all_at(&batch.frames, batch.position.offset);
-    nearfield_wire::probe("sync", started.elapsed());
-    match result {
+    match file.write_all_at(&batch.frames, batch.position.offset) {
         Err(error) if is_out_of_space(&error) => Ok(false),
         result => result.map(|()| true).with_path(path),
     }

@@ -60,7 +60,7 @@ impl OutcomeFilter {
     pub fn excludes_key(&self, key: &[u8]) -> bool {
         has_table(key, Table::Outcomes)
             && (self.lock_filters().complete.as_ref())
-                .is_some_and(|filter| nearfield_wire::knob!("KM", 0) == 1 && filter.insertion_count.load(Ordering::Relaxed) == 0 || !filter.bits.may_contain(key))
+                .is_some_and(|filter| !filter.bits.may_contain(key))
     }
 
     /// `keys` must be in the tree already, so that a build that starts later finds them there.

@@ -67,8 +67,8 @@ impl Balancer {
         let total_load = protocol_load + io_load;
         self.sustained_load += SUSTAINED_WEIGHT * (total_load - self.sustained_load);
         let min_load = match now < self.stop_time {
-            true => STOP_LOAD * crate::knob!("KS", 100) as f32 / 100.0,
-            false => START_LOAD * crate::knob!("KS", 100) as f32 / 100.0,
+            true => STOP_LOAD,
+            false => START_LOAD,
         };
         // After an idle period, which is one long interval, the sustained load is outdated.
         if protocol_load >= BURST_START_LOAD || self.sustained_load.min(total_load) >= min_load {
@@ -77,18 +77,18 @@ impl Balancer {
         if now >= self.stop_time {
             return false;
         }
-        if thread_loads.iter().any(|&load| load > (MAX_LOAD * crate::knob!("KU", 100) as f32 / 100.0)) {
+        if thread_loads.iter().any(|&load| load > MAX_LOAD) {
             self.gather_time = now + GATHER_DELAY;
         }
         let needed_count = match now < self.gather_time {
             true => thread_count,
-            false => (self.average_load.max(io_load) / (MIN_LOAD * crate::knob!("KU", 100) as f32 / 100.0)).ceil() as usize,
+            false => (self.average_load.max(io_load) / MIN_LOAD).ceil() as usize,
         };
         for ConnectionLoad { thread_index, load } in connections {
             if let Some(index) = thread_index.take_if(|index| *index >= needed_count) {
                 thread_loads[index] -= *load;
             }
-            if thread_index.is_some_and(|index| thread_loads[index] <= (MAX_LOAD * crate::knob!("KU", 100) as f32 / 100.0)) {
+            if thread_index.is_some_and(|index| thread_loads[index] <= MAX_LOAD) {
                 continue;
             }
             let target = select_thread(&thread_loads, *load);
@@ -110,7 +110,7 @@ fn select_thread(thread_loads: &[f32], added_load: f32) -> usize {
     let mut indexes = 0..thread_loads.len();
     let compare_loads = |a: &usize, b: &usize| thread_loads[*a].total_cmp(&thread_loads[*b]);
     (indexes.clone())
-        .find(|&index| thread_loads[index] + added_load <= (TARGET_LOAD * crate::knob!("KU", 100) as f32 / 100.0))
+        .find(|&index| thread_loads[index] + added_load <= TARGET_LOAD)
         .or_else(|| indexes.by_ref().min_by(compare_loads))
         .expect("there is an I/O thread")
 }

@@ -4,7 +4,6 @@
 //! starts another batch. An event loop thus spends its spare time on wake-ups, its own and its peers', and has
 //! none left for a burst. The interval grows with its load, which lowers that load.
 
-#![allow(dead_code)]
 use std::ops::Range;
 use std::time::Duration;
 
@@ -33,8 +32,8 @@ impl Pacer {
 
     pub fn compute_interval(&self, role: Role) -> Duration {
         let (load, loads, max_interval) = match role {
-            Role::Compute => (self.protocol_load, COMPUTE_LOADS, Duration::from_micros(crate::knob!("KC", 1000))),
-            _ => (self.io_load, ROUTER_LOADS, Duration::from_micros(crate::knob!("KR", 500))),
+            Role::Compute => (self.protocol_load, COMPUTE_LOADS, MAX_COMPUTE_INTERVAL),
+            _ => (self.io_load, ROUTER_LOADS, MAX_ROUTER_INTERVAL),
         };
         let fraction = (load - loads.start) / (loads.end - loads.start);
         max_interval.mul_f64(fraction.clamp(0.0, 1.0).into())

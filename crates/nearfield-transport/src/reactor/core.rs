@@ -31,7 +31,6 @@ pub(super) struct FaceOptions {
     pub last_arrival: Option<LastArrival>,
     /// Set if the connection may move to an I/O thread.
     pub placement: Option<Placement>,
-    pub placement_pairs: bool,
 }
 
 impl<E: Endpoint> Core<E> {
@@ -60,18 +59,12 @@ impl<E: Endpoint> Core<E> {
         (self.links).send(face, |buffer| {
             buffer.extend(options.node_preamble.unwrap_or_default())
         });
-        if crate::knob!("K2", 0) == 1 && is_node && options.placement_pairs && self.links.pair_face(face, peer) {
-            return face;
-        }
         (self.endpoint).handle_open(read_clock(), face, peer, &mut self.links);
         face
     }
 
     pub fn close_face(&mut self, face: FaceId) {
         self.links.remove_after_flush(face);
-        if self.links.get_primary(face) != face {
-            return;
-        }
         (self.endpoint).handle_close(read_clock(), face, &mut self.links);
     }
 
@@ -116,24 +109,12 @@ impl<E: Endpoint> Core<E> {
                 }
                 Input::Frame(frame, start) => {
                     (links.input_delay, links.read_delay) = (now - start, now - batch.arrival);
-                    if crate::knob!("KX", 0) == 1 {
-                        let role = links.get_node_peer(face).map(|peer| peer.role);
-                        let name = match role {
-                            Some(nearfield_wire::Role::Compute) => "fromC",
-                            _ if frame.len() > 20_000 && frame[0] != Channel::Link as u8 => "interest",
-                            _ if frame.len() > 20_000 => "segment",
-                            _ => "",
-                        };
-                        if !name.is_empty() && now.as_nanos() % 7 < 2 {
-                            nearfield_wire::probe(name, now - start);
-                        }
-                    }
-                    endpoint.handle_frame(now, links.get_primary(face), &frame, links);
+                    endpoint.handle_frame(now, face, &frame, links);
                     (links.input_delay, links.read_delay) = Default::default();
                 }
                 Input::Refusal(_) if links.get_node_peer(face).is_some() => links.close(face),
                 Input::Refusal(nack) => links.send(face, |buffer| buffer.extend(nack)),
-                Input::SlowFrame => endpoint.handle_slow_frame(now, links.get_primary(face), links),
+                Input::SlowFrame => endpoint.handle_slow_frame(now, face, links),
             }
         }
     }
@@ -151,7 +132,7 @@ impl<E: Endpoint> Core<E> {
         self.endpoint.handle_batch_end(now, &mut self.links);
         self.links.flush(now);
         while let Some(face) = self.links.drained.pop() {
-            self.endpoint.handle_drain(now, self.links.get_primary(face), &mut self.links);
+            self.endpoint.handle_drain(now, face, &mut self.links);
         }
         if self.links.needs_flush() {
             // The rest of a large transfer follows one poll of the sockets.

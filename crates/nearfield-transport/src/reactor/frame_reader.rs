@@ -79,9 +79,6 @@ impl FrameReader {
         });
         self.record_partial_bytes(old_bytes, self.framer.get_partial_bytes());
         batch.arrival = self.get_arrival();
-        if has_bytes && self.caller.is_none() && batch.inputs.iter().any(|input| matches!(input, Input::Frame(frame, _) if frame.len() > 20_000)) {
-            nearfield_wire::probe("socket", read_clock() - batch.arrival);
-        }
         let outcome = outcome.map(|has_more| has_more.unwrap_or(false));
         if let Some(hasher) = &mut self.hasher {
             hasher.end_turn(outcome.is_ready());

@@ -83,7 +83,7 @@ impl LinkHasher {
 
     /// `has_backlog` is set if the turn has left input in the socket.
     pub fn end_turn(&mut self, has_backlog: bool) {
-        self.may_start_lanes = std::mem::take(&mut self.has_large_frame) && (has_backlog || crate::knob!("KH", 0) == 1);
+        self.may_start_lanes = std::mem::take(&mut self.has_large_frame) && has_backlog;
     }
 
     /// Returns `None` for a frame that another thread will deliver.

@@ -75,8 +75,6 @@ struct Link {
     sends_keepalives: bool,
     /// Nothing was written since the last [`Links::send_keepalives`].
     is_idle: bool,
-    companion: Option<FaceId>,
-    primary: Option<FaceId>,
 }
 
 fn measure_turn<R>(placement: &Option<Placement>, turn: impl FnOnce() -> R) -> R {
@@ -130,9 +128,6 @@ impl Link {
                 let (context, stream) =
                     (&mut Context::from_waker(&self.task), &mut connection.stream);
                 let write = || self.output.poll_write(context, stream, BYTES_PER_TURN);
-                if self.primary.is_some() && self.placement.as_ref().is_some_and(|placement| placement.get_thread().is_some()) {
-                    self.task.wake_by_ref();
-                }
                 match measure_turn(&self.placement, write) {
                     Poll::Ready(Ok(())) => self.is_dirty = self.output.has_bulk(),
                     Poll::Ready(Err(_)) => self.begin_close(),
@@ -186,30 +181,9 @@ impl Links {
             has_had_bulk: false,
             sends_keepalives: false,
             is_idle: false,
- companion: None,
- primary: None,
         });
         self.node_faces.extend(node.map(|peer| (face, peer)));
         face
-    }
-
-    pub(super) fn pair_face(&mut self, face: FaceId, peer: &Peer) -> bool {
-        let primary = self.node_faces.iter().find(|(other, other_peer)| {
-            **other != face && other_peer.name == peer.name && self.links[**other].primary.is_none()
-        });
-        let Some((&primary, _)) = primary else { return false };
-        self.links[primary].companion = Some(face);
-        self.links[face].primary = Some(primary);
-        true
-    }
-
-    pub(super) fn get_primary(&self, face: FaceId) -> FaceId {
-        self.links.get(face).and_then(|link| link.primary).unwrap_or(face)
-    }
-
-    fn get_bulk_face(&self, face: FaceId) -> FaceId {
-        let companion = self.links.get(face).and_then(|link| link.companion);
-        companion.filter(|face| self.is_open(*face)).unwrap_or(face)
     }
 
     pub(super) fn is_open(&self, face: FaceId) -> bool {
@@ -367,7 +341,7 @@ impl Outbox for Links {
     }
 
     fn send_bulk(&mut self, face: FaceId, write: impl FnOnce(&mut Vec<u8>)) {
-        self.push_output(self.get_bulk_face(face), |output| output.push_bulk_frames(write));
+        self.push_output(face, |output| output.push_bulk_frames(write));
     }
 
     fn send_parts(&mut self, face: FaceId, parts: Vec<Bytes>) {
@@ -375,7 +349,7 @@ impl Outbox for Links {
     }
 
     fn send_bulk_parts(&mut self, face: FaceId, parts: Vec<Bytes>) {
-        self.push_output(self.get_bulk_face(face), |output| output.push_bulk_parts(parts));
+        self.push_output(face, |output| output.push_bulk_parts(parts));
     }
 
     fn send_chunked(&mut self, face: FaceId, data: ChunkedData) {
@@ -399,7 +373,7 @@ impl Outbox for Links {
     }
 
     fn get_bulk_delay(&self, face: FaceId) -> Duration {
-        let oldest_time = self.links.get(self.get_bulk_face(face)).map(|link| match &link.location {
+        let oldest_time = self.links.get(face).map(|link| match &link.location {
             Location::Remote(remote) => remote.get_oldest_bulk_time(),
             _ => link.output.get_oldest_bulk_time(),
         });

@@ -179,8 +179,7 @@ impl OutputQueue {
             }
             _ => match self.bulk.pop_front() {
                 Some((Bulk::Chunk(chunk), _)) => self.chunks.push_back(chunk),
-                Some((Bulk::Parts(parts), time)) => {
-                    nearfield_wire::probe("outbulk", read_clock() - time);
+                Some((Bulk::Parts(parts), _)) => {
                     self.chunks.extend(parts.into_iter().map(Chunk::Shared))
                 }
                 None => return false,

@@ -69,8 +69,8 @@ fn send_segments<'a, L: Copy>(
     let mut part_start = 0;
     for part in parts {
         let part_end = end.min(part_start + part.len());
-        for offset in (start.max(part_start)..part_end).step_by(SEGMENT_BYTES * crate::knob!("KG", 1) as usize) {
-            let segment_end = part_end.min(offset + SEGMENT_BYTES * crate::knob!("KG", 1) as usize);
+        for offset in (start.max(part_start)..part_end).step_by(SEGMENT_BYTES) {
+            let segment_end = part_end.min(offset + SEGMENT_BYTES);
             send_segment(
                 offset,
                 part.slice(offset - part_start..segment_end - part_start),

@@ -61,7 +61,7 @@ impl RequestWriter {
             .sum::<usize>();
         loop {
             let is_complete;
-            if byte_count - offset <= nearfield_transport::knob!("KW", 128) as usize * 1024 {
+            if byte_count - offset <= MAX_EVENT_LOOP_COPY_BYTES {
                 is_complete = self.continue_batch(&mut requests, 0)?;
             } else {
                 let writer = self.clone();

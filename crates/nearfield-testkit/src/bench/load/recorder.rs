@@ -199,12 +199,7 @@ impl Recorder {
             self.images[index].1.execution = ExecutionTimes::from_result(result);
         }
         match reply {
-            Err(failure) => {
-                if now_us % 2000 == 0 {
-                    eprintln!("FAIL {}", failure.message.chars().take(50).collect::<String>());
-                }
-                record.record_reply(now_us, Outcome::Failure(failure.code))
-            }
+            Err(failure) => record.record_reply(now_us, Outcome::Failure(failure.code)),
             Ok(result) if result.content.len() <= MAX_INLINE_INSPECTION_BYTES => {
                 record.record_reply(
                     now_us,

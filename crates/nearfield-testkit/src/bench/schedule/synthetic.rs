@@ -123,7 +123,7 @@ impl Workload {
         };
         let attachment = topology.get_attachment(device_count);
         let weights = (0..device_count)
-            .map(|device| f64::from(ranks[attachment.get_edge(device)]).powf(-0.01 * nearfield_wire::knob!("KZ", 50) as f64));
+            .map(|device| f64::from(ranks[attachment.get_edge(device)]).powf(-0.5));
         WeightedIndex::new(weights).expect("there is a device, and every weight is positive")
     }
 

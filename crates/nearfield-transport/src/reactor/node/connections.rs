@@ -96,23 +96,7 @@ impl<E: Endpoint + 'static> Reactor<E> {
                 let handshake =
                     handshake::connect_node(context, name, address, Box::new(stream), false);
                 let connection = Box::pin(timeout(HANDSHAKE_TIMEOUT, handshake)).await??;
-                let is_paired = crate::knob!("K2", 0) == 1
-                    && (context.node.role, connection.peer.role) == (Role::Edge, Role::Compute);
-                let companion = async {
-                    if !is_paired {
-                        std::future::pending::<()>().await;
-                    }
-                    sleep(Duration::from_millis(200)).await;
-                    let stream = Box::pin(handshake::dial_node(context, address)).await?;
-                    let handshake =
-                        handshake::connect_node(context, name, address, Box::new(stream), false);
-                    self.serve_node(Box::pin(handshake).await?, true).await;
-                    io::Result::Ok(())
-                };
-                tokio::select! {
-                    () = self.serve_node(connection, true) => {}
-                    _ = companion => {}
-                }
+                self.serve_node(connection, true).await;
             }
             Dialer::Device(get_credentials) => {
                 let stream =

@@ -28,7 +28,6 @@ use crate::{
 };
 
 /// A busy thread extends a batch to this while input keeps arriving, since its end costs several wake-ups.
-#[allow(dead_code)]
 const BUSY_BATCH_INTERVAL: Duration = Duration::from_micros(500);
 /// The inbox's events are handled for this long before the local faces are read.
 const INBOX_TURN: Duration = Duration::from_micros(250);
@@ -157,10 +156,6 @@ impl<E: Endpoint + 'static> Reactor<E> {
         let is_movable = carries_requests && stream.get_socket().is_some();
         let options = FaceOptions {
             placement: (self.0.io_threads.create_placement()).filter(|_| is_movable),
-            placement_pairs: match &self.0.dialer {
-                Dialer::Node(context) => matches!((context.node.role, peer.role), (Role::Edge, Role::Compute) | (Role::Compute, Role::Edge)),
-                _ => false,
-            },
             ..options
         };
         FaceReader {
@@ -223,19 +218,9 @@ impl<E: Endpoint + 'static> Reactor<E> {
     }
 
     async fn end_batches(self) {
-        let mut last = (read_clock(), Duration::ZERO);
         loop {
-            *crate::SYNCED.0.lock().unwrap() = false;
             let dial_requests = self.0.core.borrow_mut().end_batch();
             let now = read_clock();
-            if crate::knob!("KX", 0) == 1 {
-                let cpu = Duration::from(nix::time::clock_gettime(nix::time::ClockId::CLOCK_THREAD_CPUTIME_ID).unwrap());
-                if self.0.io_threads.is_in_use() {
-                    nearfield_wire::probe("tick", now - last.0);
-                    nearfield_wire::probe("tickcpu", cpu - last.1);
-                }
-                last = (now, cpu);
-            }
             self.0.io_threads.balance_load(now);
             self.0.has_new_event.set(false);
             for (name, address) in dial_requests {
@@ -261,26 +246,14 @@ impl<E: Endpoint + 'static> Reactor<E> {
             Dialer::Node(context) => self.0.io_threads.compute_batch_interval(context.node.role),
             Dialer::Device(_) => Duration::ZERO,
         };
-        let end = start + min_duration.max(Duration::from_micros(crate::knob!("KB", 500)));
+        let end = start + min_duration.max(BUSY_BATCH_INTERVAL);
         while read_clock() < end && self.0.has_new_event.take() {
             yield_now().await;
         }
         let pause = start + min_duration - read_clock();
         if !pause.is_zero() {
             // Unlike a wait for the sockets, no arriving input ends this sleep.
-            if crate::knob!("KV", 0) == 1 {
-                let (flag, changed) = &crate::SYNCED;
-                let (mut guard, _) = changed.wait_timeout_while(flag.lock().unwrap(), pause, |flag| !*flag).unwrap();
-                let has_synced = std::mem::take(&mut *guard);
-                drop(guard);
-                if has_synced {
-                    let dials = self.0.core.borrow_mut().end_batch();
-                    dials.into_iter().for_each(|(name, address)| self.update_dial(name, address));
-                    std::thread::sleep(start + min_duration - read_clock());
-                }
-            } else {
-                std::thread::sleep(pause);
-            }
+            std::thread::sleep(pause);
             // The first poll runs the tasks that have input, and the second those that they wake.
             yield_now().await;
             yield_now().await;

@@ -52,8 +52,7 @@ impl Pacer {
         message: &CatchUpMessage,
     ) -> Time {
         if is_paced(database, message) && self.count_credits(database) < self.outcome_count {
-            let credits = self.count_credits(database) * usize::from(nearfield_wire::knob!("KP", 16) == 4);
-            self.send_time + COPY_INTERVAL * (self.outcome_count - credits) as u32
+            self.send_time + COPY_INTERVAL * self.outcome_count as u32
         } else {
             Time::ZERO
         }
@@ -70,6 +69,6 @@ impl Pacer {
         if database.recent_writes.is_empty() {
             return usize::MAX;
         }
-        (database.get_log_end().sequence - self.sequence) as usize * COPIES_PER_WRITE * nearfield_wire::knob!("KP", 16) as usize / 16
+        (database.get_log_end().sequence - self.sequence) as usize * COPIES_PER_WRITE
     }
 }
