@@ -133,6 +133,7 @@ Design decisions:
 - [Back to tokio and rustls](event-loop-libraries.md)
 - [I/O threads](io-threads.md)
 - [Pacing a busy event loop](paced-event-loop.md)
+- [Splitting the protocol thread, and four other designs for dense nodes](splitting-the-protocol-thread.md)
 - [The copies in TLS](tls-copies.md)
 - [rustls's unbuffered API](unbuffered-tls.md)
 - [Nothing outside blocks a node](stalled-logs-and-name-servers.md)
@@ -429,6 +430,7 @@ Design decisions:
 - [Shard reconfiguration: the replicas' side](shard-reconfiguration.md)
 - [The time to recover from two lost replicas](two-replica-recovery.md)
 - [Repair at the speed of files](bulk-repair.md)
+- [A restarted node's catch-up saturated the event loops](catch-up-saturates-the-event-loop.md)
 
 Bug records:
 
