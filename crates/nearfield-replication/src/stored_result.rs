@@ -62,7 +62,7 @@ pub(crate) fn get_window(saved_at: u64) -> Window {
 pub struct StoredResult {
     pub key: Key,
     /// Set on a copy that only adds the commit to an earlier entry with the same ballot. Without that
-    /// entry it is ignored, so digests, counts and exports omit it. A store may replace the two by
+    /// entry it is ignored, so digests and counts omit it. A store may replace the two by
     /// this one with the flag cleared.
     pub is_repeated: bool,
     pub(crate) record: OutcomeRecord,
@@ -133,9 +133,5 @@ impl StoredResult {
     /// Estimates the bytes in memory.
     pub fn estimate_size(&self) -> usize {
         size_of::<Self>() + self.record.estimate_size()
-    }
-
-    pub fn get_map_version(&self) -> u64 {
-        self.record.header.stamp.map_version
     }
 }

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use nearfield_wire::Shard;
 
 use super::StorageError;
+use crate::ResultFacts;
 
 /// An hour of the age counter. A result has the same one on every replica.
 pub type Window = u32;
@@ -46,7 +47,8 @@ pub trait ResultSnapshot: Clone + Send + Sync + 'static {
         windows: Range<Window>,
     ) -> Result<Vec<SliceSummary>, StorageError>;
 
-    /// Reads the results of `shards` in `window`, as arguments for [`ResultImporter::add_chunk`].
+    /// Reads the results of `shards` in `window`, as arguments for [`ResultImporter::add_chunk`]. They include
+    /// the repeated entries, without which the receiver could not answer for those results alone.
     fn export_chunks(
         &self,
         shards: Range<Shard>,
@@ -92,12 +94,16 @@ pub struct ImportSummary {
 }
 
 impl ImportSummary {
-    pub fn add_result(&mut self, shard: Shard, map_version: u64) {
+    /// Ignores a repeated entry.
+    pub fn add_result(&mut self, shard: Shard, facts: &ResultFacts) {
+        if facts.is_repeated {
+            return;
+        }
         if self.result_count == 0 {
             self.shards = shard..shard;
         }
         self.shards = self.shards.start.min(shard)..self.shards.end.max(shard + 1);
         self.result_count += 1;
-        self.max_map_version = self.max_map_version.max(map_version);
+        self.max_map_version = self.max_map_version.max(facts.map_version);
     }
 }

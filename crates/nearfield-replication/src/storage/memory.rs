@@ -297,7 +297,9 @@ impl Storage for MemoryStorage {
                 StoredResult::decode_entry(key, value).is_some_and(|result| !result.is_repeated)
             };
             // The last byte of a key only distinguishes the copies with one ballot.
-            if !self.iter_results(&key[..key.len() - 1]).any(is_original) {
+            if !is_original((&key, &value))
+                || !self.iter_results(&key[..key.len() - 1]).any(is_original)
+            {
                 self.write_entry(Table::Results, &key, Some(&value));
             }
         }

@@ -12,7 +12,7 @@ use super::{
     Import, ImportError, ImportSummary, ResultImporter, ResultSnapshot, SliceSummary, StorageError,
     Window,
 };
-use crate::StoredResult;
+use crate::{ResultFacts, StoredResult};
 
 /// Small, so that a simulated export has many chunks.
 const RESULTS_PER_CHUNK: usize = 16;
@@ -22,10 +22,13 @@ const RESULTS_PER_CHUNK: usize = 16;
 pub struct MemorySnapshot(pub(super) Arc<BTreeMap<Bytes, Bytes>>);
 
 impl MemorySnapshot {
-    fn iter_results(&self) -> impl Iterator<Item = (StoredResult, &Bytes, &Bytes)> {
+    fn iter_entries(&self) -> impl Iterator<Item = (StoredResult, &Bytes, &Bytes)> {
         (self.0.iter())
             .filter_map(|(key, value)| Some((StoredResult::decode_entry(key, value)?, key, value)))
-            .filter(|(result, ..)| !result.is_repeated)
+    }
+
+    fn iter_results(&self) -> impl Iterator<Item = (StoredResult, &Bytes, &Bytes)> {
+        (self.iter_entries()).filter(|(result, ..)| !result.is_repeated)
     }
 }
 
@@ -59,7 +62,7 @@ impl ResultSnapshot for MemorySnapshot {
         shards: Range<Shard>,
         window: Window,
     ) -> impl Iterator<Item = Result<Bytes, StorageError>> + Send + use<> {
-        let entries: Vec<_> = (self.iter_results())
+        let entries: Vec<_> = (self.iter_entries())
             .filter(|(result, ..)| {
                 shards.contains(&result.key.get_shard()) && result.get_window() == window
             })
@@ -94,7 +97,7 @@ impl ResultImporter for MemoryImporter {
             let result = StoredResult::decode_entry(&key, &value)
                 .ok_or_else(|| build_error("a result does not decode"))?;
             self.summary
-                .add_result(result.key.get_shard(), result.get_map_version());
+                .add_result(result.key.get_shard(), &ResultFacts::new(&result));
             self.entries.push((key, value));
         }
         Ok(())

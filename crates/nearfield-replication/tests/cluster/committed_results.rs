@@ -29,6 +29,18 @@ fn every_replica_answers_alone_and_sends_nothing() {
 }
 
 #[test]
+fn replica_that_has_imported_its_results_answers_alone() {
+    let mut cluster = Cluster::start(3);
+    cluster.expect_outcomes(Call::Claim, 0, 0..100);
+    cluster.run_for_millis(1500);
+    cluster.replace_disk(2, MemoryStorage::new());
+    cluster.wait_until_replicated();
+    assert_eq!(cluster.imported_count, 100);
+    (0..2).for_each(|node| cluster.kill_node(node));
+    cluster.expect_outcomes(Call::Lookup, 2, 0..100);
+}
+
+#[test]
 fn node_that_is_no_replica_needs_one_of_them() {
     let mut cluster = Cluster::start(6);
     cluster.expect_outcome(Call::Claim, 0, 0);

@@ -151,15 +151,13 @@ fn read_chunk(
         && let Some((file, range)) = extents.last_mut()
     {
         file.visit_next_records(&results.damage, range, |record| {
-            if !record.is_repeated {
-                dictionary_ids.insert(record.dictionary_id);
-                record.encode(&mut records);
-                let (result, _) = results.decode_record(record)?;
-                let (name, description) = describe_result(&result);
-                let add_group = || group_names.push(name.map(Bytes::copy_from_slice));
-                let group_index = group_indexes.find_index(name, add_group);
-                postcard::to_io(&(group_index, description), &mut records).expect("a vector grows");
-            }
+            dictionary_ids.insert(record.dictionary_id);
+            record.encode(&mut records);
+            let (result, _) = results.decode_record(record)?;
+            let (name, description) = describe_result(&result);
+            let add_group = || group_names.push(name.map(Bytes::copy_from_slice));
+            let group_index = group_indexes.find_index(name, add_group);
+            postcard::to_io(&(group_index, description), &mut records).expect("a vector grows");
             Ok(())
         })?;
         extents.pop_if(|(_, range)| range.is_empty());

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use hashbrown::{HashMap, HashSet};
 use nearfield_replication::{
-    Import, ImportError, ImportSummary, ResultFacts, ResultImporter, StorageError, Window,
+    Import, ImportError, ImportSummary, ResultImporter, StorageError, Window,
 };
-use nearfield_wire::{Key, Shard};
+use nearfield_wire::Shard;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::description::{Description, GroupName};
@@ -19,6 +19,9 @@ use super::{Builder, NewFile, Results};
 use crate::compression::DictionaryId;
 use crate::error::{JobError, JobResult};
 use crate::space::SpaceMonitor;
+
+/// The prefix and the digest of a result, and whether the record only adds its commit.
+type RecordId = (Prefix, u64, bool);
 
 /// The output of a [`DiskImporter`].
 pub struct ImportedFiles(pub(crate) Vec<NewFile>);
@@ -33,8 +36,8 @@ pub struct DiskImporter {
     summary: ImportSummary,
     /// The window and the shards of the last chunk.
     block: Option<(Window, Range<Shard>)>,
-    /// The prefix and the digest of each result that the store has in `block`.
-    stored_results: HashSet<(Prefix, u64)>,
+    /// The records that would add nothing to those that the store has in `block`.
+    redundant_records: HashSet<RecordId>,
 }
 
 impl DiskImporter {
@@ -47,7 +50,7 @@ impl DiskImporter {
             files: Vec::new(),
             summary: ImportSummary::default(),
             block: None,
-            stored_results: HashSet::new(),
+            redundant_records: HashSet::new(),
         }
     }
 
@@ -63,7 +66,7 @@ impl DiskImporter {
         group_name: GroupName,
         description: Description,
     ) -> JobResult<()> {
-        (self.summary).add_result(record.key.get_shard(), description.facts.map_version);
+        (self.summary).add_result(record.key.get_shard(), &description.facts);
         self.builder.add_record(record, group_name, description);
         match self.builder.get_length() < FULL_FILE_BYTES {
             true => Ok(()),
@@ -81,25 +84,21 @@ impl DiskImporter {
         if self.block == Some((window, shards.clone())) {
             return Ok(());
         }
-        self.stored_results.clear();
+        self.redundant_records.clear();
         let blocks = list_extents(&self.results.get_view(), &shards, window)?;
         for (file, range) in blocks.into_iter().flat_map(|(_, extents)| extents) {
             file.visit_records(&self.results.damage, range, |record| {
                 let (result, _) = self.results.decode_record(record)?;
-                self.stored_results.extend(
-                    (!result.is_repeated)
-                        .then(|| identify_result(result.key, &ResultFacts::new(&result))),
-                );
+                let (prefix, digest) = (compute_prefix(&result.key.0), result.compute_digest());
+                let ids = &mut self.redundant_records;
+                ids.insert((prefix, digest, result.is_repeated));
+                ids.extend(result.is_committed().then_some((prefix, digest, true)));
                 Ok(())
             })?;
         }
         self.block = Some((window, shards));
         Ok(())
     }
-}
-
-fn identify_result(key: Key, facts: &ResultFacts) -> (Prefix, u64) {
-    (compute_prefix(&key.0), facts.compute_digest(key))
 }
 
 /// Removes the first record from `bytes`, with the index of its group's name and its description.
@@ -141,7 +140,9 @@ impl ResultImporter for DiskImporter {
                     "a record is no result of the chunk's window and shards",
                 ));
             }
-            if !(self.stored_results).contains(&identify_result(record.key, &description.facts)) {
+            let (prefix, facts) = (compute_prefix(&record.key.0), description.facts);
+            let id = (prefix, facts.compute_digest(record.key), facts.is_repeated);
+            if !self.redundant_records.contains(&id) {
                 self.add_record(record, [function, version], description)?;
             }
         }

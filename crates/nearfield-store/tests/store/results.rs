@@ -158,9 +158,8 @@ fn an_import_adds_only_what_is_missing_and_gives_equal_digests() {
         )
     }));
     let (_source_root, mut source) = create_store(&results);
-    source.put_results(&Vec::from_iter(
-        results[..100].iter().map(StoredResult::to_repeated),
-    ));
+    let commits = Vec::from_iter(results[..100].iter().map(StoredResult::to_repeated));
+    source.put_results(&commits);
     let (root, mut target) = create_store(&results[2000..]);
     let snapshot = source.flush_results();
     assert_eq!(snapshot.list_windows().unwrap(), [0, 1]);
@@ -190,9 +189,7 @@ fn an_import_adds_only_what_is_missing_and_gives_equal_digests() {
 
     let mut target = TestStore::open(&root.path().join("store")).unwrap();
     assert!(
-        results
-            .iter()
-            .all(|result| has_result(&target.storage, result))
+        (commits.iter().chain(&results[100..])).all(|result| has_result(&target.storage, result))
     );
     let actual = target
         .flush_results()
@@ -206,6 +203,23 @@ fn an_import_adds_only_what_is_missing_and_gives_equal_digests() {
         )
     });
     assert_eq!(actual, expected);
+}
+
+#[test]
+fn an_import_keeps_the_commits_that_followed_their_results_into_a_later_file() {
+    let results = Vec::from_iter((0..200).map(|index| build_result(index, 0, 0, 100)));
+    let commits = Vec::from_iter(results[..100].iter().map(StoredResult::to_repeated));
+    let (_source_root, mut source) = create_store(&results);
+    source.put_results(&commits);
+    let chunks = export_window(&source.flush_results(), 0);
+    let (root, mut target) = create_store(&results[..50]);
+    assert_eq!(target.import_chunks(&chunks), 150);
+    assert!(
+        (commits.iter().chain(&results[100..])).all(|result| has_result(&target.storage, result))
+    );
+    let byte_count = measure_result_bytes(&root.path().join("store"));
+    assert_eq!(target.import_chunks(&chunks), 0);
+    assert_eq!(measure_result_bytes(&root.path().join("store")), byte_count);
 }
 
 #[test]
