@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use nearfield_replication::StorageError;
 use nix::errno::Errno;
+use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use nix::libc;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -72,7 +73,10 @@ impl StoredFile {
         }
         let mut bytes = vec![0; (range.end - range.start) as usize];
         read_with_diagnosis(&self.path, || {
-            File::open(&self.path)?.read_exact_at(&mut bytes, range.start)
+            let file = File::open(&self.path)?;
+            // Readahead would turn a step into a read of megabytes, behind which log syncs wait.
+            posix_fadvise(&file, 0, 0, PosixFadviseAdvice::POSIX_FADV_RANDOM)?;
+            file.read_exact_at(&mut bytes, range.start)
         })?;
         Ok(bytes)
     }
@@ -97,8 +101,13 @@ impl StoredFile {
 
     /// Reads a value that [`FileWriter::append_block`] wrote to `range`.
     pub fn read_block<T: DeserializeOwned>(&self, range: Range<u64>) -> Result<T> {
-        let seed = self.id ^ range.start;
-        (self.read_bytes(range)?.split_first_chunk())
+        self.decode_block(range.start, &self.read_bytes(range)?)
+    }
+
+    /// Decodes the block whose `bytes` were read at `offset`.
+    pub fn decode_block<T: DeserializeOwned>(&self, offset: u64, bytes: &[u8]) -> Result<T> {
+        let seed = self.id ^ offset;
+        (bytes.split_first_chunk())
             .filter(|(checksum, block)| **checksum == xxh3_64_with_seed(block, seed).to_le_bytes())
             .and_then(|(_, block)| postcard::from_bytes(block).ok())
             .ok_or_else(|| build_corruption_error(&self.path, "checksum mismatch"))

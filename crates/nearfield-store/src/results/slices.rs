@@ -125,10 +125,19 @@ pub(super) fn read_slices(
             && (!has_one_window
                 || shards.start <= handle.last_slice.1 && handle.first_slice.1 < shards.end)
     });
+    let mut blocks = Vec::new();
+    for adjacent in handles.chunk_by(|left, right| left.range.end == right.range.start) {
+        let start = adjacent[0].range.start;
+        let bytes = file.read_bytes(start..adjacent[adjacent.len() - 1].range.end)?;
+        for BlockHandle { range, .. } in adjacent {
+            let block = &bytes[(range.start - start) as usize..(range.end - start) as usize];
+            blocks.push(file.decode_block::<Vec<StoredSlice>>(range.start, block)?);
+        }
+    }
     let mut slices = Vec::new();
-    for handle in handles {
+    for (handle, block) in handles.iter().zip(blocks) {
         let mut offset = handle.record_offset;
-        for stored in file.read_block::<Vec<StoredSlice>>(handle.range)? {
+        for stored in block {
             let summary = SliceSummary {
                 window: stored.window,
                 shard: stored.shard,
