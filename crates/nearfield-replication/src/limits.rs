@@ -111,6 +111,8 @@ pub const DAMAGE_TIMEOUT: Duration = Duration::from_secs(120);
 pub const CHANGE_LOG_CAPACITY: u64 = if cfg!(test) { 1 << 13 } else { 1 << 22 };
 /// Startup reads at most this many entries to find the end of the change log.
 pub const CHANGE_LOG_CHECKPOINT_INTERVAL: u64 = 1 << 12;
+/// A cursor stays usable on an old copy of its peer's disk that lacks fewer generations than this.
+pub const LISTED_GENERATION_COUNT: usize = 16;
 /// The number of entries that one listing holds, or reads from storage.
 pub const LISTING_SIZE: usize = 512;
 /// The number of recent writes that one listing examines. A peer shares only some of their shards.

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use nearfield_membership::NodeId;
+use nearfield_membership::{GENERATION_GAP, NodeId};
 use nearfield_wire::{Key, Shard};
 use rangemap::RangeMap;
 use serde::{Deserialize, Serialize};
@@ -23,6 +23,28 @@ pub(crate) struct LogPosition {
 impl LogPosition {
     pub fn has_reached(self, target: Self) -> bool {
         self.generation == target.generation && self.sequence >= target.sequence
+    }
+}
+
+/// The position at which each of the latest generations has opened one log, in ascending order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct LogLineage(pub Vec<LogPosition>);
+
+impl LogLineage {
+    /// Returns the end of the prefix that this log, up to `cursor`, shares with an old copy of it that has
+    /// `other`. Returns `None` if they share no generation, or if `other` has that of `cursor`.
+    pub fn find_shared_prefix(&self, cursor: LogPosition, other: &Self) -> Option<LogPosition> {
+        let has_generation = |start: &LogPosition| start.generation == cursor.generation;
+        if other.0.iter().any(has_generation) {
+            return None;
+        }
+        let starts = &self.0[..=self.0.iter().position(has_generation)?];
+        let pair = starts.windows(2).rfind(|pair| other.0.contains(&pair[0]))?;
+        // Two forks may have issued the same generation, but only before a recovery of the map.
+        (cursor.generation - pair[0].generation < GENERATION_GAP).then(|| LogPosition {
+            generation: pair[0].generation,
+            sequence: cursor.sequence.min(pair[1].sequence),
+        })
     }
 }
 
@@ -55,6 +77,7 @@ pub(crate) struct ChangeExtent {
     pub imports: Vec<ImportRecord>,
     /// The end of the log when the disk last lost outcomes of any shard.
     pub loss_sequence: u64,
+    pub lineage: LogLineage,
 }
 
 /// Stands in the change log for the results of one bulk copy.
@@ -77,4 +100,44 @@ pub(crate) struct SourceState {
     pub may_have_results: bool,
     /// The node's cursors into the logs of its peers.
     pub cursors: Vec<(NodeId, Cursors)>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_position((generation, sequence): (u32, u64)) -> LogPosition {
+        LogPosition {
+            generation,
+            sequence,
+        }
+    }
+
+    #[test]
+    fn a_cursor_moves_back_only_to_a_prefix_that_both_logs_have() {
+        let create_lineage =
+            |starts: &[_]| LogLineage(starts.iter().copied().map(create_position).collect());
+        let lineage = create_lineage(&[(1, 0), (2, 100), (4, 200), (1005, 300)]);
+        for (cursor, other, expected) in [
+            ((4, 250), &[(1, 0), (2, 100), (9, 150)][..], Some((2, 200))),
+            ((4, 250), &[(1, 0), (3, 120), (9, 150)], Some((1, 100))),
+            // A listing that ends before the start of its generation.
+            ((4, 30), &[(1, 0), (9, 80)], Some((1, 30))),
+            // The ring has overwritten the position.
+            ((2, 150), &[(1, 0), (2, 100)], None),
+            // An empty disk.
+            ((4, 250), &[(9, 0)], None),
+            // A cursor into another copy of the disk.
+            ((3, 250), &[(1, 0), (9, 80)], None),
+            ((1005, 350), &[(1, 0), (2, 100), (1006, 150)], None),
+        ] {
+            let prefix =
+                lineage.find_shared_prefix(create_position(cursor), &create_lineage(other));
+            assert_eq!(
+                prefix,
+                expected.map(create_position),
+                "{cursor:?}, {other:?}"
+            );
+        }
+    }
 }

@@ -17,7 +17,7 @@ use crate::age::AgeNotice;
 use crate::ballot::Reassertion;
 use crate::claim_record::ClaimRecord;
 use crate::job::{JobEvidence, RemovalHorizon};
-use crate::listing::{Listing, LogPosition};
+use crate::listing::{Listing, LogLineage, LogPosition};
 use crate::outcome::{OutcomeRecord, SegmentedBody};
 use crate::topology::VoterSet;
 use crate::{Ballot, Notice};
@@ -318,7 +318,7 @@ pub(crate) enum CatchUpMessage {
         records: Vec<(Key, ClaimRecord)>,
     },
     /// The change log does not reach back to the position, or belongs to another disk.
-    UnknownPosition,
+    UnknownPosition(LogLineage),
     Fetch(Vec<Key>),
     /// The outcomes of a prefix of the fetched keys, in order, and the sender's damaged shards.
     Outcomes(Vec<Option<OutcomeRecord>>, ShardSet),

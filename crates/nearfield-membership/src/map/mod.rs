@@ -41,6 +41,7 @@ pub use lineage::{BranchId, MapPosition};
 pub use nearfield_wire::limits::SHARD_COUNT;
 pub use node::*;
 pub use observers::{MAX_OBSERVER_COUNT, Observers};
+pub use rebuild::GENERATION_GAP;
 pub(crate) use rebuild::{choose_base_map, find_dependent_shards, list_forks, rebuild_map};
 pub use record::MapRecord;
 pub use retention::FormerRetention;

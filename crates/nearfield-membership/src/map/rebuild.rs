@@ -13,7 +13,7 @@ use crate::MapReport;
 /// and routes contain version numbers, so none may be used twice.
 pub(super) const VERSION_GAP: u64 = 1_000_000;
 /// The same for a node's generations.
-const GENERATION_GAP: u32 = 1_000;
+pub const GENERATION_GAP: u32 = 1_000;
 
 /// Returns the map that the most nodes hold or precede. A fork's version number says nothing.
 pub(crate) fn choose_base_map(reports: &BTreeMap<String, MapReport>) -> Option<&Arc<ClusterMap>> {

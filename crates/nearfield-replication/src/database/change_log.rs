@@ -8,9 +8,10 @@ use serde::{Deserialize, Serialize};
 
 use super::{Database, MetadataTag, StorageResult};
 use crate::limits::{
-    CHANGE_LOG_CAPACITY, CHANGE_LOG_CHECKPOINT_INTERVAL, LISTING_SIZE, MAX_LISTING_SCAN,
+    CHANGE_LOG_CAPACITY, CHANGE_LOG_CHECKPOINT_INTERVAL, LISTED_GENERATION_COUNT, LISTING_SIZE,
+    MAX_LISTING_SCAN,
 };
-use crate::listing::{ChangeExtent, LogPosition};
+use crate::listing::{ChangeExtent, LogLineage, LogPosition};
 use crate::{Ballot, Storage, Table};
 
 const CHECKPOINT_KEY: [u8; 1] = [MetadataTag::ChangeLogCheckpoint as u8];
@@ -53,6 +54,11 @@ impl<S: Storage> Database<S> {
             sequence: self.next_sequence,
             ..*start
         }
+    }
+
+    pub fn get_lineage(&self) -> LogLineage {
+        let starts = &self.header.lineage;
+        LogLineage(starts[starts.len().saturating_sub(LISTED_GENERATION_COUNT)..].to_vec())
     }
 
     /// Returns the sequence number after `position`, if a listing from there must read storage.
@@ -102,6 +108,7 @@ impl<S: Storage> Database<S> {
                 backlog: self.next_sequence - sequence,
                 imports,
                 loss_sequence: self.get_loss_sequence(&(0..SHARD_COUNT as Shard)),
+                lineage: self.get_lineage(),
             };
             (entries, extent)
         }))

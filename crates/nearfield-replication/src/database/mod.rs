@@ -41,6 +41,8 @@ pub(crate) enum MetadataTag {
     ChangeLogCheckpoint = 2,
     /// Followed by a node: how far this disk has copied that node's change log.
     Cursors = 3,
+    /// Followed by a node: the lineage of the log into which the cursors last advanced.
+    PeerLineage = 41,
     /// The imports and losses that the change log has no keys for.
     ShardHistory = 40,
     /// Followed by a segment key prefix: segments that no record may refer to.

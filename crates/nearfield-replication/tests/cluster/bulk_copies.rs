@@ -1,9 +1,10 @@
 //! Copies of results in bulk, and the repair of damaged results. `History` rejects a second run.
 
-use nearfield_replication::{FailureReason, MemoryStorage, StorageError};
+use nearfield_replication::{FailureReason, MemoryStorage, Storage, StorageError, SyncId};
 
 use crate::harness::{Call, Cluster};
 use crate::node::compute_key;
+use crate::search::move_results_to_outcomes;
 
 fn count_outcomes(cluster: &mut Cluster, node: usize) -> usize {
     cluster.get_engine(node).get_storage().count_outcomes()
@@ -140,4 +141,65 @@ fn damage_that_no_peer_replaces_ends_in_a_salvage() {
         None::<&StorageError>
     );
     cluster.run_for_millis(15_000);
+}
+
+/// Node 2 returns with an old disk of `result_count` unconverted results, and the power fails at once.
+/// Returns the bytes that the nodes exchange until their shards reopen.
+fn count_recovery_bytes_after_old_disk(result_count: u32) -> usize {
+    let mut cluster = Cluster::start(3);
+    cluster.expect_outcomes(Call::Claim, 0, 0..result_count);
+    cluster.run_for_millis(3000);
+    let mut old_disk = cluster.get_engine(2).get_storage().clone();
+    move_results_to_outcomes(&mut old_disk);
+    old_disk.request_sync(SyncId(u64::MAX));
+    old_disk.complete_sync(SyncId(u64::MAX));
+    cluster.restart_node(2);
+    cluster.wait_until_replicated();
+    cluster.run_for_millis(3000);
+    cluster.replace_disk(2, old_disk);
+    cluster.wait_until_replicated();
+
+    cluster.network.sent_bytes = 0;
+    (0..3).for_each(|node| cluster.cut_power(node, 0));
+    (0..3).for_each(|node| cluster.start_node(node));
+    cluster.wait_until_replicated();
+    cluster.network.sent_bytes
+}
+
+/// The peers' cursors name a generation that the old disk never had, and a scan would list every
+/// unconverted result by key.
+#[test]
+fn recovery_after_the_return_of_an_unconverted_disk_does_not_list_its_results() {
+    let [small, large] = [100, 2000].map(count_recovery_bytes_after_old_disk);
+    assert!(
+        large < 2 * small,
+        "the recovery depends on the store's size: {small} and {large} bytes"
+    );
+}
+
+/// The two copies of node 2's disk give the same sequence numbers to different results.
+#[test]
+fn peers_copy_what_an_old_disk_has_beyond_the_prefix_of_its_log_that_they_know() {
+    let mut cluster = start_with_results(3, 50);
+    let first_copy = cluster.get_engine(2).get_storage().clone();
+    let peer_disks = [0, 1].map(|node| cluster.get_engine(node).get_storage().clone());
+    cluster.expect_outcomes(Call::Claim, 2, 50..60);
+    cluster.run_for_millis(3000);
+    let second_copy = cluster.get_engine(2).get_storage().clone();
+
+    (0..3).for_each(|node| cluster.kill_node(node));
+    for (node, disk) in peer_disks.into_iter().chain([first_copy]).enumerate() {
+        cluster.replace_disk(node, disk);
+    }
+    cluster.wait_until_replicated();
+    cluster.expect_outcomes(Call::Claim, 2, 100..130);
+    cluster.run_for_millis(3000);
+    assert_eq!(count_outcomes(&mut cluster, 0), 80);
+
+    cluster.replace_disk(2, second_copy);
+    cluster.wait_until_replicated();
+    cluster.run_for_millis(3000);
+    for node in 0..3 {
+        assert_eq!(count_outcomes(&mut cluster, node), 90, "node {node}");
+    }
 }

@@ -1,11 +1,10 @@
 //! Open bugs. Each test asserts the correct behavior, and is expected to fail.
 
 use nearfield_membership::Operation;
-use nearfield_replication::{Event, Storage, SyncId};
+use nearfield_replication::Event;
 
 use crate::harness::{Call, Cluster};
 use crate::scenario::Scenario;
-use crate::search::move_results_to_outcomes;
 
 /// Five of nine nodes are given up. They return with stale controllers and the survivor's stale disk.
 #[test]
@@ -86,39 +85,4 @@ fn result_outlasts_the_return_of_every_member_of_a_stale_map() {
 #[test]
 fn one_node_with_the_forced_removals_stops_stale_controllers() {
     assert_eq!(look_up_after_return_of_all_former_members(true), None);
-}
-
-/// Node 2 returns with an old disk of `result_count` unconverted results, and the power fails at once.
-/// Returns the bytes that the nodes exchange until their shards reopen.
-fn count_recovery_bytes_after_old_disk(result_count: u32) -> usize {
-    let mut cluster = Cluster::start(3);
-    cluster.expect_outcomes(Call::Claim, 0, 0..result_count);
-    cluster.run_for_millis(3000);
-    let mut old_disk = cluster.get_engine(2).get_storage().clone();
-    move_results_to_outcomes(&mut old_disk);
-    old_disk.request_sync(SyncId(u64::MAX));
-    old_disk.complete_sync(SyncId(u64::MAX));
-    cluster.restart_node(2);
-    cluster.wait_until_replicated();
-    cluster.run_for_millis(3000);
-    cluster.replace_disk(2, old_disk);
-    cluster.wait_until_replicated();
-
-    cluster.network.sent_bytes = 0;
-    (0..3).for_each(|node| cluster.cut_power(node, 0));
-    (0..3).for_each(|node| cluster.start_node(node));
-    cluster.wait_until_replicated();
-    cluster.network.sent_bytes
-}
-
-/// The peers' cursors name a generation that the old disk never had, so they scan it, and the recovery
-/// waits for that. Digests cover only the result files, so the scan lists every other outcome by key.
-#[test]
-#[should_panic(expected = "the recovery depends on the store's size")]
-fn recovery_after_the_return_of_an_unconverted_disk_does_not_list_its_results() {
-    let [small, large] = [100, 2000].map(count_recovery_bytes_after_old_disk);
-    assert!(
-        large < 2 * small,
-        "the recovery depends on the store's size: {small} and {large} bytes"
-    );
 }

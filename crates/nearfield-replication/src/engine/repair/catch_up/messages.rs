@@ -106,7 +106,7 @@ impl Repair {
                 let Some((entries, extent)) =
                     database.list_changes(&request.shards, request.position)?
                 else {
-                    return Ok(CatchUpMessage::UnknownPosition);
+                    return Ok(CatchUpMessage::UnknownPosition(database.get_lineage()));
                 };
                 let extent = Extent::Changes(extent);
                 // A cursor from a scan says nothing about claims.
@@ -223,9 +223,9 @@ impl Repair {
                     }
                 }
             }
-            (CatchUpMessage::UnknownPosition, ListRequest::Changes(request)) => {
+            (CatchUpMessage::UnknownPosition(lineage), ListRequest::Changes(request)) => {
                 if let Some(source) = self.catch_up.sources.get_source_mut(sender.node) {
-                    source.discard_position(request);
+                    source.rewind_position(request, &lineage);
                 }
             }
             _ => context.shared.counters.malformed_messages += 1,

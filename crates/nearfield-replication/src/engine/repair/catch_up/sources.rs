@@ -10,7 +10,7 @@ use nearfield_membership::{Incarnation, NodeId};
 use nearfield_wire::{Key, Shard};
 
 use crate::database::{Database, MetadataTag, StorageResult};
-use crate::listing::{ChangeExtent, Cursors, ImportRecord, LogPosition, SourceState};
+use crate::listing::{ChangeExtent, Cursors, ImportRecord, LogLineage, LogPosition, SourceState};
 use crate::message::{ChangesRequest, ShardSet, covers_range};
 use crate::outcome::OutcomeRecord;
 use crate::rule::Rule;
@@ -20,6 +20,8 @@ use crate::{Ballot, Storage, Table};
 pub(in crate::engine) struct Source {
     pub incarnation: Incarnation,
     pub cursors: Cursors,
+    /// That of the log into which the cursors have last advanced.
+    lineage: LogLineage,
     /// The shards to copy.
     pub shards: ShardSet,
     /// The shards whose cursors have reached the end of this incarnation's log at some time.
@@ -70,11 +72,26 @@ impl Source {
         self.scanned_shards.remove(shards);
     }
 
-    /// Forgets the cursors of `request` that are at its position, which the peer's log no longer has.
-    pub fn discard_position(&mut self, request: &ChangesRequest) {
+    /// Handles the reply that the peer's log, which has `lineage`, lacks the position of `request`. If its
+    /// disk is an old copy, the cursors at that position move back to the last entry that both logs have.
+    pub fn rewind_position(&mut self, request: &ChangesRequest, lineage: &LogLineage) {
+        let Some(prefix) = self.lineage.find_shared_prefix(request.position, lineage) else {
+            return self.discard_position(request);
+        };
+        for range in self.list_shards_at_position(request) {
+            self.cursors.insert(range, prefix);
+        }
+    }
+
+    fn list_shards_at_position(&self, request: &ChangesRequest) -> Vec<Range<Shard>> {
         let cursors = iter_cursors(&self.cursors, &request.shards);
-        for (range, _) in Vec::from_iter(cursors.filter(|(_, cursor)| *cursor == request.position))
-        {
+        (cursors.filter_map(|(range, cursor)| (cursor == request.position).then_some(range)))
+            .collect()
+    }
+
+    /// Forgets the cursors of `request` that are at its position.
+    pub fn discard_position(&mut self, request: &ChangesRequest) {
+        for range in self.list_shards_at_position(request) {
             self.discard_cursors(range);
         }
     }
@@ -106,7 +123,7 @@ impl Source {
     }
 
     fn write_cursors(&self, database: &mut Database<impl Storage>) -> StorageResult {
-        let key = encode_cursors_key(self.incarnation.node);
+        let key = encode_peer_key(MetadataTag::Cursors, self.incarnation.node);
         database.write(Table::Metadata, &key, &self.cursors)
     }
 }
@@ -162,7 +179,9 @@ impl Sources {
                 }
                 _ => {
                     changed_nodes.push(incarnation.node);
+                    let key = encode_peer_key(MetadataTag::PeerLineage, incarnation.node);
                     Source {
+                        lineage: database.read(Table::Metadata, &key)?.unwrap_or_default(),
                         incarnation,
                         cursors: read_cursors(database, incarnation.node)?,
                         shards,
@@ -190,7 +209,8 @@ impl Sources {
             let mut cursors = read_cursors(database, node)?;
             if cursors.overlaps(shards) {
                 cursors.remove(shards.clone());
-                database.write(Table::Metadata, &encode_cursors_key(node), &cursors)?;
+                let key = encode_peer_key(MetadataTag::Cursors, node);
+                database.write(Table::Metadata, &key, &cursors)?;
             }
         }
         database.record_loss(&ShardSet::from([shards.clone()]))
@@ -333,6 +353,11 @@ impl Sources {
                 source.scanned_shards.remove(range);
             }
         }
+        if source.lineage != extent.lineage {
+            source.lineage = extent.lineage.clone();
+            let key = encode_peer_key(MetadataTag::PeerLineage, node);
+            database.write(Table::Metadata, &key, &source.lineage)?;
+        }
         if has_advanced {
             source.write_cursors(database)?;
         }
@@ -396,13 +421,16 @@ pub fn is_lost(
         && Rule::CursorStopsAtDamage.is_enforced()
 }
 
-fn encode_cursors_key(node: NodeId) -> [u8; 3] {
+fn encode_peer_key(tag: MetadataTag, node: NodeId) -> [u8; 3] {
     let [high, low] = node.0.to_be_bytes();
-    [MetadataTag::Cursors as u8, high, low]
+    [tag as u8, high, low]
 }
 
 fn read_cursors(database: &Database<impl Storage>, node: NodeId) -> StorageResult<Cursors> {
-    let cursors = database.read(Table::Metadata, &encode_cursors_key(node))?;
+    let cursors = database.read(
+        Table::Metadata,
+        &encode_peer_key(MetadataTag::Cursors, node),
+    )?;
     Ok(cursors.unwrap_or_default())
 }
 
