@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use nearfield_membership::Step;
-use nearfield_wire::{BlobReference, Key, Priority, Time};
+use nearfield_wire::{BlobReference, Key, Priority, Sha256Digest, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::{JobEvent, MAX_ATTEMPTS, Outcome};
@@ -31,6 +31,8 @@ pub enum Event {
     Saved {
         key: Key,
         outcome: Outcome,
+        /// That of the content, if a download has computed it.
+        sha256: Option<Sha256Digest>,
         /// As [`nearfield_wire::Trace::age_seconds`].
         age_seconds: Option<u32>,
     },

@@ -117,6 +117,7 @@ impl<S: Storage> Executor<S> {
             Event::Saved {
                 key,
                 outcome,
+                sha256,
                 age_seconds,
             } => {
                 self.jobs.get_job_mut(key).result_age_seconds = age_seconds;
@@ -124,7 +125,7 @@ impl<S: Storage> Executor<S> {
                     self.replier.counters.storage_hits += 1;
                 }
                 match outcome {
-                    Outcome::Result(content) => self.deliver_result(now, key, content, out),
+                    Outcome::Result(content) => self.deliver_result(now, key, content, sha256, out),
                     Outcome::Error(message) => {
                         let reply = Reply::new_failure(ErrorCode::FunctionError, message);
                         self.finish_job(now, key, reply, out);

@@ -5,7 +5,7 @@ use nearfield_replication::Storage;
 use nearfield_wire::limits::PROGRESS_TIMEOUT;
 use nearfield_wire::link::MAX_INLINE_RESULT_BYTES;
 use nearfield_wire::transfer::send_to;
-use nearfield_wire::{ErrorCode, IdentityRef, Key, Outbox, Time};
+use nearfield_wire::{BlobReference, ErrorCode, IdentityRef, Key, Outbox, Sha256Digest, Time};
 
 use super::Executor;
 use crate::job::{Phase, Work};
@@ -95,16 +95,21 @@ impl<S: Storage> Executor<S> {
         }
     }
 
-    /// Ends a job with a saved result. A large one is hashed first.
+    /// Ends a job with a saved result. A large one is hashed first, unless its `sha256` is known.
     pub(super) fn deliver_result(
         &mut self,
         now: Time,
         key: Key,
         content: Bytes,
+        sha256: Option<Sha256Digest>,
         out: &mut impl Outbox,
     ) {
         if content.len() <= MAX_INLINE_RESULT_BYTES {
             return self.finish_job(now, key, Reply::Result(content), out);
+        } else if let Some(sha256) = sha256 {
+            let length = content.len() as u32;
+            let reply = Reply::LargeResult(BlobReference { sha256, length }, content);
+            return self.finish_job(now, key, reply, out);
         } else if let Err(refusal) = self.replier.begin_hashing(&content) {
             return self.finish_job(now, key, refusal.into(), out);
         }

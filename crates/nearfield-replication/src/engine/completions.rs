@@ -1,6 +1,5 @@
 //! Hands ended operations and downloads to what waits for them.
 
-use bytes::Bytes;
 use nearfield_wire::Key;
 
 use super::Engine;
@@ -107,6 +106,7 @@ impl<S: Storage> Engine<S> {
                 Event::Saved {
                     key,
                     outcome: Outcome::from_parts(outcome.record.header.kind, content),
+                    sha256: None,
                     age_seconds: self.acceptor.replica.lifetimes.compute_age(&outcome.record),
                 }
             }
@@ -173,7 +173,7 @@ impl<S: Storage> Engine<S> {
     pub(super) fn handle_finished_download(
         &mut self,
         id: DownloadId,
-        mut download: Download,
+        download: Download,
     ) -> StorageResult {
         let (key, source, is_complete) = (id.key, download.source, download.is_complete(id));
         if id.is_to_disk {
@@ -184,17 +184,15 @@ impl<S: Storage> Engine<S> {
             replica.database.collect_body(key, id.body)?;
         }
         for (consumer, record) in download.consumers {
-            match consumer {
-                Consumer::Operation if is_complete && record.is_pending_job() => {
-                    let content = Bytes::from(std::mem::take(&mut download.content));
+            match (consumer, download.content.clone()) {
+                (Consumer::Operation, Some((content, _))) if record.is_pending_job() => {
                     let replica = &self.acceptor.replica;
                     let event = create_job_event(replica, key, Ok(Some(&record)), Some(&content));
                     self.end_operation(key, event);
                 }
-                Consumer::Operation
-                    if is_complete && !self.acceptor.replica.lifetimes.is_deleted(&record) =>
+                (Consumer::Operation, Some((content, sha256)))
+                    if !self.acceptor.replica.lifetimes.is_deleted(&record) =>
                 {
-                    let content = Bytes::from(std::mem::take(&mut download.content));
                     let outcome = Outcome::from_parts(record.header.kind, content);
                     let age_seconds = self.acceptor.replica.lifetimes.compute_age(&record);
                     self.end_operation(
@@ -202,21 +200,21 @@ impl<S: Storage> Engine<S> {
                         Event::Saved {
                             key,
                             outcome,
+                            sha256: Some(sha256),
                             age_seconds,
                         },
                     );
                 }
-                Consumer::Operation => {
+                (Consumer::Operation, _) => {
                     self.coordinator
                         .drive_operation(&mut self.shared, key, Operation::back_off)
                 }
-
-                Consumer::Store { coordinator } if is_complete => {
+                (Consumer::Store { coordinator }, _) if is_complete => {
                     self.dispatch_request(coordinator, key, Request::Store { record, source })?
                 }
                 // The coordinator retransmits its store for as long as it needs this replica.
-                Consumer::Store { .. } => {}
-                Consumer::CatchUp { source } => self.run_repair(|repair, context| {
+                (Consumer::Store { .. }, _) => {}
+                (Consumer::CatchUp { source }, _) => self.run_repair(|repair, context| {
                     repair.handle_copied_body(context, source, key, is_complete)
                 })?,
             }

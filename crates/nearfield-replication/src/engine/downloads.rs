@@ -1,6 +1,6 @@
 //! Windowed transfer of the segments of large outcomes, to this node's disk or into memory.
 //!
-//! It shares only its window with other transfers. See `journal/blob-transfer.md`.
+//! It shares its window and its assembly with other transfers. See `journal/blob-transfer.md`.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use nearfield_membership::NodeId;
-use nearfield_wire::transfer::ReceiveWindow;
-use nearfield_wire::{Key, Time};
+use nearfield_wire::transfer::{Assembly, ReceiveWindow, WorkSpawner};
+use nearfield_wire::{Key, Sha256Digest, Time};
 
 use super::links::Links;
 use super::shared::Shared;
@@ -25,6 +25,8 @@ use crate::outcome::{OutcomeRecord, SegmentedBody, slice_parts};
 
 /// The segments that a source loads beyond those that are requested.
 const READ_AHEAD_SEGMENTS: u32 = 4 * MAX_REQUESTED_SEGMENTS;
+/// Copying and hashing this much takes about as long as handing it to other threads.
+const MAX_INLINE_ASSEMBLY_BYTES: u32 = 256 << 10;
 
 /// What waits for a download.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -49,7 +51,9 @@ pub(super) struct Download {
     /// The records differ at most in their ballots.
     pub consumers: BTreeMap<Consumer, Arc<OutcomeRecord>>,
     /// The content so far, unless it goes to the disk.
-    pub content: Vec<u8>,
+    assembly: Option<Assembly>,
+    /// The output of `assembly`.
+    pub content: Option<(Bytes, Sha256Digest)>,
     /// In segments.
     window: ReceiveWindow,
     /// The store is behind, so the download takes one segment per pause. Otherwise the store would
@@ -64,11 +68,38 @@ pub(super) struct Downloads {
     active: BTreeMap<DownloadId, Download>,
     /// Those that have completed or failed, until the engine hands them to their consumers.
     pub finished: Vec<(DownloadId, Download)>,
+    pub spawner: Option<WorkSpawner>,
 }
 
 impl Download {
     pub fn is_complete(&self, id: DownloadId) -> bool {
         self.window.get_received_end() == u64::from(id.body.count_segments())
+    }
+
+    /// Returns whether the download has ended. Otherwise it requests more segments, or waits for the
+    /// store or for the threads of its assembly.
+    fn advance_transfer(&mut self, id: DownloadId, shared: &mut Shared) -> bool {
+        let is_complete = self.is_complete(id);
+        let pause = match &mut self.assembly {
+            None if is_complete => return true,
+            None => self.is_throttled.then_some(BACKGROUND_PAUSE),
+            Some(assembly) => {
+                if let Some((content, sha256)) = assembly.poll_content() {
+                    self.content = Some((content.to_contiguous(), sha256));
+                    return true;
+                }
+                (is_complete || assembly.is_backlogged()).then_some(Assembly::POLL_INTERVAL)
+            }
+        };
+        self.retry_count = 0;
+        if pause.is_none() {
+            self.request_segments(id, &mut shared.links);
+        }
+        self.deadline = match pause.filter(|_| self.window.get_outstanding_length() == 0) {
+            Some(pause) => shared.wakeup.schedule(shared.now + pause),
+            None => shared.wakeup.schedule_retransmission(shared.now),
+        };
+        false
     }
 
     /// Refills the window once half of it is free.
@@ -143,23 +174,20 @@ impl Downloads {
         if id.is_to_disk {
             database.mark_body(key, body)?;
         } else {
-            let used_bytes: usize = self
-                .active
-                .values()
-                .map(|download| download.content.capacity())
+            let used_bytes: usize = (self.active.keys())
+                .filter(|id| !id.is_to_disk)
+                .map(|id| id.body.length as usize)
                 .sum();
             if used_bytes + body.length as usize > MAX_DELIVERY_BYTES {
                 return Ok(false);
             }
         }
+        let spawner = (self.spawner.as_ref()).filter(|_| body.length > MAX_INLINE_ASSEMBLY_BYTES);
         let mut download = Download {
             source: outcome.source,
             consumers: BTreeMap::from([(consumer, outcome.record)]),
-            content: Vec::with_capacity(if id.is_to_disk {
-                0
-            } else {
-                body.length as usize
-            }),
+            assembly: (!id.is_to_disk).then(|| Assembly::new(body.length as usize, spawner)),
+            content: None,
             window: ReceiveWindow::default(),
             is_throttled: false,
             deadline: shared.wakeup.schedule_retransmission(shared.now),
@@ -187,7 +215,7 @@ impl Downloads {
         key: Key,
         body: SegmentedBody,
         index: u32,
-        content: &[u8],
+        content: &Bytes,
     ) -> StorageResult<bool> {
         list_ids(key, body)
             .into_iter()
@@ -202,7 +230,7 @@ impl Downloads {
             if self
                 .active
                 .get(&id)
-                .is_some_and(|download| download.source == sender)
+                .is_some_and(|download| download.source == sender && !download.is_complete(id))
             {
                 self.finish_download(id);
             }
@@ -220,13 +248,15 @@ impl Downloads {
     }
 
     pub fn expire_download_timers(&mut self, shared: &mut Shared) {
-        let mut failed_ids = Vec::new();
+        let mut ended_ids = Vec::new();
         for (id, download) in &mut self.active {
             if !shared.wakeup.check_deadline(shared.now, download.deadline) {
                 continue;
             }
-            if download.retry_count == MAX_DOWNLOAD_RETRIES {
-                failed_ids.push(*id);
+            if download.assembly.is_some() && download.window.get_outstanding_length() == 0 {
+                ended_ids.extend(download.advance_transfer(*id, shared).then_some(*id));
+            } else if download.retry_count == MAX_DOWNLOAD_RETRIES {
+                ended_ids.push(*id);
             } else {
                 // A throttled download with an empty window has only paused.
                 download.retry_count += u32::from(download.window.get_outstanding_length() > 0);
@@ -234,7 +264,7 @@ impl Downloads {
                 download.repeat_requests(*id, &mut shared.links);
             }
         }
-        failed_ids
+        ended_ids
             .into_iter()
             .for_each(|id| self.finish_download(id));
     }
@@ -245,33 +275,25 @@ impl Downloads {
         database: &mut Database<impl Storage>,
         id: DownloadId,
         index: u32,
-        content: &[u8],
+        content: &Bytes,
     ) -> StorageResult<bool> {
         let Some(download) = self.active.get_mut(&id) else {
             return Ok(false);
         };
-        if u64::from(index) != download.window.get_received_end()
+        if download.is_complete(id)
+            || u64::from(index) != download.window.get_received_end()
             || content.len() != id.body.get_segment_range(index).len()
         {
             return Ok(false);
         }
-        if id.is_to_disk {
-            database.write_segment(id.key, id.body, index, content)?;
-        } else {
-            download.content.extend_from_slice(content);
+        match &mut download.assembly {
+            Some(assembly) => assembly.append_segment(content.into(), None),
+            None => database.write_segment(id.key, id.body, index, content)?,
         }
         download.window.record_arrival(1);
-        if download.is_complete(id) {
-            self.finish_download(id);
-            return Ok(true);
-        }
-        download.retry_count = 0;
-        download.deadline = shared.wakeup.schedule_retransmission(shared.now);
         download.is_throttled = id.is_to_disk && database.storage.is_write_backlogged();
-        if !download.is_throttled {
-            download.request_segments(id, &mut shared.links);
-        } else if download.window.get_outstanding_length() == 0 {
-            download.deadline = shared.wakeup.schedule(shared.now + BACKGROUND_PAUSE);
+        if download.advance_transfer(id, shared) {
+            self.finish_download(id);
         }
         Ok(true)
     }

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use nearfield_replication::{Event, Table};
+use nearfield_replication::{Event, Outcome, Table};
+use nearfield_wire::compute_sha256;
+use nearfield_wire::transfer::WorkSpawner;
 
 use crate::deletion::delete_outcomes;
 use crate::harness::{Call, Cluster};
@@ -39,6 +41,39 @@ fn largest_outcome_replicates_while_small_requests_complete() {
     );
     cluster.expect_outcome(Call::Lookup, cluster.find_non_replica(1), 1);
     cluster.expect_outcome(Call::Lookup, executor, 1);
+}
+
+#[test]
+fn read_waits_for_the_threads_of_its_assembly_and_reports_the_digest() {
+    let mut cluster = Cluster::start(6);
+    cluster.function.result_bytes = Some((8 << 20) + 1);
+    let Outcome::Result(content) = cluster.expect_outcome(Call::Claim, 0, 1) else {
+        panic!("the function returns a result");
+    };
+    cluster.run_for_millis(3000);
+    for node in [cluster.get_replicas(1)[0], cluster.find_non_replica(1)] {
+        let (sender, queued_work) = std::sync::mpsc::channel();
+        let spawner = WorkSpawner::new(move |work| drop(sender.send(work)));
+        cluster.get_engine(node).set_work_spawner(Some(spawner));
+        cluster.network.sent_bytes = 0;
+        cluster.start_call(Call::Lookup, node, 1);
+        // Longer than all retransmissions of a download.
+        cluster.run_for_millis(2000);
+        assert!(cluster.network.sent_bytes < 3 << 20);
+        for _ in 0..100 {
+            queued_work.try_iter().for_each(|work| work());
+            cluster.run_for_millis(10);
+        }
+        let Event::Saved {
+            outcome, sha256, ..
+        } = cluster.finish_call(node, 1)
+        else {
+            panic!("node {node} has not found the result");
+        };
+        assert!(outcome == Outcome::Result(content.clone()));
+        assert_eq!(sha256, Some(compute_sha256(&content)));
+        assert!(cluster.network.sent_bytes < 9 << 20);
+    }
 }
 
 #[test]

@@ -7,6 +7,10 @@ use crate::transfer::assembly::{Assembly, WorkSpawner};
 use crate::transfer::{Charge, MAX_UNASSEMBLED_BYTES, REFILL_BYTES, ReceiveWindow, WINDOW_BYTES};
 use crate::{SegmentedBytes, Sha256Digest, Time};
 
+/// Shorter content is assembled as it arrives, one read at a time. Another thread would cost its
+/// wake-ups, and a timer tick before its result is seen.
+const MIN_BACKGROUND_BYTES: usize = 4 << 20;
+
 /// Why a fetch failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FetchError {
@@ -185,7 +189,8 @@ impl<L: Copy + Eq> Fetch<L> {
         let total_length = segment.total_length as usize;
         self.assembly
             .get_or_insert_with(|| {
-                Assembly::new(total_length, self.keeps_segments, hasher.is_some(), spawner)
+                let spawner = spawner.filter(|_| total_length >= MIN_BACKGROUND_BYTES);
+                Assembly::with_options(total_length, self.keeps_segments, hasher.is_some(), spawner)
             })
             .append_segment(segment.bytes, hasher);
         self.window.record_arrival(segment.bytes.len() as u64);
@@ -201,9 +206,6 @@ impl<L: Copy + Eq> Fetch<L> {
 
     /// Takes the whole content and its SHA-256 once they are ready.
     pub fn poll_content(&mut self) -> Option<(SegmentedBytes, Sha256Digest)> {
-        if !self.is_fully_received() {
-            return None;
-        }
         self.assembly.as_mut()?.poll_content()
     }
 

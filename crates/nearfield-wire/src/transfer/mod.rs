@@ -9,7 +9,8 @@
 //! - [`serve_range`] answers one request with copies of bytes in memory, and [`serve_shared_range`] with
 //!   slices of an input.
 //! - [`Offers`] holds a large result until each requester has pulled it.
-//! - [`ReceiveWindow`] decides what to request, for a fetcher and for a replica that copies an outcome.
+//! - [`ReceiveWindow`] decides what to request, and [`Assembly`] collects and hashes it, for a fetcher
+//!   and for a node that reads a stored outcome.
 //!
 //! The module is sans-IO. It is generic over the link
 //! identifier, and emits messages through a closure; [`send_to`] builds that closure from an
@@ -28,7 +29,7 @@ mod window;
 use std::time::Duration;
 
 pub use activity::{ActivityLimiter, LinkActivity};
-pub use assembly::WorkSpawner;
+pub use assembly::{Assembly, WorkSpawner};
 pub use fetch::FetchError;
 pub use fetcher::{FetchEvent, Fetcher};
 pub use sampler::SourceSampler;

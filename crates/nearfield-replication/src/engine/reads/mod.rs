@@ -42,8 +42,9 @@ pub(super) struct Reads {
 }
 
 impl<S: Storage> Engine<S> {
-    /// Makes reads assemble and hash large content on other threads. Call it before the first read.
+    /// Makes reads and downloads assemble and hash large content on other threads. Call it before the first read.
     pub fn set_work_spawner(&mut self, spawner: Option<WorkSpawner>) {
+        self.downloads.spawner = spawner.clone();
         self.reads = Reads::new(spawner);
     }
 

@@ -1,14 +1,9 @@
 //! Accepts segments, and verifies the completed content.
 
-use std::time::Duration;
-
 use super::{FetchEvent, Fetcher};
 use crate::link::{CloseReason, Segment, TransferMessage};
-use crate::transfer::FetchError;
+use crate::transfer::{Assembly, FetchError};
 use crate::{Sha256Digest, Time};
-
-/// How often a fetch that waits for another thread checks it. That thread hashes 256 KiB meanwhile.
-const ASSEMBLY_POLL_INTERVAL: Duration = Duration::from_micros(200);
 
 impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
     pub(super) fn handle_segment(
@@ -90,7 +85,7 @@ impl<L: Copy + Ord, K: Clone + Ord> Fetcher<L, K> {
             Some((content, digest)) if digest == id.1 => self.finish_fetch(id, Ok(content), send),
             Some(_) => self.discard_content(now, id, FetchError::Corrupt, send),
             None if fetch.is_waiting_for_assembly() => {
-                self.schedule_sweep(now + ASSEMBLY_POLL_INTERVAL)
+                self.schedule_sweep(now + Assembly::POLL_INTERVAL)
             }
             None => self.request_ranges(&id, send),
         }
