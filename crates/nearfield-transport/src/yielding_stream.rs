@@ -130,12 +130,16 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for YieldingStream<S> {
             return Pin::new(&mut self.stream).poll_write_vectored(context, slices);
         }
         self.poll_copy(context, |stream, context, max_bytes| {
-            match slices.iter().find(|slice| !slice.is_empty()) {
-                Some(first) if total_bytes > max_bytes => {
-                    stream.poll_write(context, &first[..first.len().min(max_bytes)])
-                }
-                _ => stream.poll_write_vectored(context, slices),
+            if total_bytes <= max_bytes {
+                return stream.poll_write_vectored(context, slices);
             }
+            let mut remaining_bytes = max_bytes;
+            let prefix = slices.iter().map_while(|slice| {
+                let length = (remaining_bytes > 0).then(|| slice.len().min(remaining_bytes))?;
+                remaining_bytes -= length;
+                Some(IoSlice::new(&slice[..length]))
+            });
+            stream.poll_write_vectored(context, &Vec::from_iter(prefix))
         })
     }
 
@@ -185,6 +189,18 @@ mod tests {
             9
         );
         assert!(read == content);
+    }
+
+    #[tokio::test]
+    async fn one_vectored_write_fills_a_turn() {
+        let parts = [0, 1, 2, 3].map(|byte| vec![byte; 48 << 10]);
+        let slices = parts.each_ref().map(|part| IoSlice::new(part));
+        let mut stream = YieldingStream::new(Vec::new());
+        assert_eq!(
+            stream.write_vectored(&slices).await.unwrap(),
+            BYTES_PER_TURN
+        );
+        assert!(stream.stream == parts.concat()[..BYTES_PER_TURN]);
     }
 
     /// Starts `count` streams that each write `byte_count` bytes to a buffer of their own.

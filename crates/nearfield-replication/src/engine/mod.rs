@@ -57,8 +57,9 @@ use crate::message::{Header, Message};
 use crate::topology::Topology;
 use crate::{Event, OpenError, Settings, Storage, StorageError, SyncId};
 
-/// The pause between two windows of segments that a node transfers to or from its own disk.
-const BULK_LOOPBACK_PAUSE: Duration = Duration::from_micros(50);
+/// The pause between two windows of segments that a node transfers to or from its own disk. It only
+/// yields the event loop: a pause that outlasts the batch would last until the next millisecond.
+const BULK_LOOPBACK_PAUSE: Duration = Duration::from_micros(1);
 
 /// The coordinator and the replica of one incarnation.
 ///
