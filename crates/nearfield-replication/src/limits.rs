@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nearfield_wire::limits::{
-    MAX_BLOB_BYTES, MAX_FRAME_BYTES, PROGRESS_INTERVAL, PROGRESS_TIMEOUT,
+    MAX_BLOB_BYTES, MAX_FRAME_BYTES, PROGRESS_INTERVAL, PROGRESS_TIMEOUT, SHARD_COUNT,
 };
 
 /// An identity is exhausted after this many attempts have crashed.
@@ -93,15 +93,15 @@ pub const MAX_PACING_DELAY: Duration = RETRANSMIT_INTERVAL.checked_div(2).unwrap
 /// an hour's results, but copies about fifty times as fast.
 pub const MAX_BACKLOG: u64 = 1 << 18;
 /// Each scan has a connection, a thread and an importer's buffer.
-pub const MAX_CONCURRENT_SCANS: usize = 4;
-/// One thread imports about 75 MB/s, and a node may have only two peers.
-pub const SCANS_PER_PEER: usize = 2;
+pub const MAX_CONCURRENT_SCANS: usize = 6;
+/// One scan copies about 45 MB/s under load, and a node may have only two peers.
+pub const SCANS_PER_PEER: usize = 3;
 /// A scan covers as many shards as take this long. A failure repeats it, and what is saved meanwhile
 /// is copied by key.
 pub const SCAN_DURATION: Duration = Duration::from_secs(4);
 pub const INITIAL_SCAN_SHARDS: usize = 64;
 /// Larger scans would leave the other peers idle.
-pub const MAX_SCAN_SHARDS: usize = 512;
+pub const MAX_SCAN_SHARDS: usize = SHARD_COUNT / 2 / MAX_CONCURRENT_SCANS;
 /// A peer whose cursor precedes more imports than this scans all shards.
 pub const MAX_IMPORT_RECORDS: usize = 256;
 /// A node salvages its store if its peers replace the results of no damaged shard for this long.

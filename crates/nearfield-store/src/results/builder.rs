@@ -21,6 +21,9 @@ use super::slices::{GroupCount, Slice, append_record, write_slices};
 use crate::compression::DictionaryId;
 use crate::error::JobResult;
 
+/// Few records are shorter. Growing [`Builder::items`] would leave its earlier buffers resident.
+const SMALL_RECORD_BYTES: usize = 128;
+
 /// A durable file that no read finds yet.
 #[derive(Clone)]
 pub(crate) struct NewFile {
@@ -58,6 +61,7 @@ impl Builder {
         Self {
             is_background: true,
             records: Vec::with_capacity(byte_count as usize),
+            items: Vec::with_capacity(byte_count as usize / SMALL_RECORD_BYTES),
             ..Self::default()
         }
     }

@@ -26,7 +26,7 @@ type RecordId = (Prefix, u64, bool);
 /// The output of a [`DiskImporter`].
 pub struct ImportedFiles(pub(crate) Vec<NewFile>);
 
-/// The [`ResultImporter`] of a [`DiskStorage`](crate::DiskStorage). It holds up to 32 MiB of results in
+/// The [`ResultImporter`] of a [`DiskStorage`](crate::DiskStorage). It holds up to 16 MiB of results in
 /// memory. It is fastest if it receives the chunks of one export after those of another.
 pub struct DiskImporter {
     results: Arc<Results>,

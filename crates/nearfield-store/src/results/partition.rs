@@ -5,8 +5,8 @@ use std::hash::BuildHasher;
 use nearfield_replication::{DiscardRules, ResultGroup};
 use xxhash_rust::xxh3::Xxh3DefaultBuilder;
 
-/// No merge takes a file of this length.
-pub(super) const FULL_FILE_BYTES: u64 = 32 << 20;
+/// No merge takes a file of this length. An import holds this much in memory, and a merge twice as much.
+pub(super) const FULL_FILE_BYTES: u64 = 16 << 20;
 /// A version with this many bytes in one flush or merge gets a file of its own.
 const OWN_FILE_BYTES: u64 = 4 << 20;
 /// Smaller versions are divided among this many files, which bounds the groups in each footer.
