@@ -96,6 +96,11 @@ fn run_seed(seed: u64) {
         wait_for_expiry(&mut cluster);
         cluster.start_node(absent_node);
         cluster.wait_until_replicated();
+        // A node whose shards have all moved away counts as replicated before its first lease.
+        cluster.wait_until(1, |cluster| {
+            (cluster.nodes[absent_node].process.as_ref())
+                .is_some_and(|process| process.agent.may_claim(cluster.now))
+        });
     }
 }
 
