@@ -325,6 +325,10 @@ impl Storage for DiskStorage {
         self.log.is_segment_full() && self.maintenance.is_flushing()
     }
 
+    fn is_compaction_backlogged(&self) -> bool {
+        self.maintenance.tree.control.is_urgent()
+    }
+
     fn flush_deletions(&mut self) {
         self.flush_deadline = self.flush_deadline.map(|_| Instant::now());
     }

@@ -136,7 +136,9 @@ impl<S: Storage> Replica<S> {
             self.database.write(Table::Metadata, &CONVERSION_KEY, &())?;
             return Ok(true);
         };
-        if self.database.storage.is_write_backlogged() && has_conversion_space
+        let storage = &self.database.storage;
+        if (storage.is_write_backlogged() || storage.is_compaction_backlogged())
+            && has_conversion_space
             || !(self.database).prefetch_mutable_outcomes(
                 progress.next_key,
                 progress.end_shard,
@@ -301,6 +303,14 @@ mod tests {
         assert_eq!(run_sweeps(&mut replica), [RESULT_COUNT, 0]);
 
         replica.database.storage.set_full(false);
+        let mut backlogged = replica.clone();
+        backlogged.database.storage.set_compaction_backlogged(true);
+        assert!((0..100).all(|_| backlogged.sweep_outcomes().unwrap()));
+        assert_eq!(
+            backlogged.database.storage.get_entry_count(Table::Results),
+            0
+        );
+
         replica.database.storage.request_sync(SyncId(1));
         replica.database.storage.complete_sync(SyncId(1));
         assert_eq!(run_sweeps(&mut replica), [0, RESULT_COUNT]);

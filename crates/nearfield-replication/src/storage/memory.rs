@@ -30,6 +30,7 @@ pub struct MemoryStorage {
     is_full: bool,
     reserve_bytes: Option<u64>,
     is_backlogged: bool,
+    is_compaction_backlogged: bool,
     are_reads_pending: bool,
     discarded_counter: u64,
     /// The shards that have lost a result, until that is discarded.
@@ -133,6 +134,11 @@ impl MemoryStorage {
         self.is_backlogged = is_backlogged;
     }
 
+    /// Sets the value of [`Storage::is_compaction_backlogged`].
+    pub fn set_compaction_backlogged(&mut self, is_backlogged: bool) {
+        self.is_compaction_backlogged = is_backlogged;
+    }
+
     /// While `are_reads_pending` is set, no stored entry counts as prefetched.
     pub fn set_reads_pending(&mut self, are_reads_pending: bool) {
         self.are_reads_pending = are_reads_pending;
@@ -229,6 +235,10 @@ impl Storage for MemoryStorage {
 
     fn is_write_backlogged(&self) -> bool {
         self.is_backlogged
+    }
+
+    fn is_compaction_backlogged(&self) -> bool {
+        self.is_compaction_backlogged
     }
 
     fn get_free_bytes(&self) -> u64 {

@@ -146,6 +146,12 @@ pub trait Storage {
         false
     }
 
+    /// Returns whether compactions are so far behind that the flushes which may still precede them
+    /// must be left to requests.
+    fn is_compaction_backlogged(&self) -> bool {
+        false
+    }
+
     /// Asks the store to return the space of earlier deletions now.
     fn flush_deletions(&mut self) {}
 

@@ -15,7 +15,7 @@ use crate::results::{Builder, CatalogChanges, NewFile, decode_catalog_key};
 use crate::space::Job;
 use crate::tree::TreeWriter;
 
-/// Compactions stop throttling their writes at this many runs.
+/// At this many runs, compactions stop throttling their writes, and a sweep pauses.
 const URGENT_LEVEL_0_RUN_COUNT: usize = 24;
 /// Flushes wait at this many runs, since a read of the tree searches each.
 const MAX_LEVEL_0_RUN_COUNT: usize = 48;
@@ -55,10 +55,9 @@ impl Flusher<'_> {
         let statistics = tree.get_statistics()?;
         let available_bytes = space.measure_usage(&statistics, results)?;
         let run_count = statistics.level_0_run_count;
-        tree.control
-            .set_urgent(run_count >= URGENT_LEVEL_0_RUN_COUNT);
-        if run_count >= MAX_LEVEL_0_RUN_COUNT && has_compaction_space(&statistics, available_bytes)
-        {
+        let can_compact = has_compaction_space(&statistics, available_bytes);
+        (tree.control).set_urgent(run_count >= URGENT_LEVEL_0_RUN_COUNT && can_compact);
+        if run_count >= MAX_LEVEL_0_RUN_COUNT && can_compact {
             return Ok(false);
         }
         results.take_changes(&mut self.changes);

@@ -42,6 +42,10 @@ impl JobControl {
         self.is_urgent.store(is_urgent, Ordering::Relaxed);
     }
 
+    pub fn is_urgent(&self) -> bool {
+        self.is_urgent.load(Ordering::Relaxed)
+    }
+
     /// Makes jobs fail with [`ErrorKind::Interrupted`] until a matching `resume`.
     pub fn interrupt(&self) {
         self.interruption_count.fetch_add(1, Ordering::Relaxed);
@@ -134,7 +138,7 @@ impl CompactionFilter for RunningCompaction {
             self.control.lock_commits(JobKind::MajorCompaction);
         }
         self.control.check_interruption()?;
-        if !self.control.is_urgent.load(Ordering::Relaxed) {
+        if !self.control.is_urgent() {
             self.writeback.record_write(TABLE_ENTRY_BYTES);
         }
         Ok(Verdict::Keep)
