@@ -104,6 +104,7 @@ Design decisions:
 - [One upload for all zones](one-upload.md)
 - [The window of an upload](upload-windows.md)
 - [Many devices that download one result](paced-downloads.md)
+- [Reading a large stored result](large-result-reads.md)
 - [Results as inputs](references.md)
 - [Inputs stay in the buffers in which they arrive](zero-copy-inputs.md)
 

@@ -115,3 +115,58 @@ Serializing the importers' writes, `O_DIRECT`, smaller steps and longer pauses w
 a half and no better p99. It also showed that the slow requests of a short repair come in its first 0.3 s. `fault restart-empty` deleted the old store at once, and the discards stalled the other nodes' syncs. It now frees
 the blocks in steps. A plain restart, which copies nothing, has a p99 of 30.2 ms in its window of 3 s against 24.9 before, and three repairs of 2 s had 31.6, 31.3 and 33.8. Other tenants
 disturbed that machine. On an undisturbed one, a repair of 900,000 results took 1.7 s (169 MB/s with the start) at a p99 of 28.8 ms against 24.5, in one run.
+
+## Readahead, smaller files and more scans
+
+At 30 million results, repair ran at 171 MB/s and its node peaked at 605 MiB. Counting the bytes that each thread read showed the first cause: the disk had
+`read_ahead_kb` at 8192, so a step of 256 KiB became a read of megabytes, much of which left the page cache unused.
+
+| One local repair of 6 million results, MB read by one source | With readahead | With `POSIX_FADV_RANDOM` |
+|---|---|---|
+| Export, of about 960 | 1,754 | 991 |
+| Scrub, in about 25 s | 574 | 200 |
+
+The second cause is that a scan receives nothing while it writes its file, so the rate is the number of buffers divided by the time to fill and write one.
+
+| 8 million results, 5,600 requests a second, one run each | MB/s | Peak, MiB | Seconds that other tenants took |
+|---|---|---|---|
+| With readahead | 90 | 549 | 351, with the next row |
+| Without | 106 | 491 | |
+| Also no pause between an import's writes. Not kept. | 178 | 484 | 42 |
+| Files of 16 MiB instead of 32, and six scans instead of four. Kept. | 213 | 451 | 11 |
+
+That machine was too disturbed to rank these, or to give a p99. In the last two rows, hard links also kept the old store's blocks from being freed. The final code, which also reserves each
+builder's table once, then ran on a quiet machine with the unchanged script and 30 million results, once:
+
+| | Before, on another day | After | Aim |
+|---|---|---|---|
+| Repair, MB/s | 171 | 237 | 200 |
+| p99 before and during it, ms | 28.8, 35.0 (+22%) | 27.4, 33.0 (+20%) | +20% |
+| Peak memory, MiB | 605 | 501 | 512 |
+| p99 of new requests before and after the fill, ms | 25.6, 28.8 (+12%) | 25.1, 27.4 (+9%) | +5% |
+| p99 of a cold read over HTTP, ms | 3.5 | 2.7 | 1 |
+| An exact count, s | 0.7 | 1.2 | |
+
+The last three miss or cost something. Twice as many files and no readahead make a count slower. The node's CPU time for each new request was 245 µs after the fill against 156 before, so
+background work after its restart is a candidate for the 9%. That was not established. For the cold read, even a hit in the router's cache had a p99 of 1.35 ms with this Python client, on the disturbed machine.
+
+An importer that streams to its file would need no buffer, but a dense hour's block of 64 shards has 100 MB in over a hundred files, which the source would have to merge. Deferring merges
+during a repair would save about 45 MiB, but leaves the number of files unbounded on a slow network. Neither was built.
+
+## Commits were not exported
+
+An independent tester (a model) found that a repaired node could not answer alone for 48 of 6,000 results. A commit that arrives after its result's flush is a repeated record,
+which digests and counts ignore, and the export had ignored it too. It is now sent, and the importer's builder merges it with its original.
+
+## A cursor into an old copy of a disk
+
+A cursor names the generation that issued it. An old copy of the peer's disk lacks that generation, so the cursor was discarded, and a scan listed every unconverted result by key.
+
+| Option | Verdict |
+|---|---|
+| Let a cursor begin at the start of an incarnation that joined from a quorum | It changes what a cursor asserts. |
+| Keep the previous generation's cursor too | One more assertion that every loss must discard, and it reaches back only one restart. |
+| Remember where the peer's last 16 generations began, and move the cursor back to the end of the shared prefix | Chosen. The new cursor follows from the old one. |
+
+Two forks can issue one generation, and release 0.6.0 merged forks. A cursor therefore never moves back across the gap that a recovery of the map leaves in the generations. The model check of
+cursors has no restarts, so only a unit test and the cluster tests cover this.

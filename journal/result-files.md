@@ -171,6 +171,9 @@ Files would let us delete nothing. Errors, tombstones and jobs need the expiry i
 reclamation. The limit on copies by key serves short absences. And their repair is not slow: 138 MB/s for results of 40 kB, and 269 MB/s for 1 MB.
 What they lack is repair of damage in place, and digests.
 
+Overwriting a damaged segment with a peer's copy was considered, and not built. `lsm-tree` verifies every value of a file that it rewrites, including the stale ones, so the next reclamation of
+that file would still salvage the store.
+
 The measurement did find a bug. A batch of deletions ended with the first outcome that had segments, so a node removed about 300 a second, and a function that produced more would have filled
 the disk despite its retention. A batch now ends after 128 segments. Deleting 5,000 results of 40 kB took 16 s on a busy host, and 8,000 now take 0.5 s on a quiet one.
 
@@ -195,4 +198,13 @@ No request failed, and the node's peak memory was 348 MiB. The fill was meant to
 
 A node that returns with an unconverted disk delays a recovery that follows at once. Its peers' cursors name a generation that the disk never had, so they scan it. Digests cover only result
 files, so both list every key: 1.2 MB for 16,000 results in a test, against 2 kB for a converted disk. A fix would let a cursor begin at the start of an incarnation that
-joined from a quorum, which changes what a cursor asserts. It has an expected-failure test instead.
+joined from a quorum, which changes what a cursor asserts. It had an expected-failure test until [cursors could move back](bulk-repair.md#a-cursor-into-an-old-copy-of-a-disk).
+
+### A conversion stopped requests
+
+Three stores with 4.2 million results each were converted under 600 requests a second, on a host with a load average of 90 to 220. They were ready after 1 s, and had nearly ended after 700 s.
+**For about 210 s of that, most requests failed,** and the peak memory reached 801 MiB. The garbage of the conversion had started a major compaction, whose thread got 3% to 6% of a core. The sweep kept
+causing flushes until level 0 had its 48 runs, and then left requests three log segments before their syncs waited. On a quiet host, a larger store's compaction would last long enough for the same.
+
+A sweep now pauses at 24 runs. That leaves requests 27 segments, or by estimate seven minutes at 600 results a second. A unit test covers the pause, and the run was not repeated. A compaction that
+lasts longer than that still stops syncs. Raising the limit of 48 was rejected, since the next compaction opens every run and holds the commit lock.
