@@ -99,6 +99,12 @@ impl<S: Storage> Engine<S> {
         self.cancel_operation(now, key);
     }
 
+    /// Records that the execution of `key` may call a function that this node does not run. It could
+    /// then wait for a replica's restart, while the replica waits for it.
+    pub fn record_remote_callee(&mut self, key: Key) {
+        self.coordinator.record_remote_callee(key);
+    }
+
     /// Relays the progress of this node's execution to the nodes that are attached to it.
     pub fn report_progress(&mut self, key: Key, fraction: Option<f32>) {
         self.coordinator

@@ -157,7 +157,7 @@ impl<S: Storage> Engine<S> {
                 .downloads
                 .has_disk_space(database, key, &outcome.record)
         {
-            self.handle_refused_store(key);
+            self.drain.handle_refused_store(key);
             return Ok(());
         }
         if !self

@@ -45,11 +45,8 @@ impl<S: Storage> Engine<S> {
             }
             Message::Read(key, message) => self.dispatch_read_message(sender.node, key, message)?,
             Message::Age(notice) => self.handle_age_notice(notice)?,
-            Message::Draining => _ = self.departure.draining_holders.insert(sender),
-            Message::RemoteCallee(key, ballot) if self.departure.claims_at_drain.is_some() => {
-                self.departure.remote_callers.insert((key, ballot));
-            }
-            Message::RemoteCallee(..) => {}
+            Message::Draining => self.drain.record_draining_holder(sender),
+            Message::RemoteCallee(key, ballot) => self.drain.record_remote_caller(key, ballot),
             Message::Reset(key) => self.handle_reset_notice(key)?,
             Message::Notice(key, notice) => {
                 self.coordinator.discard_latency_sample(sender.node);
@@ -128,7 +125,7 @@ impl<S: Storage> Engine<S> {
             }
             ClaimMessage::Commit(ballot) => replica.commit_result(key, ballot)?,
             ClaimMessage::QueryHolder(ballot) => {
-                if self.departure.is_draining {
+                if self.drain.is_draining() {
                     shared.links.send(sender.node, Message::Draining);
                 }
                 coordinator.handle_query(shared, sender.node, key, ballot)
@@ -138,10 +135,8 @@ impl<S: Storage> Engine<S> {
                 if status == HolderStatus::Left && replica.get_record(key).is_some() {
                     replica.update_record(key, |record| record.release_claim(ballot))?;
                 }
-                if status == HolderStatus::Left
-                    && let Some(claims) = &mut self.departure.claims_at_drain
-                {
-                    claims.remove(&(key, ballot));
+                if status == HolderStatus::Left {
+                    self.drain.remove_claim(key, ballot);
                 }
                 // The holder's commit or third copy has preceded this message.
                 let was_attached = status == HolderStatus::Left

@@ -1,4 +1,4 @@
-//! Changes of the cluster map and of the connections to peers.
+//! Changes of the cluster map, of the connections to peers, and of this node's membership.
 
 use std::sync::Arc;
 
@@ -6,6 +6,7 @@ use nearfield_membership::{ClusterMap, NodeId};
 use nearfield_wire::{FaceId, Outbox, Peer, Time};
 
 use super::Engine;
+use super::drain::is_drained;
 use crate::Storage;
 use crate::database::StorageResult;
 
@@ -50,13 +51,46 @@ impl<S: Storage> Engine<S> {
         });
     }
 
+    /// Records that this incarnation makes no further claim, and exits once its claims have ended.
+    pub fn start_drain(&mut self) {
+        self.drain.start_drain();
+    }
+
+    /// Like [`holds_claims`](Self::holds_claims), but a draining node disregards an outcome that it
+    /// has synced, if the shard's only other replica has left. That replica may never return, and
+    /// every quorum of the shard will read this disk.
+    pub fn has_unfinished_claims(&self) -> bool {
+        (self.drain).has_unfinished_claims(&self.shared.topology, &self.coordinator)
+    }
+
+    /// Returns whether another node still holds a claim from before the end of this node's drain,
+    /// in a shard that would lose its quorum without the drained replicas.
+    pub fn has_dependent_holder(&self) -> bool {
+        self.drain.has_dependent_claim(&self.shared) && !self.has_overdue_sync()
+    }
+
+    /// Stores that this incarnation exits without a claim, and returns whether it may. If no controller
+    /// hears of the exit, the next registration reports it, so that lost withdrawals use no attempt.
+    pub fn prepare_leave(&mut self, now: Time) -> bool {
+        if !self.drain.has_written_leave() && !self.acceptor.replica.database.is_full() {
+            self.process_input(now, |engine| {
+                (engine.drain)
+                    .write_leave(&mut engine.shared, &mut engine.acceptor.replica.database)
+            });
+        }
+        // A node that a controller has just drained waits 5 s for its answer, which covers the sync.
+        is_drained(&self.shared.topology, self.shared.topology.local)
+            || self.has_overdue_sync()
+            || self.drain.has_synced_leave(&self.acceptor.replica.database)
+    }
+
     pub(super) fn apply_map(&mut self, previous: Option<&ClusterMap>) -> StorageResult {
         self.acceptor.handle_map_change(&self.shared)?;
         let deletion = self.shared.topology.map.get_deletions().last();
         if deletion.map(|deletion| deletion.number) > previous.map(ClusterMap::get_version) {
             self.next_deletion = self.shared.wakeup.schedule(self.shared.now);
         }
-        self.record_claims_at_drain();
+        self.drain.record_claims(&mut self.shared, &self.acceptor);
         self.shared.links.update_dials(&self.shared.topology.map);
         self.resolve_faces()?;
         self.coordinator.handle_map_change(&mut self.shared);

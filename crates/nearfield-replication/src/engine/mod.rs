@@ -8,9 +8,9 @@ mod age;
 mod calls;
 mod completions;
 mod coordinator;
-mod departure;
 mod dispatch;
 mod downloads;
+mod drain;
 mod gaps;
 mod jobs;
 mod links;
@@ -38,8 +38,8 @@ use rand::{Rng, SeedableRng};
 
 use self::acceptor::Acceptor;
 use self::coordinator::Coordinator;
-use self::departure::Departure;
 use self::downloads::Downloads;
+use self::drain::ReplicaDrain;
 use self::gaps::Polls;
 use self::links::Links;
 use self::parking::Parking;
@@ -76,7 +76,7 @@ pub struct Engine<S> {
     parking: Parking,
     /// The other nodes whose lookups and claims the acceptor has answered in this batch.
     requesters: Vec<(Key, NodeId, bool)>,
-    departure: Departure,
+    drain: ReplicaDrain,
     next_maintenance: Time,
     next_deletion: Time,
     storage_error: Option<StorageError>,
@@ -113,7 +113,7 @@ impl<S: Storage> Engine<S> {
             reads: Reads::new(None),
             parking: Parking::default(),
             requesters: Vec::new(),
-            departure: Departure::default(),
+            drain: ReplicaDrain::default(),
             next_maintenance: maintenance_time,
             next_deletion: maintenance_time,
             storage_error: None,
@@ -176,7 +176,7 @@ impl<S: Storage> Engine<S> {
                 .is_some_and(|operation| operation.awaits_first_remote_vote(local)),
             _ => false,
         };
-        !self.has_synced_leave()
+        !self.drain.has_synced_leave(&self.acceptor.replica.database)
             || self.repair.has_steps()
             || !self.acceptor.iter_unsynced_messages().all(can_wait)
     }
@@ -306,7 +306,7 @@ impl<S: Storage> Engine<S> {
                     operation.repeat_held_claim(context)
                 });
             self.acceptor.run_maintenance(shared);
-            self.query_dependent_holders();
+            self.drain.query_dependent_holders(shared);
             self.run_repair(|repair, context| repair.run_maintenance(context))?;
             self.acceptor.replica.end_finished_jobs()?;
         }
