@@ -112,7 +112,7 @@ impl<S: Storage> Engine<S> {
     }
 
     pub(super) fn abort_operation(&mut self, key: Key) {
-        self.parking.cancel_operation(key);
+        self.deferred_inputs.cancel_operation(key);
         if self.coordinator.cancel_operation(&mut self.shared, key) {
             self.downloads.cancel_delivery(key);
         }
@@ -126,12 +126,12 @@ impl<S: Storage> Engine<S> {
         kind: OperationKind,
     ) -> bool {
         // A failed engine ignores every input, cancellations included, so no key counts as busy.
-        let is_busy =
-            self.coordinator.get_operation(key).is_some() || self.parking.has_operation(key);
+        let is_busy = self.coordinator.get_operation(key).is_some()
+            || self.deferred_inputs.has_operation(key);
         if self.storage_error.is_none() && is_busy {
             return false;
         }
-        self.process_input(now, |engine| engine.start_or_park(key, identity, kind));
+        self.process_input(now, |engine| engine.start_or_defer(key, identity, kind));
         true
     }
 

@@ -48,7 +48,7 @@ impl<S: Storage> Engine<S> {
                         header.attempt < MAX_ATTEMPTS || header.stamp.saved_at.is_none()
                     }) {
                         self.coordinator.remove_operation(key);
-                        return self.start_or_park(
+                        return self.start_or_defer(
                             key,
                             identity,
                             OperationKind::RecordAttempts(Box::new(stamp)),

@@ -1,24 +1,80 @@
 //! Routes each message to the part of the engine that it is for.
 
 use nearfield_membership::{Incarnation, NodeId, Step};
-use nearfield_wire::Key;
+use nearfield_wire::{Identity, Key};
 
 use super::Engine;
+use super::deferred_inputs::{DeferredMessage, DeferredOperation};
 use super::downloads::{Consumer, read_segments};
 use crate::database::StorageResult;
+use crate::limits::PROBE_TIMEOUT;
 use crate::message::{
     ClaimMessage, Gap, GapMessage, HolderStatus, Message, Request, SegmentMessage, StepMessage,
     Vote,
 };
+use crate::operation::OperationKind;
 use crate::outcome::SegmentedBody;
 use crate::{Event, Notice, Storage};
 
 impl<S: Storage> Engine<S> {
-    pub(super) fn dispatch_message(
+    pub(super) fn dispatch_or_defer(
         &mut self,
         sender: Incarnation,
         message: Message,
     ) -> StorageResult {
+        self.offer_message(DeferredMessage::new(self.shared.now, sender, message))
+    }
+
+    pub(super) fn start_or_defer(
+        &mut self,
+        key: Key,
+        identity: Identity,
+        kind: OperationKind,
+    ) -> StorageResult {
+        let deadline = self.shared.now + PROBE_TIMEOUT;
+        self.offer_operation(
+            key,
+            DeferredOperation {
+                identity,
+                kind,
+                deadline,
+            },
+        )
+    }
+
+    pub(super) fn retry_deferred_inputs(&mut self) -> StorageResult {
+        let Some((messages, operations)) = self.deferred_inputs.take_inputs() else {
+            return Ok(());
+        };
+        for deferred in messages {
+            if !self.shared.topology.is_dead(deferred.sender) {
+                self.offer_message(deferred)?;
+            }
+        }
+        (operations.into_iter()).try_for_each(|(key, deferred)| self.offer_operation(key, deferred))
+    }
+
+    fn offer_operation(&mut self, key: Key, deferred: DeferredOperation) -> StorageResult {
+        let (shared, acceptor) = (&mut self.shared, &mut self.acceptor);
+        (self.deferred_inputs).offer_operation(
+            key,
+            deferred,
+            shared,
+            acceptor,
+            &mut self.coordinator,
+        )
+    }
+
+    fn offer_message(&mut self, deferred: DeferredMessage) -> StorageResult {
+        let (shared, replica) = (&mut self.shared, &mut self.acceptor.replica);
+        let (coordinator, pacer) = (&self.coordinator, &self.repair.pacer);
+        match (self.deferred_inputs).offer_message(deferred, shared, replica, coordinator, pacer) {
+            Some(ready) => self.dispatch_message(ready.sender, ready.message),
+            None => Ok(()),
+        }
+    }
+
+    fn dispatch_message(&mut self, sender: Incarnation, message: Message) -> StorageResult {
         let shared = &mut self.shared;
         match message {
             Message::Claim(key, message) => {

@@ -22,7 +22,7 @@ impl<S: Storage> Engine<S> {
                     .store_map(&map, Some(&engine.shared.topology.map))?;
                 let previous = engine.shared.topology.replace_map(map);
                 engine.apply_map(Some(&previous))?;
-                engine.retry_parked_inputs()
+                engine.retry_deferred_inputs()
             });
         }
     }

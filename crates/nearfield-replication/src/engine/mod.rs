@@ -8,6 +8,7 @@ mod age;
 mod calls;
 mod completions;
 mod coordinator;
+mod deferred_inputs;
 mod dispatch;
 mod downloads;
 mod drain;
@@ -17,7 +18,6 @@ mod links;
 mod membership;
 #[cfg(test)]
 mod model;
-mod parking;
 mod reads;
 mod repair;
 mod report;
@@ -38,11 +38,11 @@ use rand::{Rng, SeedableRng};
 
 use self::acceptor::Acceptor;
 use self::coordinator::Coordinator;
+use self::deferred_inputs::DeferredInputs;
 use self::downloads::Downloads;
 use self::drain::ReplicaDrain;
 use self::gaps::Polls;
 use self::links::Links;
-use self::parking::Parking;
 use self::reads::Reads;
 use self::repair::Repair;
 pub use self::repair::RepairProgress;
@@ -73,7 +73,7 @@ pub struct Engine<S> {
     downloads: Downloads,
     uploads: Uploads,
     reads: Reads,
-    parking: Parking,
+    deferred_inputs: DeferredInputs,
     /// The other nodes whose lookups and claims the acceptor has answered in this batch.
     requesters: Vec<(Key, NodeId, bool)>,
     drain: ReplicaDrain,
@@ -111,7 +111,7 @@ impl<S: Storage> Engine<S> {
             downloads: Downloads::default(),
             uploads: Uploads::default(),
             reads: Reads::new(None),
-            parking: Parking::default(),
+            deferred_inputs: DeferredInputs::default(),
             requesters: Vec::new(),
             drain: ReplicaDrain::default(),
             next_maintenance: maintenance_time,
@@ -151,7 +151,7 @@ impl<S: Storage> Engine<S> {
         if !self.shared.topology.is_dead(sender) {
             let positions = &mut self.acceptor.replica.database.map_positions;
             positions.record_peer_position(header.map_version, header.branch);
-            self.process_input(now, |engine| engine.dispatch_or_park(sender, message));
+            self.process_input(now, |engine| engine.dispatch_or_defer(sender, message));
         }
     }
 
@@ -162,7 +162,7 @@ impl<S: Storage> Engine<S> {
             engine
                 .acceptor
                 .handle_sync_completed(&mut engine.shared, id);
-            engine.retry_parked_inputs()?;
+            engine.retry_deferred_inputs()?;
             engine.run_repair(|repair, context| repair.advance_steps(context))
         });
     }
@@ -191,7 +191,7 @@ impl<S: Storage> Engine<S> {
             engine.acceptor.handle_timeout(&mut engine.shared);
             // Maintenance drives operations, which would reschedule their expired deadlines.
             engine.coordinator.handle_timeout(&mut engine.shared);
-            engine.retry_parked_inputs()?;
+            engine.retry_deferred_inputs()?;
             engine.run_maintenance()?;
             engine.reads.handle_timeout(&mut engine.shared);
             engine.downloads.expire_download_timers(&mut engine.shared);
@@ -278,7 +278,7 @@ impl<S: Storage> Engine<S> {
             } else if let Some((id, download)) = self.downloads.finished.pop() {
                 self.handle_finished_download(id, download)?;
             } else if let Some(message) = self.shared.links.pop_loopback() {
-                self.dispatch_or_park(self.shared.topology.local, message)?;
+                self.dispatch_or_defer(self.shared.topology.local, message)?;
             } else {
                 return Ok(());
             }

@@ -15,7 +15,7 @@ use std::ops::Range;
 use hashbrown::HashSet;
 use nearfield_membership::{Copyset, Incarnation, NodeId, SHARD_COUNT};
 use nearfield_wire::{Key, Shard, Time};
-pub(super) use pacer::Pacer;
+pub(in crate::engine) use pacer::Pacer;
 pub use progress::RepairProgress;
 use progress::Tally;
 use scan::{CopyRequest, Scan, Scanner};
