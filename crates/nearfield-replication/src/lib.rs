@@ -47,8 +47,8 @@ pub use database::{
 };
 pub use discard_rules::{DiscardRules, ResultFacts, ResultGroup};
 pub use engine::{
-    Engine, GrantReport, KeyReport, Match, OutcomeReport, RepairProgress, ResultSample, SearchPage,
-    Statistics,
+    Engine, GrantReport, KeyReport, Match, OutcomeReport, OutcomeSearch, RepairProgress,
+    ResultSample, SearchPage, Statistics,
 };
 pub use event::{
     Event, FailureReason, Notice, ReadError, ReadEvent, ReadId, ResetResult, UploadEvent,

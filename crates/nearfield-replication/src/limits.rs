@@ -71,9 +71,9 @@ pub const BACKGROUND_PAUSE: Duration = Duration::from_millis(2);
 pub const SHARD_REMOVAL_DELAY: Duration = Duration::from_secs(600);
 
 /// A message waits this long for its data to be loaded, and then reads the disk on the event loop.
-pub const MAX_PARKING_TIME: Duration = Duration::from_secs(2);
+pub const MAX_DEFERRAL_TIME: Duration = Duration::from_secs(2);
 /// Further messages do not wait, which slows the intake down to the speed of the disk.
-pub const MAX_PARKED_INPUTS: usize = 4096;
+pub const MAX_DEFERRED_INPUTS: usize = 4096;
 /// The reads that one catch-up message has in flight. Requests' reads queue behind them.
 pub const PREFETCH_WINDOW: usize = 16;
 /// The most outcomes in one catch-up request or reply. They about fill `FETCH_BYTES`.

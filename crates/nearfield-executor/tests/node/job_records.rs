@@ -299,7 +299,10 @@ fn count_saved_outcomes(cluster: &mut Cluster) -> usize {
     let selector = Selector::new(PLAIN.parse().unwrap());
     let matches = cluster.hosts.iter_mut().flat_map(|host| {
         let engine = host.node.get_executor_mut().unwrap().get_engine_mut();
-        let page = engine.search_outcomes(&selector, None).unwrap();
+        let page = engine
+            .borrow_search()
+            .search_outcomes(&selector, None)
+            .unwrap();
         assert_eq!(page.next_key, None);
         page.matches
     });

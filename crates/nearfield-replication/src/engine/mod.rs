@@ -47,7 +47,7 @@ use self::reads::Reads;
 use self::repair::Repair;
 pub use self::repair::RepairProgress;
 pub use self::report::{GrantReport, KeyReport, OutcomeReport, Statistics};
-pub use self::search::{Match, ResultSample, SearchPage};
+pub use self::search::{Match, OutcomeSearch, ResultSample, SearchPage};
 use self::shared::Shared;
 use self::uploads::Uploads;
 use self::wakeup::Wakeup;

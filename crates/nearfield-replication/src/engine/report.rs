@@ -5,6 +5,7 @@ use nearfield_membership::{ConfigurationNumber, Incarnation, Members, NodeId, SH
 use nearfield_wire::{FaceId, Key, Shard, Time};
 
 use super::Engine;
+use super::search::OutcomeSearch;
 use crate::limits::RETRANSMIT_INTERVAL;
 use crate::outcome::Body;
 use crate::{Ballot, OutcomeKind, Storage, StorageError};
@@ -245,6 +246,10 @@ impl<S: Storage> Engine<S> {
             }
             body => Ok(body.map(|_| Bytes::new())),
         }
+    }
+
+    pub fn borrow_search(&mut self) -> OutcomeSearch<'_, S> {
+        OutcomeSearch::new(&mut self.acceptor.replica, &self.shared.topology)
     }
 
     /// Reads the local state of `key`. It changes nothing and contacts no other node.

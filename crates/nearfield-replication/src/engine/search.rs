@@ -6,11 +6,12 @@ use nearfield_wire::binding::strip_binding;
 use nearfield_wire::limits::SHARD_COUNT;
 use nearfield_wire::{Identity, Key, Selector, Shard};
 
-use super::Engine;
 use crate::database::{get_first_key, get_next_key};
 use crate::job::convert_job_key;
 use crate::limits::{PREFETCH_WINDOW, SCAN_BATCH_SIZE};
 use crate::outcome::{Body, OutcomeRecord};
+use crate::replica::Replica;
+use crate::topology::Topology;
 use crate::{OutcomeKind, ResultQuery, Storage, StorageError};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -18,7 +19,7 @@ pub struct Match {
     pub identity: Identity,
     pub has_time: bool,
     /// Of the replicas that report a result, an error, crashed attempts or a job's error, one counts it.
-    /// [`Engine::search_outcomes`] counts each identity once.
+    /// [`OutcomeSearch::search_outcomes`] counts each identity once.
     pub is_counted: bool,
 }
 
@@ -65,7 +66,17 @@ fn iter_small_keys(records: &[(Key, OutcomeRecord)]) -> impl Iterator<Item = Key
     (records.iter().filter(|(_, record)| is_small(record))).map(|(key, _)| *key)
 }
 
-impl<S: Storage> Engine<S> {
+/// Borrows a replica for one batch of a search.
+pub struct OutcomeSearch<'a, S> {
+    replica: &'a mut Replica<S>,
+    topology: &'a Topology,
+}
+
+impl<'a, S: Storage> OutcomeSearch<'a, S> {
+    pub(super) fn new(replica: &'a mut Replica<S>, topology: &'a Topology) -> Self {
+        Self { replica, topology }
+    }
+
     /// Examines one batch of this replica's mutable outcomes from `start`, which is `None` at first.
     pub fn search_outcomes(
         &mut self,
@@ -81,10 +92,10 @@ impl<S: Storage> Engine<S> {
         let shards = (selector.as_ref()).map_or(0..SHARD_COUNT as Shard, Selector::get_shards);
         let shards = shards.filter(|shard| match is_count {
             true => self.counts_shard(*shard),
-            false => self.shared.topology.is_replica(*shard),
+            false => self.topology.is_replica(*shard),
         });
         ResultQuery {
-            rules: self.acceptor.replica.database.discard_rules.clone(),
+            rules: self.replica.database.discard_rules.clone(),
             shards: shards.map(|shard| shard..shard + 1).collect(),
             selector,
         }
@@ -98,10 +109,10 @@ impl<S: Storage> Engine<S> {
         selector: &Selector,
         start: Option<Key>,
     ) -> Result<SearchPage, StorageError> {
-        if !self.acceptor.replica.has_failure_index()? {
+        if !self.replica.has_failure_index()? {
             return self.scan_outcomes(selector, start, |record| record.header.is_failure());
         }
-        let database = &mut self.acceptor.replica.database;
+        let database = &mut self.replica.database;
         let start = start.unwrap_or(get_first_key(0));
         if !database.prefetch_failures(start, SCAN_BATCH_SIZE) {
             return Ok(SearchPage::retry_from(start));
@@ -110,7 +121,7 @@ impl<S: Storage> Engine<S> {
         if !database.prefetch_outcomes(entries.iter().map(|(key, _)| *key), PREFETCH_WINDOW) {
             return Ok(SearchPage::retry_from(start));
         }
-        let database = &self.acceptor.replica.database;
+        let database = &self.replica.database;
         let mut page = SearchPage {
             matches: Vec::new(),
             next_key: entries
@@ -146,7 +157,7 @@ impl<S: Storage> Engine<S> {
         };
         let end_shard = (shards.find(|shard| !self.counts_shard(*shard))).unwrap_or(shards.end);
         let start = next_key.max(get_first_key(first_shard));
-        let replica = &mut self.acceptor.replica;
+        let replica = &mut *self.replica;
         if !(replica.database).prefetch_mutable_outcomes(start, end_shard, SCAN_BATCH_SIZE) {
             return Ok(true);
         }
@@ -182,7 +193,7 @@ impl<S: Storage> Engine<S> {
 
     /// Returns whether this node is the one replica that counts the outcomes of `shard`.
     fn counts_shard(&self, shard: Shard) -> bool {
-        let topology = &self.shared.topology;
+        let topology = self.topology;
         let mut members = topology.get_configuration(shard).members.iter();
         members.find(|member| !topology.is_evicted(**member)) == Some(&topology.local)
     }
@@ -195,7 +206,7 @@ impl<S: Storage> Engine<S> {
     ) -> Result<SearchPage, StorageError> {
         let shards = selector.get_shards();
         let start = start.unwrap_or(get_first_key(shards.start));
-        let database = &mut self.acceptor.replica.database;
+        let database = &mut self.replica.database;
         if !database.prefetch_mutable_outcomes(start, shards.end, SCAN_BATCH_SIZE) {
             return Ok(SearchPage::retry_from(start));
         }
@@ -221,12 +232,12 @@ impl<S: Storage> Engine<S> {
                 continue;
             };
             if is_small && found.is_counted {
-                found.is_counted = !self.acceptor.replica.database.has_live_result(key)?;
+                found.is_counted = !self.replica.database.has_live_result(key)?;
             }
             // A job's error counts only if the identity's own outcome does not.
             if is_job && found.is_counted {
                 let key = convert_job_key(key);
-                found.is_counted = !(self.acceptor.replica.database.read_outcome(key)?)
+                found.is_counted = !(self.replica.database.read_outcome(key)?)
                     .and_then(|outcome| self.match_outcome(selector, key, outcome))
                     .is_some_and(|outcome| outcome.is_counted);
             }
@@ -236,12 +247,12 @@ impl<S: Storage> Engine<S> {
     }
 
     fn match_outcome(&self, selector: &Selector, key: Key, record: OutcomeRecord) -> Option<Match> {
-        let topology = &self.shared.topology;
-        let saved_at = self.acceptor.replica.lifetimes.get_stamp(&record).saved_at;
+        let topology = self.topology;
+        let saved_at = self.replica.lifetimes.get_stamp(&record).saved_at;
         if !selector.matches(record.identity.as_ref(), saved_at)
             || record.is_permanent()
             || !topology.is_replica(key.get_shard())
-            || self.acceptor.replica.lifetimes.has_ended(&record)
+            || self.replica.lifetimes.has_ended(&record)
         {
             return None;
         }

@@ -45,8 +45,8 @@ fn search_nodes(cluster: &mut Cluster, selector: &Selector, only_failures: bool)
         let (engine, mut start) = (cluster.get_engine(node), None);
         loop {
             let page = match only_failures {
-                true => engine.search_failures(selector, start),
-                false => engine.search_outcomes(selector, start),
+                true => engine.borrow_search().search_failures(selector, start),
+                false => engine.borrow_search().search_outcomes(selector, start),
             };
             let page = page.unwrap();
             matches.extend(page.matches);
@@ -56,8 +56,11 @@ fn search_nodes(cluster: &mut Cluster, selector: &Selector, only_failures: bool)
             }
         }
         if !only_failures {
-            let [query, count_query] = [false, true]
-                .map(|is_count| engine.create_result_query(Some(selector.clone()), is_count));
+            let [query, count_query] = [false, true].map(|is_count| {
+                engine
+                    .borrow_search()
+                    .create_result_query(Some(selector.clone()), is_count)
+            });
             let mut visit = |key: &[u8], value: &[u8]| {
                 let result = StoredResult::decode_entry(key, value).unwrap();
                 matches.extend(query.matches(&result).then(|| Match {
@@ -105,8 +108,12 @@ fn a_mutable_outcome_does_not_count_beside_a_result() {
     let count_mutable_outcomes = |cluster: &mut Cluster| {
         (0..3).fold([0, 0], |[searched_count, sampled_count], node| {
             let (engine, mut sample) = (cluster.get_engine(node), ResultSample::default());
-            let matches = engine.search_outcomes(&select_all(), None).unwrap().matches;
-            while engine.extend_sample(&mut sample).unwrap() {}
+            let matches = engine
+                .borrow_search()
+                .search_outcomes(&select_all(), None)
+                .unwrap()
+                .matches;
+            while engine.borrow_search().extend_sample(&mut sample).unwrap() {}
             [
                 searched_count + matches.iter().filter(|found| found.is_counted).count() as u64,
                 sampled_count + sample.totals.values().map(|sums| sums.0).sum::<u64>(),

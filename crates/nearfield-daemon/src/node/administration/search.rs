@@ -46,7 +46,9 @@ pub(super) async fn handle_search(
         Some(SearchPosition::Results(shard)) => {
             let is_count = kind == SearchKind::CountOutcomes;
             let query = read_engine(reactor, |engine| {
-                engine.create_result_query(Some(selector), is_count)
+                engine
+                    .borrow_search()
+                    .create_result_query(Some(selector), is_count)
             })?;
             let (output, end_shard) = search_results(reactor, query, shard, PAGE_DURATION).await?;
             let identities = output.identities.iter().filter(|_| !is_count);
@@ -113,9 +115,9 @@ async fn search_outcomes(
     let mut response = SearchResponse::default();
     loop {
         let page = read_engine(reactor, |engine| match kind {
-            SearchKind::ListFailures => engine.search_failures(&selector, start),
+            SearchKind::ListFailures => engine.borrow_search().search_failures(&selector, start),
             SearchKind::ListOutcomes | SearchKind::CountOutcomes => {
-                engine.search_outcomes(&selector, start)
+                engine.borrow_search().search_outcomes(&selector, start)
             }
         })?
         .map_err(convert_error)?;
@@ -141,14 +143,18 @@ async fn search_outcomes(
 pub(super) async fn handle_result_sample(reactor: &Reactor<Driver>) -> Result<Response, Failure> {
     let deadline = Instant::now() + MAX_SAMPLE_DURATION;
     let mut sample = ResultSample::default();
-    while read_engine(reactor, |engine| engine.extend_sample(&mut sample))?
-        .map_err(convert_error)?
+    while read_engine(reactor, |engine| {
+        engine.borrow_search().extend_sample(&mut sample)
+    })?
+    .map_err(convert_error)?
         && sample.read_count < MAX_SAMPLE_SIZE
         && Instant::now() < deadline
     {
         sleep(BATCH_PAUSE).await;
     }
-    let query = read_engine(reactor, |engine| engine.create_result_query(None, true))?;
+    let query = read_engine(reactor, |engine| {
+        engine.borrow_search().create_result_query(None, true)
+    })?;
     let (output, end_shard) = search_results(reactor, query.clone(), 0, MAX_COUNT_DURATION).await?;
     let shard_count = (0..end_shard)
         .filter(|shard| query.has_shard(*shard))
