@@ -1,14 +1,16 @@
-//! The calls that start, continue and cancel this node's operations, and the relay of progress.
+//! The calls that start, continue and cancel this node's operations and reads, and the relay of progress.
 
 use std::time::Duration;
 
 use bytes::Bytes;
+use nearfield_wire::transfer::WorkSpawner;
 use nearfield_wire::{Identity, Key, Time};
 
 use super::Engine;
+use super::reads::Reads;
 use crate::message::Message;
 use crate::operation::{Operation, OperationKind};
-use crate::{Notice, Outcome, OutcomeKind, Storage};
+use crate::{Notice, Outcome, OutcomeKind, ReadId, Storage};
 
 impl<S: Storage> Engine<S> {
     /// Looks for a saved outcome or a running holder. It never claims.
@@ -109,6 +111,27 @@ impl<S: Storage> Engine<S> {
     pub fn report_progress(&mut self, key: Key, fraction: Option<f32>) {
         self.coordinator
             .relay_progress(&mut self.shared, key, fraction);
+    }
+
+    /// Makes reads and downloads assemble and hash large content on other threads. Call it before the first read.
+    pub fn set_work_spawner(&mut self, spawner: Option<WorkSpawner>) {
+        self.downloads.spawner = spawner.clone();
+        self.reads = Reads::new(spawner);
+    }
+
+    /// Starts a read, which ends with [`ReadEvent::Finished`], and returns its token. The caller
+    /// bounds the total length of its reads.
+    pub fn start_read(&mut self, now: Time, id: ReadId) -> u64 {
+        let token = self.reads.allocate_token();
+        self.process_input(now, |engine| {
+            engine.reads.start_fetch(&mut engine.shared, token, id);
+            Ok(())
+        });
+        token
+    }
+
+    pub fn cancel_read(&mut self, token: u64) {
+        self.reads.remove_read(token);
     }
 
     pub(super) fn abort_operation(&mut self, key: Key) {

@@ -78,7 +78,8 @@ impl<S: Storage> Engine<S> {
         let shared = &mut self.shared;
         match message {
             Message::Claim(key, message) => {
-                self.update_lagging_peer(sender.node, &message);
+                self.acceptor
+                    .update_lagging_peer(shared, sender.node, &message);
                 self.dispatch_claim_message(sender, key, message)?
             }
             Message::Progress { key, fraction } => {
@@ -99,8 +100,14 @@ impl<S: Storage> Engine<S> {
                 self.uploads
                     .handle_upload_message(shared, sender.node, key, message)
             }
-            Message::Read(key, message) => self.dispatch_read_message(sender.node, key, message)?,
-            Message::Age(notice) => self.handle_age_notice(notice)?,
+            Message::Read(key, message) => (self.reads).handle_message(
+                shared,
+                &self.acceptor.replica,
+                sender.node,
+                key,
+                message,
+            )?,
+            Message::Age(notice) => self.acceptor.handle_age_notice(notice)?,
             Message::Draining => self.drain.record_draining_holder(sender),
             Message::RemoteCallee(key, ballot) => self.drain.record_remote_caller(key, ballot),
             Message::Reset(key) => self.handle_reset_notice(key)?,

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use nearfield_membership::{ClusterMap, NodeId};
+use nearfield_membership::{AgeBounds, ClusterMap, NodeId};
 use nearfield_wire::{FaceId, Outbox, Peer, Time};
 
 use super::Engine;
@@ -23,6 +23,17 @@ impl<S: Storage> Engine<S> {
                 let previous = engine.shared.topology.replace_map(map);
                 engine.apply_map(Some(&previous))?;
                 engine.retry_deferred_inputs()
+            });
+        }
+    }
+
+    /// Sets what the agent knows of the age counter. The engine must have the agent's map. Until the
+    /// first call, outcomes get no date and so never expire.
+    pub fn set_age_bounds(&mut self, now: Time, bounds: AgeBounds) {
+        if self.acceptor.replica.lifetimes.age.get_bounds() != Some(bounds) {
+            self.process_input(now, |engine| {
+                engine.acceptor.replica.lifetimes.age.set_bounds(bounds);
+                engine.acceptor.replica.store_age()
             });
         }
     }

@@ -4,7 +4,6 @@
 //! engine routes inputs and timers to them, and their results to each other.
 
 mod acceptor;
-mod age;
 mod calls;
 mod completions;
 mod coordinator;

@@ -1,7 +1,9 @@
 //! What the engine tells operators about itself and about one identity.
 
 use bytes::Bytes;
-use nearfield_membership::{ConfigurationNumber, Incarnation, Members, NodeId, SHARD_COUNT};
+use nearfield_membership::{
+    AgeCounter, ConfigurationNumber, Incarnation, Members, NodeId, SHARD_COUNT,
+};
 use nearfield_wire::{FaceId, Key, Shard, Time};
 
 use super::Engine;
@@ -89,6 +91,15 @@ impl<S: Storage> Engine<S> {
             && !self.has_local_outcome(key)
     }
 
+    /// Returns whether this node's replica may know of an outcome or a claim of `key`. It never
+    /// waits for the disk.
+    pub fn may_know_key(&mut self, key: Key) -> bool {
+        let replica = &mut self.acceptor.replica;
+        replica.get_record(key).is_some()
+            || !replica.database.prefetch_outcome(key)
+            || self.has_local_outcome(key)
+    }
+
     /// Returns the configuration in which this replica would vote that `key` has neither a claim nor
     /// an outcome, unless that configuration is being replaced or the disk must be read first.
     pub fn confirm_absence(&mut self, key: Key) -> Option<ConfigurationNumber> {
@@ -115,6 +126,17 @@ impl<S: Storage> Engine<S> {
     /// Returns a position that bounds the stored outcomes' map versions, if one has exceeded this node's.
     pub fn get_outcome_position(&self) -> Option<nearfield_membership::MapPosition> {
         self.acceptor.replica.database.map_positions.outcomes
+    }
+
+    /// Returns the latest reading of the leader's age clock that this node knows.
+    pub fn get_age_seconds(&self) -> Option<u64> {
+        let notice = self.acceptor.replica.lifetimes.age.get_notice()?;
+        Some(notice.counter.reading_seconds)
+    }
+
+    /// Returns the latest value of the age counter that is synced, for the agent to report.
+    pub fn get_synced_age(&self) -> Option<AgeCounter> {
+        self.acceptor.replica.get_synced_age()
     }
 
     /// Returns whether this node votes on every shard that the map assigns to it.

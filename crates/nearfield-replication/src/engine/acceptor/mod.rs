@@ -12,6 +12,7 @@ use self::notices::TransientErrors;
 use super::coordinator::LocalAnswer;
 use super::gaps::Reports;
 use super::shared::Shared;
+use crate::age::AgeNotice;
 use crate::ballot::Reassertion;
 use crate::database::{Database, StorageResult};
 use crate::limits::{MAX_SYNC_DELAY, SYNC_TIMEOUT, TIMER_GRANULARITY, WITNESS_PROBE_TIMEOUT};
@@ -187,6 +188,31 @@ impl<S: Storage> Acceptor<S> {
     pub fn handle_gap_closed(&mut self, gap: Gap, number: u64) -> StorageResult {
         self.gap_reports
             .handle_gap_closed(gap, number, &mut self.replica.database)
+    }
+
+    pub fn handle_age_notice(&mut self, notice: AgeNotice) -> StorageResult {
+        self.replica.lifetimes.age.merge_notice(notice);
+        self.replica.store_age()
+    }
+
+    /// Sends the age counter to `sender` if its `message` has an outcome that may have ended. The
+    /// notice precedes any reply.
+    pub fn update_lagging_peer(&self, shared: &mut Shared, sender: NodeId, message: &ClaimMessage) {
+        let record = match message {
+            ClaimMessage::Request(Request::Store { record, .. }) => record,
+            ClaimMessage::Reply(reply) => match &reply.vote {
+                Vote::Outcome { record, .. } => record,
+                _ => return,
+            },
+            _ => return,
+        };
+        let lifetimes = &self.replica.lifetimes;
+        if (lifetimes.has_ended(record) || lifetimes.is_expiry_doubtful(record))
+            && let Some(notice) = lifetimes.age.get_notice()
+            && Rule::UpdateLaggingPeers.is_enforced()
+        {
+            shared.links.send(sender, Message::Age(notice));
+        }
     }
 
     pub fn handle_map_change(&mut self, shared: &Shared) -> StorageResult {

@@ -8,16 +8,16 @@ mod holder;
 use std::collections::BTreeMap;
 
 use nearfield_membership::{ClusterMap, NodeId, QUORUM, REPLICA_COUNT};
+use nearfield_wire::Key;
 use nearfield_wire::link::{Segment, TransferMessage};
 use nearfield_wire::transfer::{FetchError, FetchEvent, Fetcher, WINDOW_BYTES, WorkSpawner};
-use nearfield_wire::{Key, Time};
 
 pub(super) use self::holder::prefetch_range;
-use super::Engine;
 use super::links::Links;
 use super::shared::Shared;
 use crate::database::StorageResult;
 use crate::message::{Message, ReadMessage};
+use crate::replica::Replica;
 use crate::{Event, ReadError, ReadEvent, ReadId, Storage};
 
 /// What a node's remote reads together may request beyond their ordinary windows, so that a larger
@@ -41,48 +41,33 @@ pub(super) struct Reads {
     last_token: u64,
 }
 
-impl<S: Storage> Engine<S> {
-    /// Makes reads and downloads assemble and hash large content on other threads. Call it before the first read.
-    pub fn set_work_spawner(&mut self, spawner: Option<WorkSpawner>) {
-        self.downloads.spawner = spawner.clone();
-        self.reads = Reads::new(spawner);
+impl Reads {
+    pub fn new(spawner: Option<WorkSpawner>) -> Self {
+        Self {
+            fetcher: Fetcher::new(u64::MAX, spawner)
+                .with_max_discard_count(REPLICA_COUNT as u32 - 1),
+            active: BTreeMap::new(),
+            last_token: 0,
+        }
     }
 
-    /// Starts a read, which ends with [`ReadEvent::Finished`], and returns its token. The caller
-    /// bounds the total length of its reads.
-    pub fn start_read(&mut self, now: Time, id: ReadId) -> u64 {
-        self.reads.last_token += 1;
-        let token = self.reads.last_token;
-        self.process_input(now, |engine| {
-            engine.reads.start_fetch(&mut engine.shared, token, id);
-            Ok(())
-        });
-        token
+    pub fn allocate_token(&mut self) -> u64 {
+        self.last_token += 1;
+        self.last_token
     }
 
-    pub fn cancel_read(&mut self, token: u64) {
-        self.reads.remove_read(token);
-    }
-
-    /// Returns whether this node's replica may know of an outcome or a claim of `key`. It never
-    /// waits for the disk.
-    pub fn may_know_key(&mut self, key: Key) -> bool {
-        let replica = &mut self.acceptor.replica;
-        replica.get_record(key).is_some()
-            || !replica.database.prefetch_outcome(key)
-            || self.has_local_outcome(key)
-    }
-
-    pub(super) fn dispatch_read_message(
+    pub fn handle_message(
         &mut self,
+        shared: &mut Shared,
+        replica: &Replica<impl Storage>,
         sender: NodeId,
         key: Key,
         message: ReadMessage,
     ) -> StorageResult {
         let message = match message {
             ReadMessage::Request(request) => {
-                for reply in holder::read_range(&self.acceptor.replica, key, &request)? {
-                    self.shared.links.send(sender, Message::Read(key, reply));
+                for reply in holder::read_range(replica, key, &request)? {
+                    shared.links.send(sender, Message::Read(key, reply));
                 }
                 return Ok(());
             }
@@ -99,26 +84,15 @@ impl<S: Storage> Engine<S> {
             }),
             ReadMessage::Missing { transfer } => TransferMessage::Missing { transfer },
         };
-        let (reads, shared) = (&mut self.reads, &mut self.shared);
-        reads.fetcher.handle_message(
+
+        self.fetcher.handle_message(
             shared.now,
             sender,
             &message,
-            &mut create_sender(&mut reads.active, &mut shared.links),
+            &mut create_sender(&mut self.active, &mut shared.links),
         );
-        reads.report_events(shared);
+        self.report_events(shared);
         Ok(())
-    }
-}
-
-impl Reads {
-    pub fn new(spawner: Option<WorkSpawner>) -> Self {
-        Self {
-            fetcher: Fetcher::new(u64::MAX, spawner)
-                .with_max_discard_count(REPLICA_COUNT as u32 - 1),
-            active: BTreeMap::new(),
-            last_token: 0,
-        }
     }
 
     pub fn handle_close(&mut self, shared: &mut Shared, node: Option<NodeId>) {
@@ -153,13 +127,13 @@ impl Reads {
         }
     }
 
-    fn remove_read(&mut self, token: u64) {
+    pub fn remove_read(&mut self, token: u64) {
         // A holder keeps no state of a transfer.
         self.fetcher.cancel(&token, &mut |_, _| {});
         self.active.remove(&token);
     }
 
-    fn start_fetch(&mut self, shared: &mut Shared, token: u64, id: ReadId) {
+    pub fn start_fetch(&mut self, shared: &mut Shared, token: u64, id: ReadId) {
         let sources = self.select_sources(shared, id.key);
         let Some(&source) = sources.first() else {
             let event = ReadEvent::Finished(Err(ReadError::Unavailable));
