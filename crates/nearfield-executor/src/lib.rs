@@ -38,6 +38,7 @@ mod peer_message;
 mod peers;
 mod queries;
 mod recent_map;
+mod replier;
 mod reply;
 mod rerun_gate;
 mod scaler;

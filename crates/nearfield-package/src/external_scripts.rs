@@ -9,10 +9,12 @@ use std::path::{Path, PathBuf};
 use nearfield_membership::function::FunctionConfig;
 use nearfield_wire::compute_sha256;
 
-use crate::originals::DIRECTORY_CHANGE_WORDS;
 use crate::path_references::{find_paths, is_delimiter, make_relative};
 use crate::requirements::is_interpreter;
 use crate::{Manifest, PackageError, format_short_digest};
+
+pub(crate) const DIRECTORY_CHANGE_WORDS: [&str; 5] =
+    ["cd", "pushd", "-C", "--chdir", "--directory"];
 
 /// In a package of release 0.6.0, holds a subdirectory of copies for each directory of external scripts.
 const EXTERNAL_DIRECTORY: &str = ".nearfield-external";

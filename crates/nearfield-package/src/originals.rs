@@ -5,7 +5,7 @@ use std::path::Path;
 
 use nearfield_membership::function::FunctionConfig;
 
-use crate::external_scripts::has_script_extension;
+use crate::external_scripts::{DIRECTORY_CHANGE_WORDS, has_script_extension};
 use crate::path_references::{find_paths, is_delimiter, make_relative};
 use crate::relocation::{contains_path, is_in_virtual_environment, relocate_paths};
 use crate::requirements::is_interpreter;
@@ -13,8 +13,6 @@ use crate::{Manifest, PackageError};
 
 /// Stands for a node's copy. No file can be below it.
 const PLACEHOLDER_DIRECTORY: &str = "/dev/null";
-pub(crate) const DIRECTORY_CHANGE_WORDS: [&str; 5] =
-    ["cd", "pushd", "-C", "--chdir", "--directory"];
 
 /// Fails if an edit to a file that the declaration names could change what the version of `manifest` runs.
 pub(crate) fn check_original_references(

@@ -9,9 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::age::Age;
 use crate::lifetimes::Lifetimes;
-use crate::message::ShardSet;
 use crate::outcome::{OutcomeRecord, Stamp};
 use crate::stored_result::{compute_digest, get_window};
+use crate::topology::ShardSet;
 use crate::{Ballot, OutcomeKind, StoredResult, Window};
 
 /// A file of results spans about this fraction of their retention, and is not rewritten for results

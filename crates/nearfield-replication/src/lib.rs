@@ -72,10 +72,10 @@ pub use rule::Rule;
 pub use settings::Settings;
 pub use storage::{
     CHUNK_BYTES, Import, ImportError, ImportFiles, ImportSummary, MemoryImporter, MemorySnapshot,
-    MemoryStorage, ResultImporter, ResultSnapshot, ScanVisitor, SliceSummary, Storage,
-    StorageError, SyncId, Table, Window,
+    MemoryStorage, ResultImporter, ResultSnapshot, ScanVisitor, Storage, StorageError, SyncId,
+    Table,
 };
-pub use stored_result::StoredResult;
+pub use stored_result::{SliceSummary, StoredResult, Window};
 
 /// A hash table whose entries are contiguous, and whose order does not depend on the hasher's seed.
 type KeyMap<V> = indexmap::IndexMap<nearfield_wire::Key, V, hashbrown::DefaultHashBuilder>;

@@ -8,7 +8,7 @@ use rangemap::RangeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::Ballot;
-use crate::message::ShardSet;
+use crate::topology::ShardSet;
 
 /// A position in one node's change log.
 ///

@@ -10,7 +10,6 @@ use nearfield_membership::{
 };
 use nearfield_wire::link::RangeRequest;
 use nearfield_wire::{Key, Priority, Shard, decode_message};
-use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::age::AgeNotice;
@@ -19,7 +18,7 @@ use crate::claim_record::ClaimRecord;
 use crate::job::{JobEvidence, RemovalHorizon};
 use crate::listing::{Listing, LogLineage, LogPosition};
 use crate::outcome::{OutcomeRecord, SegmentedBody};
-use crate::topology::VoterSet;
+use crate::topology::{ShardSet, VoterSet};
 use crate::{Ballot, Notice};
 
 /// Precedes each [`Message`].
@@ -358,8 +357,6 @@ pub(crate) enum StepMessage {
     QueryGaps(Incarnation, Range<Shard>),
     GapHistory(GapHistory),
 }
-
-pub(crate) type ShardSet = RangeSet<Shard>;
 
 impl Message {
     /// Returns whether the message can be large, so that others may overtake it.

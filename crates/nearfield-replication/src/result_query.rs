@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use nearfield_wire::{Selector, Sha256Digest, Shard};
 
-use crate::message::ShardSet;
+use crate::topology::ShardSet;
 use crate::{DiscardRules, ResultGroup, StoredResult};
 
 /// How many of a group's results a query selects, whatever their shards and parameters are.

@@ -2,11 +2,27 @@
 //!
 //! An entry's key is the identity's key, the ballot and a state, so no entry is ever overwritten.
 
-use nearfield_wire::{IdentityRef, Key};
+use nearfield_wire::{IdentityRef, Key, Shard};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::outcome::{Body, OutcomeRecord};
-use crate::{Ballot, OutcomeKind, SliceSummary, Window};
+use crate::{Ballot, OutcomeKind};
+
+/// An hour of the age counter. A result has the same one on every replica.
+pub type Window = u32;
+
+/// The results of one shard and one window.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct SliceSummary {
+    pub window: Window,
+    pub shard: Shard,
+    pub result_count: u64,
+    /// About the length of its export.
+    pub byte_count: u64,
+    /// The wrapping sum of [`StoredResult::compute_digest`]. Equal digests imply equal results. Unequal
+    /// ones may also come from a duplicate, or from ended results that only one store has discarded.
+    pub digest: u64,
+}
 
 pub const RESULT_KEY_BYTES: usize = 55;
 const WINDOW_SECONDS: u64 = 3600;

@@ -8,6 +8,7 @@ use nearfield_membership::{
     REPLICA_COUNT, Reconfiguration, Recovery,
 };
 use nearfield_wire::Shard;
+use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::map_index::MapIndex;
@@ -40,6 +41,8 @@ impl VoterSet {
         self.0.count_ones() as usize >= QUORUM
     }
 }
+
+pub(crate) type ShardSet = RangeSet<Shard>;
 
 /// The cluster map, plus configurations that peers have seen open before this node's map did.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

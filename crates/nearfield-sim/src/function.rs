@@ -7,6 +7,7 @@ use bytes::Bytes;
 use nearfield_checker::{IdentityId, ResultRecord, hash_bytes};
 use nearfield_client::{Blob, Request};
 use nearfield_executor::{Execution, ExecutionResult};
+use nearfield_membership::FunctionVersion;
 use nearfield_membership::function::{FunctionClass, FunctionConfig, FunctionKind, ProgressMode};
 use nearfield_wire::canonical::Value;
 use nearfield_wire::{Key, compute_sha256};
@@ -15,8 +16,22 @@ use rand::rngs::SmallRng;
 use serde_json::json;
 
 use crate::scenario::choose_value;
-use crate::simulation::retention::Retentions;
 use crate::timeline::Timeline;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Retentions {
+    pub results: Duration,
+    pub errors: Duration,
+}
+
+impl Retentions {
+    pub fn from_version(version: &FunctionVersion) -> Option<Self> {
+        Some(Self {
+            results: version.retention?,
+            errors: version.error_retention?,
+        })
+    }
+}
 
 pub const IMAGE_BYTES: usize = 64 << 10;
 

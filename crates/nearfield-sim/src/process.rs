@@ -12,9 +12,10 @@ use crate::compute::ComputeProcess;
 use crate::controller::ControllerProcess;
 use crate::disk::Disk;
 use crate::host::Input;
-use crate::rooms::WITNESS_ZONE;
 use crate::scenario::Scenario;
 use crate::timeline::Timeline;
+
+pub const WITNESS_ZONE: &str = "witness";
 
 pub enum Process {
     Device(Box<Device>),

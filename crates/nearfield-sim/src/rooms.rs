@@ -8,12 +8,12 @@ use rand::seq::SliceRandom;
 
 use crate::fault_kind::FaultKind;
 use crate::host::HostId;
+use crate::process::WITNESS_ZONE;
 use crate::report::Suite;
 use crate::scenario::{Scenario, Topology, choose_value};
 use crate::simulation::Simulation;
 use crate::test_request::Call;
 
-pub const WITNESS_ZONE: &str = "witness";
 /// The suites that consecutive seeds of [`Suite::Rooms`] take in turn.
 pub const BASE_SUITES: [Suite; 8] = [
     Suite::Faults,

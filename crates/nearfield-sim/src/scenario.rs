@@ -16,8 +16,8 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 
 use crate::fault_kind::FaultKind;
+use crate::function::Retentions;
 use crate::network::NetworkModel;
-use crate::simulation::retention::Retentions;
 
 #[derive(Clone, Debug)]
 pub struct Topology {

@@ -46,7 +46,7 @@ use crate::load::LoadMonitor;
 use crate::lookup_batches::LookupBatches;
 use crate::package_directory::PackageDirectory;
 use crate::queries::Queries;
-use crate::reply::Replier;
+use crate::replier::Replier;
 use crate::rerun_gate::RerunGate;
 use crate::scaler::{PoolState, Scaler, SurveyContext};
 use crate::scheduler::Scheduler;

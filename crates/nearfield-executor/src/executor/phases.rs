@@ -9,7 +9,8 @@ use nearfield_wire::{BlobReference, ErrorCode, IdentityRef, Key, Outbox, Sha256D
 
 use super::Executor;
 use crate::job::{Phase, Work};
-use crate::reply::{Reply, ReplyHeader};
+use crate::replier::ReplyHeader;
+use crate::reply::Reply;
 use crate::task::{Task, TaskKind};
 use crate::waiters::Waiter;
 

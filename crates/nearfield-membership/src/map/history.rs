@@ -2,10 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::lineage::Term;
 use super::{BranchId, ClusterId, ClusterMap};
-
-/// The first version, the last version and the branch of one term of leadership.
-pub(super) type Term = (u64, u64, BranchId);
 
 /// The terms that a map remembers, in ascending order. A recovery leaves a gap between two of them.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

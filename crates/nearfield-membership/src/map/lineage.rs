@@ -8,10 +8,15 @@ use std::fmt;
 use nearfield_wire::link::RouteLineage;
 use serde::{Deserialize, Serialize};
 
-use super::history::Term;
-use super::rebuild::VERSION_GAP;
 use super::{ClusterId, ClusterMap};
 use crate::rules::Rule;
+
+/// The first version, the last version and the branch of one term of leadership.
+pub(super) type Term = (u64, u64, BranchId);
+
+/// Exceeds the number of versions that may have committed without reaching a reporting node. Ballots
+/// and routes contain version numbers, so none may be used twice.
+pub(super) const VERSION_GAP: u64 = 1_000_000;
 
 /// The number of latest terms that a map remembers.
 const MAX_BRANCH_COUNT: usize = 256;

@@ -5,14 +5,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use super::lineage::Lineage;
+use super::lineage::{Lineage, VERSION_GAP};
 use super::*;
 use crate::MapReport;
 
-/// Exceeds the number of versions that may have committed without reaching a reporting node. Ballots
-/// and routes contain version numbers, so none may be used twice.
-pub(super) const VERSION_GAP: u64 = 1_000_000;
-/// The same for a node's generations.
+/// Like `VERSION_GAP`, for a node's generations.
 pub const GENERATION_GAP: u32 = 1_000;
 
 /// Returns the map that the most nodes hold or precede. A fork's version number says nothing.

@@ -16,8 +16,8 @@ use super::change_log::MARKER_KEY;
 use super::{Database, MetadataTag, StorageResult};
 use crate::limits::MAX_IMPORT_RECORDS;
 use crate::listing::{ImportRecord, LogPosition};
-use crate::message::ShardSet;
 use crate::rule::Rule;
+use crate::topology::ShardSet;
 use crate::{Ballot, Storage, Table};
 
 const KEY: [u8; 1] = [MetadataTag::ShardHistory as u8];

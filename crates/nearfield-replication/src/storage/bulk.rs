@@ -6,26 +6,10 @@ use bytes::Bytes;
 use nearfield_wire::Shard;
 
 use super::StorageError;
-use crate::ResultFacts;
-
-/// An hour of the age counter. A result has the same one on every replica.
-pub type Window = u32;
+use crate::{ResultFacts, SliceSummary, Window};
 
 /// About the most that an exported chunk has of results. It also has 2 KiB for each of their dictionaries.
 pub const CHUNK_BYTES: usize = 384 << 10;
-
-/// The results of one shard and one window.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct SliceSummary {
-    pub window: Window,
-    pub shard: Shard,
-    pub result_count: u64,
-    /// About the length of its export.
-    pub byte_count: u64,
-    /// The wrapping sum of [`StoredResult::compute_digest`](crate::StoredResult::compute_digest). Equal digests imply equal results. Unequal
-    /// ones may also come from a duplicate, or from ended results that only one store has discarded.
-    pub digest: u64,
-}
 
 impl SliceSummary {
     pub fn add_slice(&mut self, other: &Self) {

@@ -8,11 +8,8 @@ use bytes::Bytes;
 use nearfield_wire::Shard;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{
-    Import, ImportError, ImportSummary, ResultImporter, ResultSnapshot, SliceSummary, StorageError,
-    Window,
-};
-use crate::{ResultFacts, StoredResult};
+use super::{Import, ImportError, ImportSummary, ResultImporter, ResultSnapshot, StorageError};
+use crate::{ResultFacts, SliceSummary, StoredResult, Window};
 
 /// Small, so that a simulated export has many chunks.
 const RESULTS_PER_CHUNK: usize = 16;

@@ -6,10 +6,7 @@ mod memory_bulk;
 
 use std::ops::{ControlFlow, Range};
 
-pub use bulk::{
-    CHUNK_BYTES, Import, ImportError, ImportSummary, ResultImporter, ResultSnapshot, SliceSummary,
-    Window,
-};
+pub use bulk::{CHUNK_BYTES, Import, ImportError, ImportSummary, ResultImporter, ResultSnapshot};
 use bytes::Bytes;
 pub use memory::MemoryStorage;
 pub use memory_bulk::{MemoryImporter, MemorySnapshot};

@@ -19,8 +19,7 @@ use super::lifecycle::to_descriptor;
 use crate::controller::LogRequest;
 use crate::fault_kind::Trigger;
 use crate::host::{ConsensusInput, HostId, Input};
-use crate::process::Process;
-use crate::rooms::WITNESS_ZONE;
+use crate::process::{Process, WITNESS_ZONE};
 use crate::scenario::choose_value;
 use crate::trace::{describe_delta, trace};
 

@@ -17,8 +17,8 @@ use super::Simulation;
 use super::workload::to_wire_identity;
 use crate::fault_kind::FaultKind;
 use crate::function::{
-    EXPIRING_FUNCTION, FUNCTION_VERSION, build_expiring_request, parse_error_execution_id,
-    parse_execution_id,
+    EXPIRING_FUNCTION, FUNCTION_VERSION, Retentions, build_expiring_request,
+    parse_error_execution_id, parse_execution_id,
 };
 use crate::host::Input;
 use crate::scenario::{Scenario, choose_value};
@@ -43,21 +43,6 @@ const COUNTER_FAULT_KINDS: &[FaultKind] = &[
     FaultKind::LeaderChange,
     FaultKind::Kill,
 ];
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Retentions {
-    pub results: Duration,
-    pub errors: Duration,
-}
-
-impl Retentions {
-    fn from_version(version: &FunctionVersion) -> Option<Self> {
-        Some(Self {
-            results: version.retention?,
-            errors: version.error_retention?,
-        })
-    }
-}
 
 struct ExpiringCall {
     key: Key,

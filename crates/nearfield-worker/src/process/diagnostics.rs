@@ -9,12 +9,10 @@ use nearfield_membership::function::FunctionConfig;
 use sha2::{Digest, Sha256};
 use tokio::io::AsyncRead;
 
-use super::output_reader::{OutputItem, OutputReader};
+use super::output_reader::{MAX_MESSAGE_BYTES, OutputItem, OutputReader};
 use crate::context::FunctionContext;
 use crate::run::Run;
 
-/// The limit on a function's own text in an error message, and on a log line.
-pub(super) const MAX_MESSAGE_BYTES: usize = 2048;
 const MAX_LOGGED_LINES_PER_WINDOW: u64 = 200;
 const LOG_WINDOW: Duration = Duration::from_secs(1);
 

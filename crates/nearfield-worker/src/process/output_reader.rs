@@ -2,7 +2,8 @@
 
 use tokio::io::{AsyncBufReadExt, AsyncRead, BufReader};
 
-use super::diagnostics::MAX_MESSAGE_BYTES;
+/// The limit on a function's own text in an error message, and on a log line.
+pub(super) const MAX_MESSAGE_BYTES: usize = 2048;
 
 /// A program reports progress with this word and an optional fraction.
 const PROGRESS_KEYWORD: &str = "nearfield-progress";

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use nearfield_wire::limits::MAX_BLOB_BYTES;
 
-use super::diagnostics::MAX_MESSAGE_BYTES;
+use super::output_reader::MAX_MESSAGE_BYTES;
 use super::protocol::{MessageReader, ProtocolError, WorkerMessage, describe_oversized_result};
 use super::shared_memory::LentExtents;
 use crate::ExecutionResult;

@@ -10,8 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::database::{Database, MetadataTag, StorageResult};
 use crate::limits::GAP_REPORT_VALIDITY;
-use crate::message::{Gap, GapMessage, Message, ShardSet};
+use crate::message::{Gap, GapMessage, Message};
 use crate::rule::Rule;
+use crate::topology::ShardSet;
 use crate::{Storage, Table};
 
 const TAG: u8 = MetadataTag::PolledShards as u8;

@@ -18,9 +18,10 @@ use nearfield_wire::{Key, Shard};
 use crate::database::Database;
 use crate::engine::repair::catch_up::sources::{Sources, is_lost};
 use crate::listing::{ChangeExtent, LogPosition, SourceState};
-use crate::message::{ChangesRequest, ShardSet};
+use crate::message::ChangesRequest;
 use crate::model::create_initial_map;
 use crate::rule::{REMOVED_RULE, Rule};
+use crate::topology::ShardSet;
 use crate::{
     MemorySnapshot, MemoryStorage, ResultCopy, ResultExport, Storage, StoredResult, SyncId, Table,
 };

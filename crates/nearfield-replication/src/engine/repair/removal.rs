@@ -9,7 +9,8 @@ use super::{Context, Repair};
 use crate::Storage;
 use crate::database::{StorageResult, get_first_key};
 use crate::limits::SHARD_REMOVAL_DELAY;
-use crate::message::{ShardSet, covers_range};
+use crate::message::covers_range;
+use crate::topology::ShardSet;
 
 #[derive(Default)]
 pub(super) struct Removal {

@@ -13,7 +13,8 @@ use crate::limits::{
     DAMAGE_TIMEOUT, FULL_DISK_COPY_BYTES, MAX_CONCURRENT_SCANS, RETRANSMIT_INTERVAL, SCANS_PER_PEER,
 };
 use crate::listing::SourceState;
-use crate::message::{ShardSet, covers_range};
+use crate::message::covers_range;
+use crate::topology::ShardSet;
 use crate::{CopyError, Import, ImportError, ImportFiles, Storage, StorageError};
 
 impl Repair {

@@ -25,7 +25,8 @@ use super::{Context, Repair};
 use crate::database::StorageResult;
 use crate::limits::{MAINTENANCE_INTERVAL, MAX_FETCH_KEYS, RETRANSMIT_INTERVAL, SCANS_PER_PEER};
 use crate::listing::Extent;
-use crate::message::{CatchUpMessage, ListRequest, Message, ShardSet};
+use crate::message::{CatchUpMessage, ListRequest, Message};
+use crate::topology::ShardSet;
 use crate::{Ballot, Storage};
 
 /// Indexes into `Peer::pulls`. Neither a scan nor the changes since one may delay the routine polls.

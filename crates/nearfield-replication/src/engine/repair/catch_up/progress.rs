@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::CatchUp;
 use super::scan::Scan;
-use crate::message::ShardSet;
+use crate::topology::ShardSet;
 
 /// A bulk copy to one node. It covers the shards that the map has assigned to the node so far.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

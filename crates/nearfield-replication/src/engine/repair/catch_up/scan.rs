@@ -14,8 +14,9 @@ use super::sources::Source;
 use crate::database::get_first_key;
 use crate::limits::{INITIAL_SCAN_SHARDS, MAX_SCAN_SHARDS, SCAN_DURATION, SCANS_PER_PEER};
 use crate::listing::SourceState;
-use crate::message::{ListRequest, ShardSet};
+use crate::message::ListRequest;
 use crate::result_copy::CopyProgress;
+use crate::topology::ShardSet;
 
 /// The most by which one scan changes the size of the next.
 const MAX_RESIZE_FACTOR: f64 = 4.0;

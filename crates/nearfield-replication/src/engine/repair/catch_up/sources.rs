@@ -11,9 +11,10 @@ use nearfield_wire::{Key, Shard};
 
 use crate::database::{Database, MetadataTag, StorageResult};
 use crate::listing::{ChangeExtent, Cursors, ImportRecord, LogLineage, LogPosition, SourceState};
-use crate::message::{ChangesRequest, ShardSet, covers_range};
+use crate::message::{ChangesRequest, covers_range};
 use crate::outcome::OutcomeRecord;
 use crate::rule::Rule;
+use crate::topology::ShardSet;
 use crate::{Ballot, Storage, Table};
 
 #[derive(Clone, PartialEq, Eq, Hash)]
