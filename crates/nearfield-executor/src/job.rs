@@ -9,7 +9,7 @@ use nearfield_wire::{FaceId, Failure, Identity, Source, Stage, StageTimes, Time}
 use crate::inputs::{BlobFetch, Inputs, ReferencedResults};
 use crate::peer_message::Cancellation;
 use crate::queries::Requester;
-use crate::scheduler::{RunId, Ticket};
+use crate::scheduler::{QueuePosition, RunId};
 use crate::waiters::Waiters;
 
 /// Covers a released grant, and the delay of a rerun.
@@ -17,23 +17,23 @@ const EXEMPTION_PERIOD: Duration = Duration::from_millis(500);
 
 /// Everything that a job needs to run on this node.
 #[derive(Debug)]
-pub(crate) struct Work {
+pub(crate) struct RunnableJob {
     pub function_index: usize,
     pub inputs: Inputs,
     /// The job's position in its queue, once it has been admitted.
-    pub ticket: Option<Ticket>,
+    pub queue_position: Option<QueuePosition>,
     /// The rerun gate has delayed the job once, and does not again.
     pub was_deferred: bool,
     /// When the job was admitted as one that starts now, or crashed.
     pub exempted_at: Option<Time>,
 }
 
-impl Work {
+impl RunnableJob {
     pub fn new(function_index: usize, inputs: Inputs) -> Box<Self> {
         Box::new(Self {
             function_index,
             inputs,
-            ticket: None,
+            queue_position: None,
             was_deferred: false,
             exempted_at: None,
         })
@@ -46,8 +46,10 @@ impl Work {
             .is_some_and(|time| now - time < EXEMPTION_PERIOD)
     }
 
-    pub fn get_ticket(&self) -> &Ticket {
-        self.ticket.as_ref().expect("the job has been queued")
+    pub fn get_queue_position(&self) -> &QueuePosition {
+        self.queue_position
+            .as_ref()
+            .expect("the job has been queued")
     }
 }
 
@@ -56,11 +58,11 @@ pub(crate) enum Phase {
     /// Between two phases, within one event.
     Changing,
     /// Asks the replicas for a saved outcome or a holder.
-    LookingUp(Option<Box<Work>>),
+    LookingUp(Option<Box<RunnableJob>>),
     /// Has only a shed call, and shares its lookup with other such jobs. It has no operation.
     AwaitingBatch,
     /// Follows an execution on another node.
-    Attached(Option<Box<Work>>),
+    Attached(Option<Box<RunnableJob>>),
     /// Reads the results that its references name. It has no operation.
     Reading {
         function_index: usize,
@@ -70,40 +72,40 @@ pub(crate) enum Phase {
         step: UploadStep,
     },
     /// Waits until a worker is about to be free. A lookup may be in progress.
-    Queued(Box<Work>),
+    Queued(Box<RunnableJob>),
     /// Cannot be admitted, and waits a moment for another node's offer.
     Overflowing {
         function_index: usize,
-        work: Option<Box<Work>>,
+        work: Option<Box<RunnableJob>>,
     },
-    /// Has left its queue and keeps its ticket: its callers have left and may retry, or it is
+    /// Has left its queue and keeps its queue position: its callers have left and may retry, or it is
     /// detached and waits for a fault to pass.
-    Parked(Box<Work>),
-    /// Is blocked by a cancellation. It has left its queue, and keeps its ticket.
-    Suspended(Option<Box<Work>>),
+    Parked(Box<RunnableJob>),
+    /// Is blocked by a cancellation. It has left its queue, and keeps its queue position.
+    Suspended(Option<Box<RunnableJob>>),
     /// Is blocked, and its operation is the settlement or the lookup of a cancellation.
     Settling {
-        work: Option<Box<Work>>,
+        work: Option<Box<RunnableJob>>,
         is_lookup: bool,
     },
     /// Has been forwarded to an idle node, as an Interest with `token`.
     HandedOff {
-        work: Box<Work>,
+        work: Box<RunnableJob>,
         face: FaceId,
         token: u64,
     },
-    Claiming(Box<Work>),
+    Claiming(Box<RunnableJob>),
     /// Holds the claim, and waits for a worker.
     Granted {
-        work: Box<Work>,
+        work: Box<RunnableJob>,
         attempt: u8,
     },
     /// Has released the claim of a last attempt, and claims again when the rerun gate allows it.
-    Deferred(Box<Work>),
+    Deferred(Box<RunnableJob>),
     Running(Box<Running>),
     /// Waits until two replicas have recorded that the worker died during `attempt`.
     Crashed {
-        work: Box<Work>,
+        work: Box<RunnableJob>,
         attempt: u8,
         message: String,
     },
@@ -148,7 +150,7 @@ impl UploadStep {
 #[derive(Debug)]
 pub(crate) struct Running {
     /// Kept for a rerun.
-    pub work: Box<Work>,
+    pub work: Box<RunnableJob>,
     pub attempt: u8,
     pub execution_id: u64,
     pub run_id: RunId,
@@ -161,7 +163,7 @@ pub(crate) struct Running {
 }
 
 impl Phase {
-    pub fn into_work(self) -> Option<Box<Work>> {
+    pub fn into_work(self) -> Option<Box<RunnableJob>> {
         match self {
             Self::LookingUp(work)
             | Self::Attached(work)
@@ -186,7 +188,7 @@ impl Phase {
         }
     }
 
-    pub fn get_work(&self) -> Option<&Work> {
+    pub fn get_work(&self) -> Option<&RunnableJob> {
         match self {
             Self::LookingUp(work)
             | Self::Attached(work)

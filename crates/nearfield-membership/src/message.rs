@@ -130,7 +130,7 @@ pub struct VersionReadiness {
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
-pub enum Intent {
+pub enum LifecycleState {
     #[default]
     Serve,
     /// It makes no new claim. Unless an operator has drained it, its shards wait for its restart.
@@ -159,7 +159,7 @@ pub struct Heartbeat {
     pub outcome_position: Option<MapPosition>,
     /// The sender has missed a delta.
     pub needs_snapshot: bool,
-    pub intent: Intent,
+    pub intent: LifecycleState,
     /// The sender has executions or transfers, which a drain must finish.
     pub has_work: bool,
     /// The evicting incarnations that the sender, as their witness, has stopped renewing.

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::age::Age;
 use crate::lifetimes::Lifetimes;
-use crate::outcome::{OutcomeRecord, Stamp};
+use crate::outcome::{OutcomeRecord, OutcomeTimes};
 use crate::stored_result::{compute_digest, get_window};
 use crate::topology::ShardSet;
 use crate::{Ballot, OutcomeKind, StoredResult, Window};
@@ -115,8 +115,8 @@ impl ResultFacts {
             is_repeated: result.is_repeated,
             saved_at: result.get_saved_at(),
             content_length: result.record.get_content_length() as u32,
-            map_version: header.stamp.map_version,
-            expires_at: header.stamp.expires_at,
+            map_version: header.times.map_version,
+            expires_at: header.times.expires_at,
             ballot: header.ballot,
             is_committed: header.is_committed,
         }
@@ -139,8 +139,8 @@ impl ResultFacts {
     /// Takes over the role of `lower`, a copy with the same key and no higher rank, if the two end
     /// together. Returns whether `lower` is then redundant.
     pub fn absorb_copy(&mut self, lower: &Self) -> bool {
-        let get_stamp = |facts: &Self| (facts.saved_at, facts.map_version, facts.expires_at);
-        let is_redundant = get_stamp(self) == get_stamp(lower)
+        let get_times = |facts: &Self| (facts.saved_at, facts.map_version, facts.expires_at);
+        let is_redundant = get_times(self) == get_times(lower)
             && (self.ballot == lower.ballot || !self.is_repeated);
         self.is_repeated &= !is_redundant || lower.is_repeated;
         is_redundant
@@ -241,13 +241,16 @@ impl DiscardRules {
 
     /// It ignores the deletions up to `applied_number`, and those that name parameters.
     pub(crate) fn may_have_ended_results(&self, group: &ResultGroup, applied_number: u64) -> bool {
-        let stamp = Stamp {
+        let times = OutcomeTimes {
             saved_at: Some(group.min_saved_at),
             expires_at: Some(group.min_expires_at),
-            ..Stamp::default()
+            ..OutcomeTimes::default()
         };
-        let first_expiry =
-            (self.lifetimes).get_stamp_expiry(group.get_identity(), OutcomeKind::Result, stamp);
+        let first_expiry = (self.lifetimes).compute_effective_expiry(
+            group.get_identity(),
+            OutcomeKind::Result,
+            times,
+        );
         first_expiry.is_some_and(|expires_at| self.age.is_due(expires_at, group.min_map_version))
             || self.estimate_deleted_share(group, applied_number) > 0.0
     }
@@ -281,12 +284,12 @@ impl DiscardRules {
 
     /// `expires_at` applies if the map lacks the version.
     fn compute_last_expiry(&self, group: &ResultGroup, expires_at: Option<u64>) -> Option<u64> {
-        let stamp = Stamp {
+        let times = OutcomeTimes {
             saved_at: Some(group.max_saved_at),
             expires_at,
-            ..Stamp::default()
+            ..OutcomeTimes::default()
         };
-        (self.lifetimes).get_stamp_expiry(group.get_identity(), OutcomeKind::Result, stamp)
+        (self.lifetimes).compute_effective_expiry(group.get_identity(), OutcomeKind::Result, times)
     }
 
     /// Iterates over the deletions that apply to a result with `map_version`, from the latest.

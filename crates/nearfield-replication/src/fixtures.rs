@@ -9,7 +9,7 @@ use nearfield_wire::{FunctionName, IdentityRef, Key, Selector, Shard};
 
 use crate::age::Age;
 use crate::lifetimes::{Lifetimes, Retention};
-use crate::outcome::{OutcomeHeader, OutcomeRecord, Stamp};
+use crate::outcome::{OutcomeHeader, OutcomeRecord, OutcomeTimes};
 use crate::{Ballot, DiscardRules, OutcomeKind, ResultQuery, StoredResult};
 
 /// The default version of each function.
@@ -24,16 +24,16 @@ impl StoredResult {
         saved_at: u64,
         content: &Bytes,
     ) -> Self {
-        let stamp = Stamp {
+        let times = OutcomeTimes {
             saved_at: Some(saved_at),
-            ..Stamp::default()
+            ..OutcomeTimes::default()
         };
         let identity = IdentityRef {
             function: function.as_bytes(),
             version: VERSION,
             params,
         };
-        let header = OutcomeHeader::new(Ballot::ZERO, OutcomeKind::Result, 1, stamp);
+        let header = OutcomeHeader::new(Ballot::ZERO, OutcomeKind::Result, 1, times);
         Self {
             key,
             is_repeated: false,
@@ -54,7 +54,7 @@ impl StoredResult {
     }
 
     pub fn with_map_version(mut self, map_version: u64) -> Self {
-        self.record.header.stamp.map_version = map_version;
+        self.record.header.times.map_version = map_version;
         self
     }
 

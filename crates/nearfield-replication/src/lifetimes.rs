@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::OutcomeKind;
 use crate::age::Age;
 use crate::limits::EXPIRY_MARGIN;
-use crate::outcome::{OutcomeRecord, Stamp};
+use crate::outcome::{OutcomeRecord, OutcomeTimes};
 use crate::rule::Rule;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,9 +64,9 @@ impl Lifetimes {
         self.retentions = functions.collect();
     }
 
-    pub fn create_stamp(&self, retention: Option<Duration>) -> Stamp {
+    pub fn create_times(&self, retention: Option<Duration>) -> OutcomeTimes {
         let saved_at = self.age.compute_max_seconds(self.now);
-        Stamp {
+        OutcomeTimes {
             saved_at,
             expires_at: saved_at
                 .zip(retention)
@@ -76,8 +76,8 @@ impl Lifetimes {
         }
     }
 
-    pub fn get_stamp(&self, record: &OutcomeRecord) -> Stamp {
-        (record.header.stamp).finalize_date(&self.deletions, self.age_origin)
+    pub fn get_times(&self, record: &OutcomeRecord) -> OutcomeTimes {
+        (record.header.times).finalize_date(&self.deletions, self.age_origin)
     }
 
     /// Returns the value of the counter at which `record` expires under its version's current retention.
@@ -85,27 +85,27 @@ impl Lifetimes {
         if record.is_permanent() {
             return None;
         }
-        let stamp = self.get_stamp(record);
-        self.get_stamp_expiry(record.identity.as_ref(), record.header.kind, stamp)
+        let times = self.get_times(record);
+        self.compute_effective_expiry(record.identity.as_ref(), record.header.kind, times)
     }
 
     pub fn get_retention_seconds(&self, record: &OutcomeRecord) -> Option<u64> {
-        let min_expiry = compute_expiry(self.get_stamp(record).saved_at?, Duration::ZERO);
+        let min_expiry = compute_expiry(self.get_times(record).saved_at?, Duration::ZERO);
         self.get_expiry(record)?.checked_sub(min_expiry)
     }
 
-    pub fn get_stamp_expiry(
+    pub fn compute_effective_expiry(
         &self,
         identity: IdentityRef,
         kind: OutcomeKind,
-        stamp: Stamp,
+        times: OutcomeTimes,
     ) -> Option<u64> {
         let versions = self.retentions.get(identity.function);
-        let Some((saved_at, retention)) = stamp
+        let Some((saved_at, retention)) = times
             .saved_at
             .zip(versions.and_then(|versions| versions.get(strip_binding(identity.version))))
         else {
-            return stamp.expires_at;
+            return times.expires_at;
         };
         let retention = match kind {
             OutcomeKind::Result => retention.results,
@@ -120,7 +120,7 @@ impl Lifetimes {
     }
 
     pub fn has_ended_by(&self, age: &Age, record: &OutcomeRecord) -> bool {
-        let is_due = |expires_at| age.is_due(expires_at, record.header.stamp.map_version);
+        let is_due = |expires_at| age.is_due(expires_at, record.header.times.map_version);
         self.is_deleted(record) || self.get_expiry(record).is_some_and(is_due)
     }
 
@@ -148,27 +148,27 @@ impl Lifetimes {
 
     /// Returns the expiry of a result under the shortest retention that it has ever had.
     fn find_earliest_expiry(&self, record: &OutcomeRecord) -> Option<u64> {
-        let (identity, stamp) = (record.identity.as_ref(), self.get_stamp(record));
+        let (identity, times) = (record.identity.as_ref(), self.get_times(record));
         let former_expiries = (self.former_retentions.iter().rev())
-            .take_while(|(_, former)| former.number > stamp.map_version)
+            .take_while(|(_, former)| former.number > times.map_version)
             .filter(|(function, former)| {
                 function.as_bytes() == identity.function
                     && former.version.as_bytes() == strip_binding(identity.version)
             })
-            .filter_map(|(_, former)| Some(compute_expiry(stamp.saved_at?, former.retention)));
+            .filter_map(|(_, former)| Some(compute_expiry(times.saved_at?, former.retention)));
         (former_expiries
-            .chain(stamp.expires_at)
-            .chain(self.get_stamp_expiry(identity, OutcomeKind::Result, stamp)))
+            .chain(times.expires_at)
+            .chain(self.compute_effective_expiry(identity, OutcomeKind::Result, times)))
         .min()
     }
 
     /// Returns an upper bound on the age of `record` in seconds.
     pub fn compute_age(&self, record: &OutcomeRecord) -> Option<u32> {
-        let stamp = self.get_stamp(record);
-        let Some((saved_at, now)) = stamp.saved_at.zip(self.age.compute_max_seconds(self.now))
+        let times = self.get_times(record);
+        let Some((saved_at, now)) = times.saved_at.zip(self.age.compute_max_seconds(self.now))
         else {
             // An outcome of release 0.3.0 expires regardless of the current retention.
-            return stamp.expires_at.map(|_| u32::MAX);
+            return times.expires_at.map(|_| u32::MAX);
         };
         let age = now
             .saturating_add(EXPIRY_MARGIN.as_secs())

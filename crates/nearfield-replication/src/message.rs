@@ -407,7 +407,7 @@ mod tests {
     use super::*;
     use crate::OutcomeKind;
     use crate::migration::ProvisionalDate;
-    use crate::outcome::{OutcomeHeader, Stamp};
+    use crate::outcome::{OutcomeHeader, OutcomeTimes};
 
     fn create_messages(header: OutcomeHeader) -> [Message; 5] {
         let identity = nearfield_wire::IdentityRef {
@@ -460,14 +460,19 @@ mod tests {
     fn outcome_extensions_are_encoded() {
         let header = OutcomeHeader {
             is_committed: true,
-            ..OutcomeHeader::new(Ballot::ZERO, OutcomeKind::Result, 1, Stamp::default())
+            ..OutcomeHeader::new(
+                Ballot::ZERO,
+                OutcomeKind::Result,
+                1,
+                OutcomeTimes::default(),
+            )
         };
         let extended_header = OutcomeHeader {
             tombstone_ballot: Some(Ballot::ZERO),
             ..header
         };
         let mut provisional_header = extended_header;
-        provisional_header.stamp.provisional_date =
+        provisional_header.times.provisional_date =
             Some(ProvisionalDate::Unconfirmed(Incarnation::default()));
         for message in [extended_header, provisional_header]
             .into_iter()

@@ -61,7 +61,7 @@ pub(crate) struct OutcomeHeader {
     /// The attempt that produced the outcome. For a tombstone, the number of crashed attempts. For a
     /// job, 1 if it keeps an error.
     pub attempt: u8,
-    pub stamp: Stamp,
+    pub times: OutcomeTimes,
     /// Set on a result that a coordinator has reported as saved. No other can replace it.
     pub is_committed: bool,
     /// Set on a result or an error that has replaced a failure or a tombstone. A tombstone under this
@@ -71,7 +71,7 @@ pub(crate) struct OutcomeHeader {
 
 /// When an outcome was produced. Times are seconds of the age counter.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Stamp {
+pub(crate) struct OutcomeTimes {
     /// Release 0.3.0 stored none.
     pub saved_at: Option<u64>,
     /// The expiry under the retention of that time.
@@ -92,47 +92,47 @@ enum StoredFields {
     Result(u8, Option<u64>),
     Error(u8, Option<u64>),
     Tombstone(u8, Option<u64>),
-    Stamped(OutcomeKind, u8, Stamp),
-    CommittedResult(u8, Stamp),
+    Stamped(OutcomeKind, u8, OutcomeTimes),
+    CommittedResult(u8, OutcomeTimes),
     /// With `is_committed` and `tombstone_ballot`.
-    ResultAfterFailure(u8, Stamp, bool, Ballot),
+    ResultAfterFailure(u8, OutcomeTimes, bool, Ballot),
     /// Likewise, for an outcome of release 0.6.0 with a provisional date.
     Provisional(
         OutcomeKind,
         u8,
-        Stamp,
+        OutcomeTimes,
         bool,
         Option<Ballot>,
         ProvisionalDate,
     ),
     /// With `tombstone_ballot`.
-    ErrorAfterFailure(u8, Stamp, Ballot),
+    ErrorAfterFailure(u8, OutcomeTimes, Ballot),
 }
 
 impl From<OutcomeHeader> for StoredHeader {
     fn from(header: OutcomeHeader) -> Self {
-        let fields = if let Some(provisional_date) = header.stamp.provisional_date {
+        let fields = if let Some(provisional_date) = header.times.provisional_date {
             StoredFields::Provisional(
                 header.kind,
                 header.attempt,
-                header.stamp,
+                header.times,
                 header.is_committed,
                 header.tombstone_ballot,
                 provisional_date,
             )
         } else if let (OutcomeKind::Error, Some(ballot)) = (header.kind, header.tombstone_ballot) {
-            StoredFields::ErrorAfterFailure(header.attempt, header.stamp, ballot)
+            StoredFields::ErrorAfterFailure(header.attempt, header.times, ballot)
         } else if let Some(ballot) = header.tombstone_ballot {
             StoredFields::ResultAfterFailure(
                 header.attempt,
-                header.stamp,
+                header.times,
                 header.is_committed,
                 ballot,
             )
         } else if header.is_committed {
-            StoredFields::CommittedResult(header.attempt, header.stamp)
+            StoredFields::CommittedResult(header.attempt, header.times)
         } else {
-            StoredFields::Stamped(header.kind, header.attempt, header.stamp)
+            StoredFields::Stamped(header.kind, header.attempt, header.times)
         };
         Self(header.ballot, fields)
     }
@@ -149,38 +149,38 @@ impl From<StoredHeader> for OutcomeHeader {
             StoredFields::ErrorAfterFailure(.., ballot) => (false, Some(ballot)),
             _ => (false, None),
         };
-        let create_stamp = |expires_at| Stamp {
+        let create_times = |expires_at| OutcomeTimes {
             expires_at,
-            ..Stamp::default()
+            ..OutcomeTimes::default()
         };
-        let (kind, attempt, stamp) = match fields {
+        let (kind, attempt, times) = match fields {
             StoredFields::Result(attempt, expiry) => {
-                (OutcomeKind::Result, attempt, create_stamp(expiry))
+                (OutcomeKind::Result, attempt, create_times(expiry))
             }
             StoredFields::Error(attempt, expiry) => {
-                (OutcomeKind::LegacyError, attempt, create_stamp(expiry))
+                (OutcomeKind::LegacyError, attempt, create_times(expiry))
             }
             StoredFields::Tombstone(attempt, expiry) => {
-                (OutcomeKind::Tombstone, attempt, create_stamp(expiry))
+                (OutcomeKind::Tombstone, attempt, create_times(expiry))
             }
-            StoredFields::Stamped(kind, attempt, stamp) => (kind, attempt, stamp),
-            StoredFields::ErrorAfterFailure(attempt, stamp, _) => {
-                (OutcomeKind::Error, attempt, stamp)
+            StoredFields::Stamped(kind, attempt, times) => (kind, attempt, times),
+            StoredFields::ErrorAfterFailure(attempt, times, _) => {
+                (OutcomeKind::Error, attempt, times)
             }
-            StoredFields::Provisional(kind, attempt, mut stamp, .., provisional_date) => {
-                stamp.provisional_date = Some(provisional_date);
-                (kind, attempt, stamp)
+            StoredFields::Provisional(kind, attempt, mut times, .., provisional_date) => {
+                times.provisional_date = Some(provisional_date);
+                (kind, attempt, times)
             }
-            StoredFields::CommittedResult(attempt, stamp)
-            | StoredFields::ResultAfterFailure(attempt, stamp, ..) => {
-                (OutcomeKind::Result, attempt, stamp)
+            StoredFields::CommittedResult(attempt, times)
+            | StoredFields::ResultAfterFailure(attempt, times, ..) => {
+                (OutcomeKind::Result, attempt, times)
             }
         };
         Self {
             ballot,
             kind,
             attempt,
-            stamp,
+            times,
             is_committed,
             tombstone_ballot,
         }
@@ -188,12 +188,12 @@ impl From<StoredHeader> for OutcomeHeader {
 }
 
 impl OutcomeHeader {
-    pub fn new(ballot: Ballot, kind: OutcomeKind, attempt: u8, stamp: Stamp) -> Self {
+    pub fn new(ballot: Ballot, kind: OutcomeKind, attempt: u8, times: OutcomeTimes) -> Self {
         Self {
             ballot,
             kind,
             attempt,
-            stamp,
+            times,
             is_committed: false,
             tombstone_ballot: None,
         }
@@ -257,8 +257,8 @@ impl OutcomeRecord {
 
     /// Returns whether any of `deletions`, which are ordered by number, applies to this record.
     pub fn is_deleted_by(&self, deletions: &[Deletion], origin: Option<AgeOrigin>) -> bool {
-        let stamp = self.header.stamp;
-        let get_date = stamp.get_selection_dates(deletions, origin);
+        let times = self.header.times;
+        let get_date = times.get_selection_dates(deletions, origin);
         let (identity, params_sha256) = (self.identity.as_ref(), std::cell::OnceCell::new());
         let class = Some(match self.header.kind {
             OutcomeKind::Result => OutcomeClass::Results,
@@ -269,8 +269,8 @@ impl OutcomeRecord {
         deletions
             .iter()
             .rev()
-            .take_while(|deletion| deletion.number > stamp.map_version)
-            .filter(|deletion| deletion.get_end_version() > stamp.map_version)
+            .take_while(|deletion| deletion.number > times.map_version)
+            .filter(|deletion| deletion.get_end_version() > times.map_version)
             .any(|deletion| {
                 (deletion.selector).matches_with_digest(
                     identity,

@@ -41,8 +41,8 @@ impl OutcomeRecord {
         let header = &self.header;
         header.kind == OutcomeKind::Result
             && matches!(self.body, Body::Inline(_))
-            && header.stamp.saved_at.is_some()
-            && header.stamp.provisional_date.is_none()
+            && header.times.saved_at.is_some()
+            && header.times.provisional_date.is_none()
             && header.tombstone_ballot.is_none()
     }
 
@@ -131,7 +131,7 @@ impl StoredResult {
 
     /// Returns the date, in seconds of the age counter.
     pub fn get_saved_at(&self) -> u64 {
-        self.record.header.stamp.saved_at.unwrap_or_default()
+        self.record.header.times.saved_at.unwrap_or_default()
     }
 
     pub fn get_window(&self) -> Window {

@@ -89,7 +89,7 @@ pub fn list_functions(retentions: Option<Retentions>) -> Vec<FunctionConfig> {
 }
 
 /// Draws the request with the unique `serial_number`. Returns it with its function's index.
-pub fn draw_request(
+pub fn generate_request(
     timeline: &mut Timeline,
     serial_number: usize,
     crashes_node: bool,
@@ -104,7 +104,7 @@ pub fn draw_request(
     let function = choose_value(&mut timeline.rng, &functions);
     let is_long = function == LONG_FUNCTION_INDEX;
     let runtime = timeline.draw_duration(if is_long { 0.1..=25.0 } else { 0.001..=0.3 });
-    let request = draw_request_with_runtime(
+    let request = generate_request_with_runtime(
         &mut timeline.rng,
         serial_number,
         function,
@@ -117,7 +117,7 @@ pub fn draw_request(
 }
 
 /// Draws a request without blobs, which usually ends in a small result within a round of faults.
-pub fn draw_small_request(
+pub fn generate_small_request(
     timeline: &mut Timeline,
     serial_number: usize,
     long_probability: f64,
@@ -191,7 +191,7 @@ pub fn build_stage_request(
 }
 
 /// Sometimes returns one of a few blobs, so that different identities share transfers.
-fn draw_shared_blob(rng: &mut SmallRng) -> Option<Blob> {
+fn generate_shared_blob(rng: &mut SmallRng) -> Option<Blob> {
     rng.random_ratio(1, 8).then(|| {
         let (byte, length) = choose_value(rng, &[(0, 1), (1, 300), (2, 300), (3, 70_000)]);
         Blob::new(vec![byte; length]).expect("the blob is small")
@@ -199,7 +199,7 @@ fn draw_shared_blob(rng: &mut SmallRng) -> Option<Blob> {
 }
 
 /// The request attaches `blob`, or without one sometimes a shared blob.
-pub fn draw_request_with_runtime(
+pub fn generate_request_with_runtime(
     rng: &mut SmallRng,
     serial_number: usize,
     function: u16,
@@ -208,7 +208,7 @@ pub fn draw_request_with_runtime(
     crashes_node: bool,
     blob: Option<Blob>,
 ) -> Request {
-    let blob = blob.or_else(|| draw_shared_blob(rng));
+    let blob = blob.or_else(|| generate_shared_blob(rng));
     let params = json!({
         "serial_number": serial_number,
         "runtime_us": runtime.as_micros() as u64,

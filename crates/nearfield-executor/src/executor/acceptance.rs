@@ -8,9 +8,9 @@ use nearfield_wire::{ErrorCode, Identity, InterestFlags, Key, Outbox, Time};
 
 use super::Executor;
 use super::admission::Preparation;
-use crate::job::{Job, Phase, UploadStep, Work};
+use crate::job::{Job, Phase, RunnableJob, UploadStep};
 use crate::peer_message::{JobQuery, QueryKind, QueryResult, Rejection};
-use crate::queries::Purpose;
+use crate::queries::QueryContinuation;
 use crate::reply::{Refusal, Reply};
 use crate::submissions::{Submit, Submitters};
 use crate::waiters::Waiter;
@@ -100,7 +100,7 @@ impl<S: Storage> Executor<S> {
             job.next_outcome_query = now + OUTCOME_QUERY_INTERVAL;
             let identity = &self.jobs.get_job(key).identity;
             let query = JobQuery::new(identity, QueryKind::Lookup, Default::default());
-            self.query_replicas(now, Purpose::Submit(key, now), query, out);
+            self.query_replicas(now, QueryContinuation::Submit(key, now), query, out);
         }
         let job = self.jobs.get_job(key);
         let mut calls = job.waiters.iter_calls();
@@ -146,7 +146,7 @@ impl<S: Storage> Executor<S> {
         }
         let id = self.jobs.allocate_id();
         let job = self.jobs.get_job(key);
-        let Some(Work { inputs, .. }) = job.phase.get_work() else {
+        let Some(RunnableJob { inputs, .. }) = job.phase.get_work() else {
             return self.upload_for_submitter(now, key, out);
         };
         let identity = job.identity.as_ref();

@@ -11,7 +11,7 @@ use nearfield_wire::{
 use super::Executor;
 use super::phases::create_timeout_reply;
 use crate::inputs::find_sole_caller;
-use crate::job::{Phase, Work};
+use crate::job::{Phase, RunnableJob};
 use crate::lookup_batches::BatchEntry;
 use crate::reply::{Refusal, Reply};
 use crate::scheduler::{Admission, SchedulingOptions};
@@ -172,7 +172,7 @@ impl<S: Storage> Executor<S> {
         &mut self,
         key: Key,
         attachments: Attachments<'_>,
-    ) -> Option<Box<Work>> {
+    ) -> Option<Box<RunnableJob>> {
         let job = self.jobs.get_job(key);
         let (identity, referenced) = (job.identity.as_ref(), job.referenced.as_deref());
         let index = self.catalog.find_installed(identity)?;
@@ -207,7 +207,7 @@ impl<S: Storage> Executor<S> {
         }
         let mut inputs = inputs?;
         inputs.is_private |= is_private;
-        Some(Work::new(index, inputs))
+        Some(RunnableJob::new(index, inputs))
     }
 
     /// Ends a job's operation and phase, without a run and without an attempt, and admits it again.
@@ -218,18 +218,20 @@ impl<S: Storage> Executor<S> {
     }
 
     /// Starts the next phase of a job that has neither a phase nor an operation. A job with a
-    /// ticket has been admitted before, and regains its position.
+    /// queue position has been admitted before, and regains it.
     pub(super) fn admit_job(
         &mut self,
         now: Time,
         key: Key,
-        mut work: Option<Box<Work>>,
+        mut work: Option<Box<RunnableJob>>,
         preparation: Preparation,
         out: &mut impl Outbox,
     ) {
         let job = self.jobs.get_job(key);
         let needs_lookup = preparation.needs_lookup() || !job.was_found_unsaved();
-        let was_admitted = work.as_ref().is_some_and(|work| work.ticket.is_some());
+        let was_admitted = work
+            .as_ref()
+            .is_some_and(|work| work.queue_position.is_some());
         let options = job.waiters.compute_options();
         if !was_admitted && !job.waiters.has_call() {
             let needs_lookup = needs_lookup && !job.waiters.is_empty();
@@ -255,9 +257,9 @@ impl<S: Storage> Executor<S> {
         };
         // A change of a version's settings gives it a new index, and so a new queue.
         if let Some(work) = work.as_mut().filter(|work| work.function_index != index) {
-            (work.function_index, work.ticket) = (index, None);
+            (work.function_index, work.queue_position) = (index, None);
         }
-        if let Some(work) = work.take_if(|work| work.ticket.is_some()) {
+        if let Some(work) = work.take_if(|work| work.queue_position.is_some()) {
             return self.enqueue_job(now, key, work);
         } else if preparation == Preparation::LookedUp && work.is_none() {
             work = self.assemble_work(key, Attachments::default());
@@ -345,7 +347,7 @@ impl<S: Storage> Executor<S> {
         &mut self,
         now: Time,
         key: Key,
-        work: Option<Box<Work>>,
+        work: Option<Box<RunnableJob>>,
         reply: Reply,
         needs_lookup: bool,
         out: &mut impl Outbox,
@@ -378,12 +380,12 @@ impl<S: Storage> Executor<S> {
         &self,
         now: Time,
         key: Key,
-        work: Option<&Work>,
+        work: Option<&RunnableJob>,
     ) -> Result<usize, AdmissionError> {
         let identity = self.jobs.get_job(key).identity.as_ref();
         match (self.find_runnable_function(now, identity), work) {
             (Err(AdmissionError::NotInstalled), Some(work))
-                if work.ticket.is_some()
+                if work.queue_position.is_some()
                     && self.jobs.get_job(key).generation.is_none()
                     && self.catalog.can_run_admitted_work(work.function_index) =>
             {

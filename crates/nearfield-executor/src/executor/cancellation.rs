@@ -8,7 +8,7 @@ use nearfield_wire::{Key, Outbox, Source, Time};
 
 use super::Executor;
 use crate::Action;
-use crate::job::{Job, Phase, Work};
+use crate::job::{Job, Phase, RunnableJob};
 use crate::peer_message::{Answer, Cancellation, JobQuery, LockedJob, QueryResult};
 use crate::queries::Requester;
 
@@ -139,7 +139,7 @@ impl<S: Storage> Executor<S> {
         &mut self,
         now: Time,
         key: Key,
-        work: Box<Work>,
+        work: Box<RunnableJob>,
         cancellers: &[(Requester, Cancellation)],
         out: &mut impl Outbox,
     ) {

@@ -9,7 +9,7 @@ use nearfield_wire::{ErrorCode, Identity, InterestFlags, Key, Outbox, Time};
 use super::Executor;
 use crate::job::Phase;
 use crate::peer_message::{Answer, JobQuery, QueryKind, QueryResult};
-use crate::queries::{CancellationRequest, Purpose, Round, may_miss_submission};
+use crate::queries::{CancellationRequest, QueryContinuation, Round, may_miss_submission};
 use crate::reply::Reply;
 use crate::submissions::Continuation;
 use crate::waiters::Waiter;
@@ -70,7 +70,12 @@ impl<S: Storage> Executor<S> {
         query.includes_other_versions = matches!(round, Round::Prepare)
             && (request.waiter.iter())
                 .any(|waiter| waiter.flags.contains(InterestFlags::ANY_VERSION));
-        self.query_replicas(now, Purpose::Cancellation(request, round), query, out);
+        self.query_replicas(
+            now,
+            QueryContinuation::Cancellation(request, round),
+            query,
+            out,
+        );
     }
 
     pub(super) fn finish_round(
@@ -270,8 +275,9 @@ impl<S: Storage> Executor<S> {
     ) {
         let waiter = (request.waiter.as_ref()).expect("an orphan needs no confirmation");
         let (face, token) = (waiter.face, waiter.token);
-        let purpose = Purpose::Cancellation(request, Round::Confirmation);
-        self.queries.start_single_query(now, purpose, Some(face));
+        let continuation = QueryContinuation::Cancellation(request, Round::Confirmation);
+        self.queries
+            .start_single_query(now, continuation, Some(face));
         LinkMessage::CheckWaiter(token).send(face, out);
     }
 
@@ -286,8 +292,8 @@ impl<S: Storage> Executor<S> {
     ) {
         let (key, identity) = (request.identity.compute_key(), request.identity.clone());
         let is_lookup = matches!(round, Round::Lookup);
-        let purpose = Purpose::Cancellation(request, round);
-        let query_id = self.queries.start_single_query(now, purpose, None);
+        let continuation = QueryContinuation::Cancellation(request, round);
+        let query_id = self.queries.start_single_query(now, continuation, None);
         let work = match self.jobs.find_job(key).map(|job| &job.phase) {
             None => {
                 self.jobs.insert_job(now, key, identity.clone());
@@ -350,7 +356,7 @@ impl<S: Storage> Executor<S> {
     fn send_abort(&mut self, now: Time, request: &CancellationRequest, out: &mut impl Outbox) {
         let cancellation = request.cancellation.clone();
         let query = JobQuery::new(&request.identity, QueryKind::Abort, cancellation);
-        self.query_replicas(now, Purpose::Notification, query, out);
+        self.query_replicas(now, QueryContinuation::Notification, query, out);
     }
 
     /// The cancellation `request` has ended with `answer`. The reply follows that of the last version.

@@ -31,7 +31,7 @@ impl<S: Storage> Executor<S> {
 
     /// Claims for the queued job that the scheduler has selected, unless it should no longer run.
     pub(super) fn start_claim(&mut self, now: Time, key: Key, out: &mut impl Outbox) {
-        if !self.review_queued_job(now, key, out) {
+        if !self.revalidate_queued_job(now, key, out) {
             return;
         }
         self.engine.cancel_operation(now, key);
@@ -39,7 +39,7 @@ impl<S: Storage> Executor<S> {
         let work = self.take_work(now, key, out);
         let is_long = self.catalog.get_installed(work.function_index).class == FunctionClass::Long;
         self.scheduler
-            .begin_claim(work.function_index, work.get_ticket());
+            .begin_claim(work.function_index, work.get_queue_position());
         self.set_phase(key, Phase::Claiming(work));
         let claim_id = self.jobs.allocate_id();
         let job = self.jobs.get_job_mut(key);
@@ -75,7 +75,12 @@ impl<S: Storage> Executor<S> {
                 let job = self.jobs.get_job(key);
                 let (identity, claim_id) = (job.identity.clone(), job.claim_id);
                 if let Phase::Claiming(work) = &job.phase {
-                    (self.scheduler).hold_slot(now, work.function_index, key, work.get_ticket());
+                    (self.scheduler).hold_slot(
+                        now,
+                        work.function_index,
+                        key,
+                        work.get_queue_position(),
+                    );
                 }
                 let continuation = Continuation::Grant { claim_id, attempt };
                 (self.submissions.register).start_read(
@@ -203,10 +208,10 @@ impl<S: Storage> Executor<S> {
                 time: self.jobs.get_job(key).waiters.get_deadline(),
                 is_exempt: work.is_exempt_from_deadline(now - claim_latency),
             };
-            let (index, ticket) = (work.function_index, work.get_ticket());
+            let (index, queue_position) = (work.function_index, work.get_queue_position());
             let version = self.jobs.get_job(key).identity.as_ref().version;
             let batch_binding = (attempt <= 1).then(|| get_binding(version));
-            (self.scheduler).add_grant(now, index, key, ticket, deadline, batch_binding);
+            (self.scheduler).add_grant(now, index, key, queue_position, deadline, batch_binding);
             self.set_phase(key, Phase::Granted { work, attempt });
         }
     }

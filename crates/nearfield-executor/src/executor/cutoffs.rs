@@ -14,7 +14,7 @@ use crate::cancellations::Cutoff;
 use crate::peer_message::{
     Answer, Cancellation, Fence, JobQuery, PeerMessage, QueryKind, QueryResult,
 };
-use crate::queries::{Purpose, has_replica_quorum};
+use crate::queries::{QueryContinuation, has_replica_quorum};
 use crate::reply::Reply;
 use crate::waiters::Waiter;
 
@@ -71,7 +71,7 @@ impl<S: Storage> Executor<S> {
         let cancellation = cancellation.expect("the fence is recorded");
         let mut query = JobQuery::new(&self.jobs.get_job(key).identity, kind, cancellation);
         query.includes_directory = false;
-        self.query_replicas(now, Purpose::Cutoff(key, fence), query, out);
+        self.query_replicas(now, QueryContinuation::Cutoff(key, fence), query, out);
     }
 
     pub(super) fn finish_cutoff_query(

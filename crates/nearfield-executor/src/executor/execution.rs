@@ -177,7 +177,7 @@ impl<S: Storage> Executor<S> {
     ) {
         let index = running.work.function_index;
         let has_completed = result.is_outcome();
-        let completed_flow = has_completed.then_some(running.work.get_ticket().flow);
+        let completed_flow = has_completed.then_some(running.work.get_queue_position().flow);
         let was_measured = self.scheduler.get_reliable_runtime(index).is_some();
         if let Some(key) =
             (self.scheduler).end_execution(now, index, running.run_id, completed_flow)

@@ -13,7 +13,7 @@ use nearfield_wire::{ErrorCode, FaceId, Key, Outbox, Time};
 use super::Executor;
 use super::admission::Preparation;
 use crate::cancellations::Cutoff;
-use crate::job::{Phase, Work};
+use crate::job::{Phase, RunnableJob};
 use crate::peer_message::{Cancellation, Fence};
 use crate::reply::Reply;
 
@@ -178,14 +178,14 @@ impl<S: Storage> Executor<S> {
         now: Time,
         key: Key,
         out: &mut impl Outbox,
-    ) -> Option<Box<Work>> {
+    ) -> Option<Box<RunnableJob>> {
         self.engine.cancel_operation(now, key);
         self.engine.leave_upload_election(key, false);
         self.jobs.get_job_mut(key).end_lookup();
         self.leave_phase(now, key, out).into_work()
     }
 
-    pub(super) fn review_suspended_job(&mut self, now: Time, key: Key, out: &mut impl Outbox) {
+    pub(super) fn revalidate_suspended_job(&mut self, now: Time, key: Key, out: &mut impl Outbox) {
         let is_locked = self.cancellations.is_locked(now, key);
         let is_unconfirmed = self.needs_confirmation(key);
         let job = self.jobs.get_job_mut(key);

@@ -1,7 +1,7 @@
 //! The packets between compute nodes that move queued jobs to idle workers.
 //!
 //! A node hands a job off as a router would forward it: with an Interest. It
-//! keeps the job's waiters and ticket, and relays the progress and the reply.
+//! keeps the job's waiters and queue position, and relays the progress and the reply.
 
 use std::time::Duration;
 

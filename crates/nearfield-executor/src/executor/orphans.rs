@@ -34,7 +34,7 @@ impl<S: Storage> Executor<S> {
     }
 
     /// A caller of `key` has changed its options.
-    pub(super) fn review_orphan(&mut self, now: Time, key: Key, out: &mut impl Outbox) {
+    pub(super) fn revalidate_orphan(&mut self, now: Time, key: Key, out: &mut impl Outbox) {
         if (self.jobs.find_job(key)).is_some_and(|job| now < job.orphan_deadline)
             && !self.has_caller(key)
         {

@@ -8,7 +8,7 @@ use nearfield_wire::transfer::send_to;
 use nearfield_wire::{BlobReference, ErrorCode, IdentityRef, Key, Outbox, Sha256Digest, Time};
 
 use super::Executor;
-use crate::job::{Phase, Work};
+use crate::job::{Phase, RunnableJob};
 use crate::replier::ReplyHeader;
 use crate::reply::Reply;
 use crate::task::{Task, TaskKind};
@@ -31,12 +31,12 @@ impl<S: Storage> Executor<S> {
                 if work.was_deferred
                     && (self.isolated_reruns).remove_waiting_rerun(work.function_index, key) => {}
             Phase::Queued(work) => {
-                (self.scheduler).remove_queued_job(work.function_index, work.get_ticket());
+                (self.scheduler).remove_queued_job(work.function_index, work.get_queue_position());
             }
             Phase::HandedOff { token, .. } => self.work_stealer.end_handoff(*token),
             Phase::Claiming(work) => {
                 self.scheduler
-                    .end_claim(work.function_index, key, work.get_ticket())
+                    .end_claim(work.function_index, key, work.get_queue_position())
             }
             Phase::Granted { work, .. } => self.scheduler.remove_grant(work.function_index, key),
             Phase::Deferred(_) => self.rerun_gate.remove_rerun(key),
@@ -46,7 +46,12 @@ impl<S: Storage> Executor<S> {
     }
 
     /// Like [`Self::leave_phase`], for a phase that has the job's inputs.
-    pub(super) fn take_work(&mut self, now: Time, key: Key, out: &mut impl Outbox) -> Box<Work> {
+    pub(super) fn take_work(
+        &mut self,
+        now: Time,
+        key: Key,
+        out: &mut impl Outbox,
+    ) -> Box<RunnableJob> {
         let work = self.leave_phase(now, key, out).into_work();
         work.expect("the phase has the job's inputs")
     }
@@ -63,21 +68,28 @@ impl<S: Storage> Executor<S> {
         );
     }
 
-    pub(super) fn enqueue_job(&mut self, now: Time, key: Key, mut work: Box<Work>) {
+    pub(super) fn enqueue_job(&mut self, now: Time, key: Key, mut work: Box<RunnableJob>) {
         let options = self.jobs.get_job(key).waiters.compute_options();
         let index = work.function_index;
-        work.ticket = Some((self.scheduler).enqueue_job(now, index, key, &options, work.ticket));
+        work.queue_position =
+            Some((self.scheduler).enqueue_job(now, index, key, &options, work.queue_position));
         if work.was_deferred
             && self.catalog.get_installed(index).is_multiplexed()
             && !self.isolated_reruns.admit_rerun(index, key)
         {
-            self.scheduler.remove_queued_job(index, work.get_ticket());
+            self.scheduler
+                .remove_queued_job(index, work.get_queue_position());
             self.isolated_reruns.add_waiting_rerun(index, key);
         }
         self.set_phase(key, Phase::Queued(work));
     }
 
-    pub(super) fn enter_lookup_phase(&mut self, now: Time, key: Key, work: Option<Box<Work>>) {
+    pub(super) fn enter_lookup_phase(
+        &mut self,
+        now: Time,
+        key: Key,
+        work: Option<Box<RunnableJob>>,
+    ) {
         self.set_phase(key, Phase::LookingUp(work));
         self.start_lookup(now, key);
     }
@@ -143,7 +155,7 @@ impl<S: Storage> Executor<S> {
             && job
                 .phase
                 .get_work()
-                .is_some_and(|work| work.ticket.is_some())
+                .is_some_and(|work| work.queue_position.is_some())
         {
             let work = self.take_work(now, key, out);
             self.set_phase(key, Phase::Parked(work));

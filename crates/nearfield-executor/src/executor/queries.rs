@@ -11,7 +11,7 @@ use nearfield_wire::{
 use super::Executor;
 use crate::job::{Job, Phase};
 use crate::peer_message::{Answer, JobQuery, QueryKind, QueryResult};
-use crate::queries::{Purpose, Query, has_replica_quorum, may_miss_submission};
+use crate::queries::{Query, QueryContinuation, has_replica_quorum, may_miss_submission};
 use crate::reply::{Refusal, Reply};
 use crate::submissions::Continuation;
 use crate::waiters::Waiter;
@@ -120,20 +120,26 @@ impl<S: Storage> Executor<S> {
         }
         let mut query = JobQuery::new(&identity, QueryKind::Lookup, Default::default());
         query.includes_other_versions = waiter.flags.contains(InterestFlags::ANY_VERSION);
-        self.query_replicas(now, Purpose::Lookup(identity, waiter), query, out);
+        self.query_replicas(now, QueryContinuation::Lookup(identity, waiter), query, out);
     }
 
     pub(super) fn finish_query(&mut self, now: Time, query: Query, out: &mut impl Outbox) {
         let result = query.query_result;
-        match query.purpose {
-            Purpose::Relay(requester) => (self.queries).send_answer(requester, result, out),
-            Purpose::Notification => {}
-            Purpose::Cutoff(key, fence) => self.finish_cutoff_query(now, key, fence, &result, out),
-            Purpose::Lookup(identity, waiter) => {
+        match query.continuation {
+            QueryContinuation::Relay(requester) => {
+                (self.queries).send_answer(requester, result, out)
+            }
+            QueryContinuation::Notification => {}
+            QueryContinuation::Cutoff(key, fence) => {
+                self.finish_cutoff_query(now, key, fence, &result, out)
+            }
+            QueryContinuation::Lookup(identity, waiter) => {
                 self.finish_lookup(now, identity, waiter, result, out)
             }
-            Purpose::Submit(key, time) => self.finish_outcome_query(now, key, time, &result, out),
-            Purpose::Cancellation(request, round) => {
+            QueryContinuation::Submit(key, time) => {
+                self.finish_outcome_query(now, key, time, &result, out)
+            }
+            QueryContinuation::Cancellation(request, round) => {
                 self.finish_round(now, request, round, result, out)
             }
         }

@@ -8,7 +8,7 @@ use super::Executor;
 use crate::job::Phase;
 use crate::job_directory::{REGISTRATION_INTERVAL, compute_directory_key};
 use crate::peer_message::{Answer, JobQuery, PeerMessage, QueryKind, QueryResult};
-use crate::queries::{Purpose, Requester};
+use crate::queries::{QueryContinuation, Requester};
 
 impl<S: Storage> Executor<S> {
     /// Tells the replicas of a job on this node, unless this node is one of them. The message
@@ -33,12 +33,12 @@ impl<S: Storage> Executor<S> {
     pub(super) fn query_replicas(
         &mut self,
         now: Time,
-        purpose: Purpose,
+        continuation: QueryContinuation,
         query: JobQuery,
         out: &mut impl Outbox,
     ) {
         let replicas = Vec::from_iter(self.engine.iter_other_replicas(query.key));
-        self.spread_query(now, purpose, query, &replicas, out);
+        self.spread_query(now, continuation, query, &replicas, out);
     }
 
     /// Answers the query `query_id` of the node behind `face`.
@@ -54,7 +54,7 @@ impl<S: Storage> Executor<S> {
             face: Some(face),
             query_id,
         };
-        self.spread_query(now, Purpose::Relay(requester), query, &[], out);
+        self.spread_query(now, QueryContinuation::Relay(requester), query, &[], out);
     }
 
     /// Puts `query` to this node, to `replicas`, and to the other nodes that this one knows to
@@ -62,7 +62,7 @@ impl<S: Storage> Executor<S> {
     fn spread_query(
         &mut self,
         now: Time,
-        purpose: Purpose,
+        continuation: QueryContinuation,
         query: JobQuery,
         replicas: &[NodeId],
         out: &mut impl Outbox,
@@ -73,7 +73,8 @@ impl<S: Storage> Executor<S> {
             _ => None,
         };
         let targets = (replicas, handoff_face);
-        let requester = (self.queries).send_query(now, &self.engine, purpose, &query, targets, out);
+        let requester =
+            (self.queries).send_query(now, &self.engine, continuation, &query, targets, out);
         self.answer_query(now, &query, requester, out);
     }
 

@@ -21,8 +21,8 @@ impl<S: Storage> Executor<S> {
             Phase::Parked(_) => !job.waiters.is_abandoned(now),
             Phase::Queued(work) => {
                 let rank = job.waiters.compute_options().flow.rank;
-                work.ticket
-                    .is_some_and(|ticket| !ticket.flow.rank.covers(rank))
+                work.queue_position
+                    .is_some_and(|queue_position| !queue_position.flow.rank.covers(rank))
             }
             Phase::HandedOff { face, token, .. } => {
                 return self.update_handoff(now, key, *face, *token, out);
@@ -33,12 +33,17 @@ impl<S: Storage> Executor<S> {
             let work = self.take_work(now, key, out);
             self.enqueue_job(now, key, work);
         } else if matches!(job.phase, Phase::Queued(_)) {
-            self.review_queued_job(now, key, out);
+            self.revalidate_queued_job(now, key, out);
         }
     }
 
     /// Returns whether a queued job should still run here. Otherwise it has left the queue.
-    pub(super) fn review_queued_job(&mut self, now: Time, key: Key, out: &mut impl Outbox) -> bool {
+    pub(super) fn revalidate_queued_job(
+        &mut self,
+        now: Time,
+        key: Key,
+        out: &mut impl Outbox,
+    ) -> bool {
         if self.suspend_blocked_job(now, key, out) {
             return false;
         }
@@ -65,7 +70,7 @@ impl<S: Storage> Executor<S> {
         if !job.waiters.is_abandoned(now) && !job.was_found_unsaved() {
             // A saved outcome needs no worker. Without one, the job is admitted or refused anew.
             let mut work = self.take_work(now, key, out);
-            work.ticket = None;
+            work.queue_position = None;
             self.enter_lookup_phase(now, key, Some(work));
         } else if !job.waiters.is_abandoned(now) {
             let retry_after = self.scheduler.predict_retry_delay(now, index);
@@ -91,7 +96,7 @@ impl<S: Storage> Executor<S> {
         out: &mut impl Outbox,
     ) {
         let job = self.jobs.get_job(key);
-        let is_admitted = (job.phase.get_work()).is_some_and(|work| work.ticket.is_some());
+        let is_admitted = (job.phase.get_work()).is_some_and(|work| work.queue_position.is_some());
         if !is_admitted || !job.waiters.is_detached() {
             return self.finish_job(now, key, reply, out);
         }

@@ -84,7 +84,7 @@ impl<S: Storage> Executor<S> {
         if is_draining && !self.announcer.is_draining() {
             self.engine.start_drain();
             self.announcer.start_drain(out);
-            self.review_waiting_jobs(now, out);
+            self.revalidate_waiting_jobs(now, out);
         }
     }
 
@@ -159,7 +159,7 @@ impl<S: Storage> Executor<S> {
                             self.inputs.fetcher.renew_source(&key, (face, update.token));
                             self.handle_options_change(now, key, out);
                             self.check_callers(now, key, out);
-                            self.review_orphan(now, key, out);
+                            self.revalidate_orphan(now, key, out);
                         }
                     }
                     Ok(LinkMessage::ConfirmWaiter(token)) => {

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use super::Executor;
 use super::admission::Preparation;
-use crate::job::{Phase, Work};
+use crate::job::{Phase, RunnableJob};
 use crate::peer_message::PeerMessage;
 use crate::work_stealer::Offer;
 
@@ -29,7 +29,7 @@ impl<S: Storage> Executor<S> {
         now: Time,
         key: Key,
         function_index: usize,
-        work: Option<Box<Work>>,
+        work: Option<Box<RunnableJob>>,
     ) {
         (self.jobs.get_job_mut(key).overflow_deadline).get_or_insert(now + OVERFLOW_PERIOD);
         let donor = self.work_stealer.get_donor(function_index);
@@ -75,7 +75,7 @@ impl<S: Storage> Executor<S> {
             };
             let is_queued = matches!(self.jobs.get_job(key).phase, Phase::Queued(_));
             if self.suspend_blocked_job(now, key, out)
-                || is_queued && !self.review_queued_job(now, key, out)
+                || is_queued && !self.revalidate_queued_job(now, key, out)
             {
                 continue;
             }

@@ -9,7 +9,7 @@ use nearfield_wire::{ErrorCode, Failure, Identity, Key, Outbox, Time};
 
 use super::Executor;
 use super::admission::Preparation;
-use crate::job::{Job, Phase, Work};
+use crate::job::{Job, Phase, RunnableJob};
 use crate::peer_message::{PeerMessage, VersionName};
 use crate::reply::Reply;
 use crate::submissions::{Conclusion, Continuation};
@@ -265,7 +265,7 @@ impl<S: Storage> Executor<S> {
             let mut inputs = self.inputs.restore_inputs(name, inputs)?;
             inputs.is_private = description.has_private_inputs;
             inputs.owner = Some(description.caller);
-            Some(Work::new(index, inputs))
+            Some(RunnableJob::new(index, inputs))
         });
         let is_new = self.jobs.find_job(key).is_none();
         if is_new && self.jobs.is_full() {

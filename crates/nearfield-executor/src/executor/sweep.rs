@@ -19,7 +19,7 @@ const MIN_REPORTED_AGE: Duration = Duration::from_millis(200);
 /// A router has freed its PIT entry well before a waiter has gone this long without progress.
 const WAITER_TIMEOUT: Duration = Duration::from_millis(3500);
 
-/// Long work whose callers have left keeps its ticket for this long.
+/// Long work whose callers have left keeps its queue position for this long.
 const RETRY_PERIOD: Duration = Duration::from_secs(3);
 
 /// A job that was handed off is followed through its replicas after this long without progress.
@@ -56,7 +56,7 @@ impl<S: Storage> Executor<S> {
         self.start_deferred_lookups(now);
         // One that this replica answers alone has ended already.
         self.process_events(now, out);
-        self.review_waiting_jobs(now, out);
+        self.revalidate_waiting_jobs(now, out);
         self.repeat_inconclusive_queries(now, out);
         self.sweep_submissions(now, out);
         self.process_events(now, out);
@@ -75,10 +75,10 @@ impl<S: Storage> Executor<S> {
     }
 
     /// Removes the queued, parked and handed-off jobs that should wait no longer.
-    pub(super) fn review_waiting_jobs(&mut self, now: Time, out: &mut impl Outbox) {
-        let is_reviewed =
+    pub(super) fn revalidate_waiting_jobs(&mut self, now: Time, out: &mut impl Outbox) {
+        let needs_revalidation =
             |job: &Job| job.phase.get_work().is_some() || matches!(job.phase, Phase::Suspended(..));
-        for key in self.jobs.list_keys(is_reviewed) {
+        for key in self.jobs.list_keys(needs_revalidation) {
             let job = self.jobs.get_job_mut(key);
             match job.phase {
                 Phase::Queued(_) => {
@@ -90,14 +90,14 @@ impl<S: Storage> Executor<S> {
                     // Nodes that wait for this one's upload keep waiting, and upload nothing.
                     let priority = job.waiters.compute_options().flow.rank.priority;
                     self.engine.report_queued_upload(now, key, priority);
-                    self.review_queued_job(now, key, out);
+                    self.revalidate_queued_job(now, key, out);
                 }
                 Phase::Parked(_) if job.waiters.is_detached() => self.readmit_job(now, key, out),
                 Phase::Parked(_) if now - job.phase_started_at >= RETRY_PERIOD => {
                     self.drop_abandoned_job(now, key, out);
                 }
                 Phase::Parked(_) | Phase::Granted { .. } => job.record_advance(now, None),
-                Phase::Suspended(_) => self.review_suspended_job(now, key, out),
+                Phase::Suspended(_) => self.revalidate_suspended_job(now, key, out),
                 Phase::HandedOff { .. }
                     if now - job.phase_started_at >= HANDOFF_TIMEOUT
                         && is_stalled(now, job, HANDOFF_TIMEOUT) =>

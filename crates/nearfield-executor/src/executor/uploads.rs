@@ -12,7 +12,7 @@ use nearfield_wire::{ErrorCode, FaceId, Key, Outbox, SegmentedBytes, Sha256Diges
 use super::Executor;
 use super::admission::Preparation;
 use crate::inputs::{BlobFetch, check_params_reference, convert_fetch_error};
-use crate::job::{Job, Phase, UploadStep, Work};
+use crate::job::{Job, Phase, RunnableJob, UploadStep};
 use crate::reply::Reply;
 use crate::task::{Task, TaskKind, TaskValue};
 use crate::{Action, TaskOutput};
@@ -255,7 +255,7 @@ impl<S: Storage> Executor<S> {
                 step: UploadStep::FetchingBlobs(fetch),
             } = self.leave_phase(now, key, out)
             {
-                let work = Some(Work::new(function_index, fetch.inputs));
+                let work = Some(RunnableJob::new(function_index, fetch.inputs));
                 self.admit_job(now, key, work, Preparation::Uploaded, out);
             }
         }

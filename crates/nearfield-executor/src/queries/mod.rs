@@ -52,7 +52,7 @@ pub(crate) struct Requester {
 
 /// What this node does with the answer to a query.
 #[derive(Debug)]
-pub(crate) enum Purpose {
+pub(crate) enum QueryContinuation {
     /// Passes it on to the node that asked.
     Relay(Requester),
     /// Ignores it.
@@ -66,7 +66,7 @@ pub(crate) enum Purpose {
 
 #[derive(Debug)]
 pub(crate) struct Query {
-    pub purpose: Purpose,
+    pub continuation: QueryContinuation,
     pub query_result: QueryResult,
     /// The nodes that have not answered, with `None` for this one.
     pending_faces: Vec<Option<FaceId>>,
@@ -96,7 +96,7 @@ impl Queries {
     pub fn has_cancellation(&self) -> bool {
         self.reply_delivery_deadline.is_some()
             || (self.pending.values())
-                .any(|query| matches!(query.purpose, Purpose::Cancellation(..)))
+                .any(|query| matches!(query.continuation, QueryContinuation::Cancellation(..)))
     }
 
     pub fn record_cancellation_reply(&mut self, now: Time) {
@@ -109,7 +109,7 @@ impl Queries {
         &mut self,
         now: Time,
         engine: &Engine<impl Storage>,
-        purpose: Purpose,
+        continuation: QueryContinuation,
         query: &JobQuery,
         (replicas, handoff_face): (&[NodeId], Option<FaceId>),
         out: &mut impl Outbox,
@@ -129,7 +129,7 @@ impl Queries {
         faces.extend(&replica_faces);
         faces.sort_unstable();
         faces.dedup();
-        let id = self.start_query(now, purpose, query, faces.iter().flatten().copied());
+        let id = self.start_query(now, continuation, query, faces.iter().flatten().copied());
         for &face in faces.iter().flatten() {
             let query = JobQuery {
                 includes_directory: query.includes_directory && replica_faces.contains(&Some(face)),
@@ -166,7 +166,7 @@ impl Queries {
     fn start_query(
         &mut self,
         now: Time,
-        purpose: Purpose,
+        continuation: QueryContinuation,
         query: &JobQuery,
         faces: impl Iterator<Item = FaceId>,
     ) -> u64 {
@@ -174,12 +174,12 @@ impl Queries {
             QueryKind::Stop => STOP_TIMEOUT,
             _ => QUERY_TIMEOUT,
         };
-        let relay_count = match purpose {
-            Purpose::Relay(_) => 2 - u32::from(query.includes_directory),
+        let relay_count = match continuation {
+            QueryContinuation::Relay(_) => 2 - u32::from(query.includes_directory),
             _ => 0,
         };
         self.insert_query(Query {
-            purpose,
+            continuation,
             query_result: QueryResult::default(),
             pending_faces: faces.map(Some).chain([None]).collect(),
             deadline: now + (timeout - relay_count * RELAY_MARGIN),
@@ -189,9 +189,14 @@ impl Queries {
     }
 
     /// Starts a query that waits only for the router behind `face`, or else for this node's engine.
-    pub fn start_single_query(&mut self, now: Time, purpose: Purpose, face: Option<FaceId>) -> u64 {
+    pub fn start_single_query(
+        &mut self,
+        now: Time,
+        continuation: QueryContinuation,
+        face: Option<FaceId>,
+    ) -> u64 {
         self.insert_query(Query {
-            purpose,
+            continuation,
             query_result: QueryResult::default(),
             pending_faces: vec![face],
             deadline: now + face.map_or(STOP_TIMEOUT, |_| CONFIRMATION_TIMEOUT),
@@ -231,7 +236,7 @@ impl Queries {
     /// The router behind `face` has confirmed its cancellation with the PIT token `token`.
     pub fn record_confirmation(&mut self, face: FaceId, token: u64) {
         let confirmed = self.pending.iter().find(|(_, query)| {
-            matches!(&query.purpose, Purpose::Cancellation(request, Round::Confirmation)
+            matches!(&query.continuation, QueryContinuation::Cancellation(request, Round::Confirmation)
                 if request.waiter.as_ref().is_some_and(|waiter| (waiter.face, waiter.token) == (face, token)))
         });
         if let Some((id, _)) = confirmed {
@@ -242,7 +247,7 @@ impl Queries {
     /// Answers the cancellations of `key` that wait for this node's engine.
     pub fn record_engine_answer(&mut self, key: Key, answer: Answer) {
         let waiting = self.pending.iter().filter(|(_, query)| {
-            matches!(&query.purpose, Purpose::Cancellation(request, Round::Settlement | Round::Lookup)
+            matches!(&query.continuation, QueryContinuation::Cancellation(request, Round::Settlement | Round::Lookup)
                 if request.identity.compute_key() == key)
         });
         for id in Vec::from_iter(waiting.map(|(id, _)| *id)) {
@@ -274,7 +279,8 @@ impl Queries {
             return;
         }
         for query in (self.pending.values_mut()).filter(|query| query.deadline <= now) {
-            if let Purpose::Cancellation(request, Round::Confirmation) = &query.purpose
+            if let QueryContinuation::Cancellation(request, Round::Confirmation) =
+                &query.continuation
                 && let Some(waiter) = &request.waiter
                 && waiter.flags.contains(InterestFlags::CONFIRMS_CALL)
                 && now

@@ -7,7 +7,7 @@ use nearfield_wire::{Key, Time};
 use smallvec::SmallVec;
 
 use super::function::{FunctionState, Grant, Run, SlotHold};
-use super::queue::{Flow, Precedence, Ticket};
+use super::queue::{Flow, Precedence, QueuePosition};
 use super::sharing::STALL_TIMEOUT;
 use super::{MAX_GRANT_WAIT, RunId, Scheduler};
 
@@ -46,8 +46,8 @@ impl Scheduler {
     fn search_queues(&self, now: Time, max_queue_count: usize) -> Option<Key> {
         let lead = self.get_claim_lead();
         let heads = (self.iter_functions_if_any(self.queued_count)).filter_map(|(_, function)| {
-            let (ticket, key) = function.queue.get_head()?;
-            let precedence = ticket.get_precedence();
+            let (queue_position, key) = function.queue.get_head()?;
+            let precedence = queue_position.get_precedence();
             let own_count = function.predict_used_slots(now, precedence, lead);
             let load = (function.estimator.get_load(now) * 1e6) as u64;
             let order = (Reverse(precedence.rank), own_count, load, *key);
@@ -74,29 +74,29 @@ impl Scheduler {
         })
     }
 
-    pub fn begin_claim(&mut self, index: usize, ticket: &Ticket) {
+    pub fn begin_claim(&mut self, index: usize, queue_position: &QueuePosition) {
         let function = self.get_function_mut(index);
-        *function.get_claimed_count_mut(ticket.get_precedence()) += 1;
-        function.claims.push(ticket.get_precedence());
+        *function.get_claimed_count_mut(queue_position.get_precedence()) += 1;
+        function.claims.push(queue_position.get_precedence());
     }
 
     /// Lasts until the claim of `key` ends.
-    pub fn hold_slot(&mut self, now: Time, index: usize, key: Key, ticket: &Ticket) {
+    pub fn hold_slot(&mut self, now: Time, index: usize, key: Key, queue_position: &QueuePosition) {
         self.get_function_mut(index).slot_holds.push(SlotHold {
             key,
-            rank: ticket.flow.rank,
+            rank: queue_position.flow.rank,
             expires_at: now + MAX_SLOT_HOLD,
         });
     }
 
-    pub fn end_claim(&mut self, index: usize, key: Key, ticket: &Ticket) {
+    pub fn end_claim(&mut self, index: usize, key: Key, queue_position: &QueuePosition) {
         let function = self.get_function_mut(index);
         function.slot_holds.retain(|hold| hold.key != key);
-        *function.get_claimed_count_mut(ticket.get_precedence()) -= 1;
+        *function.get_claimed_count_mut(queue_position.get_precedence()) -= 1;
         let claims = &mut function.claims;
         let position = claims
             .iter()
-            .position(|claim| *claim == ticket.get_precedence());
+            .position(|claim| *claim == queue_position.get_precedence());
         claims.swap_remove(position.expect("the job has a claim"));
     }
 
@@ -106,7 +106,7 @@ impl Scheduler {
         now: Time,
         index: usize,
         key: Key,
-        ticket: &Ticket,
+        queue_position: &QueuePosition,
         deadline: GrantDeadline,
         batch_binding: Option<&[u8]>,
     ) {
@@ -114,7 +114,7 @@ impl Scheduler {
         let latest_start_time = (now + MAX_GRANT_WAIT).min(deadline.time - remaining_time);
         let grant = Grant {
             key,
-            precedence: ticket.get_precedence(),
+            precedence: queue_position.get_precedence(),
             granted_at: now,
             latest_start_time,
             expires_at: match deadline.is_exempt {

@@ -23,7 +23,7 @@ pub(crate) use self::admission::{Admission, SchedulingOptions};
 pub(crate) use self::dispatch::GrantDeadline;
 use self::function::FunctionState;
 use self::queue::Precedence;
-pub(crate) use self::queue::{Flow, Rank, Ticket};
+pub(crate) use self::queue::{Flow, QueuePosition, Rank};
 use self::sharing::Share;
 pub(crate) use self::successors::Succession;
 use crate::{ComputeSettings, SlotUsage};
@@ -222,35 +222,39 @@ impl Scheduler {
         }
     }
 
-    /// Queues a job at the position of its earlier `ticket`, unless its rank has risen.
+    /// Queues a job at its earlier `queue_position`, unless its rank has risen.
     pub fn enqueue_job(
         &mut self,
         now: Time,
         index: usize,
         key: Key,
         options: &SchedulingOptions,
-        ticket: Option<Ticket>,
-    ) -> Ticket {
+        queue_position: Option<QueuePosition>,
+    ) -> QueuePosition {
         self.queued_count += 1;
-        let ticket = ticket.filter(|ticket| ticket.flow.rank.covers(options.flow.rank));
-        let ticket = ticket.unwrap_or_else(|| {
+        let queue_position = queue_position
+            .filter(|queue_position| queue_position.flow.rank.covers(options.flow.rank));
+        let queue_position = queue_position.unwrap_or_else(|| {
             let max_overtaken_count = match self.count_idle_capacity(now, index) {
                 0 => self
                     .get_share(now, &self.functions[&index])
                     .count_tolerable_overtakes(options),
                 _ => usize::MAX,
             };
-            (self.get_function_mut(index).queue).issue_ticket(options.flow, max_overtaken_count)
+            (self.get_function_mut(index).queue)
+                .issue_queue_position(options.flow, max_overtaken_count)
         });
         self.get_function_mut(index)
             .queue
-            .insert_job(now, ticket, key);
-        ticket
+            .insert_job(now, queue_position, key);
+        queue_position
     }
 
-    pub fn remove_queued_job(&mut self, index: usize, ticket: &Ticket) {
+    pub fn remove_queued_job(&mut self, index: usize, queue_position: &QueuePosition) {
         self.queued_count -= 1;
-        self.get_function_mut(index).queue.remove_job(ticket);
+        self.get_function_mut(index)
+            .queue
+            .remove_job(queue_position);
     }
 
     /// Lists the function's queued jobs in service order.
@@ -268,9 +272,9 @@ impl Scheduler {
     pub fn predict_backlog_wait(&self, now: Time, index: usize) -> Duration {
         let function = &self.functions[&index];
         let share = self.get_share(now, function);
-        let wait = function.queue.get_head().and_then(|(ticket, _)| {
+        let wait = function.queue.get_head().and_then(|(queue_position, _)| {
             let ahead_count = function.queue.count_jobs() - 1;
-            share.predict_wait(ticket.get_precedence(), ahead_count, u32::MAX)
+            share.predict_wait(queue_position.get_precedence(), ahead_count, u32::MAX)
         });
         wait.unwrap_or(share.get_pool().default_retry_delay)
     }

@@ -58,9 +58,9 @@ pub(crate) struct Flow {
     pub caller: u64,
 }
 
-/// A position in the queue. A job that returns with its ticket regains that position.
+/// A position in the queue. A job that returns with it resumes there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Ticket {
+pub(crate) struct QueuePosition {
     pub flow: Flow,
     round: u64,
     /// The caller dominated the queue when the job arrived.
@@ -71,7 +71,7 @@ pub(crate) struct Ticket {
     max_overtaken_count: usize,
 }
 
-impl Ticket {
+impl QueuePosition {
     pub fn get_precedence(&self) -> Precedence {
         Precedence {
             rank: self.flow.rank,
@@ -114,7 +114,7 @@ struct RankState {
 #[derive(Debug, Default)]
 pub(super) struct FairQueue {
     /// In service order.
-    entries: VecDeque<(Ticket, Key)>,
+    entries: VecDeque<(QueuePosition, Key)>,
     /// The round of each flow's last job. The fraction is worker time not yet charged in whole rounds.
     flow_rounds: HashMap<Flow, f64>,
     ranks: BTreeMap<Rank, RankState>,
@@ -128,7 +128,7 @@ impl FairQueue {
         self.entries.len()
     }
 
-    pub fn get_head(&self) -> Option<&(Ticket, Key)> {
+    pub fn get_head(&self) -> Option<&(QueuePosition, Key)> {
         self.entries.front()
     }
 
@@ -142,60 +142,71 @@ impl FairQueue {
 
     pub fn count_jobs_above(&self, rank: Rank) -> usize {
         self.entries
-            .partition_point(|(ticket, _)| ticket.flow.rank > rank)
+            .partition_point(|(queue_position, _)| queue_position.flow.rank > rank)
     }
 
     pub fn find_position(&self, flow: Flow) -> Position {
-        let (ticket, state) = (self.create_ticket(flow).0, self.get_rank_state(flow.rank));
+        let (queue_position, state) = (
+            self.create_queue_position(flow).0,
+            self.get_rank_state(flow.rank),
+        );
         let count_before = |round| {
             let order = (Reverse(flow.rank), round);
             (self.entries)
                 .partition_point(|(other, _)| (Reverse(other.flow.rank), other.round) < order)
         };
         // Callers can still add jobs to the rounds between the present one and the new job's.
-        let round_count = (ticket.round - state.round - 1) as f64;
-        let queued_count = count_before(ticket.round) - count_before(state.round + 1);
+        let round_count = (queue_position.round - state.round - 1) as f64;
+        let queued_count = count_before(queue_position.round) - count_before(state.round + 1);
         let round_size = 1.0 + (state.round_size - 1.0) * ROUND_SIZE_MARGIN;
         let future_count = round_count * round_size - round_count.max(queued_count as f64);
-        let ahead_count = self.find_index(&ticket);
+        let ahead_count = self.find_index(&queue_position);
         let same_rank_count = ahead_count as f64 + future_count.max(0.0);
         let higher_ranks = self.ranks.iter().filter(|(rank, _)| **rank > flow.rank);
         let higher_share: f64 = higher_ranks.map(|(_, state)| state.service_share).sum();
         Position {
-            precedence: ticket.get_precedence(),
+            precedence: queue_position.get_precedence(),
             ahead_count,
             predicted_ahead_count: (same_rank_count / (1.0 - higher_share).max(0.125)) as usize,
         }
     }
 
-    /// Charges the flow for one job, and returns that job's ticket.
-    pub fn issue_ticket(&mut self, flow: Flow, max_overtaken_count: usize) -> Ticket {
-        let (mut ticket, flow_round) = self.create_ticket(flow);
-        ticket.max_overtaken_count = max_overtaken_count;
-        for (other, _) in self.entries.range_mut(self.find_index(&ticket)..) {
+    /// Charges the flow for one job, and returns that job's queue position.
+    pub fn issue_queue_position(
+        &mut self,
+        flow: Flow,
+        max_overtaken_count: usize,
+    ) -> QueuePosition {
+        let (mut queue_position, flow_round) = self.create_queue_position(flow);
+        queue_position.max_overtaken_count = max_overtaken_count;
+        for (other, _) in self.entries.range_mut(self.find_index(&queue_position)..) {
             let count = usize::from(other.flow.rank == flow.rank);
             other.max_overtaken_count = other.max_overtaken_count.saturating_sub(count);
         }
-        self.last_sequence = ticket.sequence;
+        self.last_sequence = queue_position.sequence;
         self.flow_rounds.insert(flow, flow_round);
-        ticket
+        queue_position
     }
 
-    pub fn insert_job(&mut self, now: Time, ticket: Ticket, key: Key) {
+    pub fn insert_job(&mut self, now: Time, queue_position: QueuePosition, key: Key) {
         self.backlog_started_at.get_or_insert(now);
-        self.entries.insert(self.find_index(&ticket), (ticket, key));
+        self.entries
+            .insert(self.find_index(&queue_position), (queue_position, key));
     }
 
-    pub fn remove_job(&mut self, ticket: &Ticket) {
-        let index = self.find_index(ticket);
+    pub fn remove_job(&mut self, queue_position: &QueuePosition) {
+        let index = self.find_index(queue_position);
         let removed = self.entries.remove(index);
-        assert_eq!(removed.map(|entry| entry.0.sequence), Some(ticket.sequence));
+        assert_eq!(
+            removed.map(|entry| entry.0.sequence),
+            Some(queue_position.sequence)
+        );
         if index == 0 {
-            self.record_service(ticket);
+            self.record_service(queue_position);
         }
         if self.entries.is_empty() {
             self.backlog_started_at = None;
-            // Without contention nobody is charged. Later tickets still follow every earlier one.
+            // Without contention nobody is charged. Later positions still follow every earlier one.
             for (flow, round) in self.flow_rounds.drain() {
                 let state = self.ranks.entry(flow.rank).or_default();
                 state.round = state.round.max(round.round() as u64);
@@ -218,30 +229,30 @@ impl FairQueue {
         });
     }
 
-    fn record_service(&mut self, ticket: &Ticket) {
+    fn record_service(&mut self, queue_position: &QueuePosition) {
         for state in self.ranks.values_mut() {
             state.service_share *= 1.0 - SERVICE_SHARE_WEIGHT;
         }
-        let state = self.ranks.entry(ticket.flow.rank).or_default();
+        let state = self.ranks.entry(queue_position.flow.rank).or_default();
         state.service_share += SERVICE_SHARE_WEIGHT;
-        if ticket.round > state.round {
+        if queue_position.round > state.round {
             let size = std::mem::take(&mut state.served_count) as f64;
             state.round_size = size.max((3.0 * state.round_size + size) / 4.0);
-            state.round = ticket.round;
+            state.round = queue_position.round;
         }
-        let last_caller = std::mem::replace(&mut state.last_caller, ticket.flow.caller);
+        let last_caller = std::mem::replace(&mut state.last_caller, queue_position.flow.caller);
         state.served_count +=
-            usize::from(state.served_count == 0 || last_caller != ticket.flow.caller);
+            usize::from(state.served_count == 0 || last_caller != queue_position.flow.caller);
     }
 
-    /// Returns the ticket of the flow's next job, and the flow's round after it.
-    fn create_ticket(&self, flow: Flow) -> (Ticket, f64) {
+    /// Returns the queue position of the flow's next job, and the flow's round after it.
+    fn create_queue_position(&self, flow: Flow) -> (QueuePosition, f64) {
         let current_round = self.get_rank_state(flow.rank).round;
         let flow_round = self.flow_rounds.get(&flow).copied().unwrap_or_default();
         let flow_round = flow_round.max(current_round as f64) + 1.0;
         let round = flow_round.round() as u64;
         let backlog = round - current_round - 1;
-        let mut ticket = Ticket {
+        let mut queue_position = QueuePosition {
             flow,
             round,
             is_expedited: false,
@@ -253,29 +264,29 @@ impl FairQueue {
         let is_light = backlog <= self.entries.len() as u64 / 8;
         let overtaken = self
             .entries
-            .range(self.find_index(&ticket)..)
+            .range(self.find_index(&queue_position)..)
             .map(|(other, _)| other);
         let blocker = overtaken
             .take_while(|other| other.flow.rank == flow.rank)
             .filter(|other| !(other.is_dominant && is_light) && other.max_overtaken_count == 0)
             .last();
-        ticket.round = blocker.map_or(round, |blocker| blocker.round);
+        queue_position.round = blocker.map_or(round, |blocker| blocker.round);
         let mut waiting = self.entries.iter().map(|(other, _)| other);
-        ticket.is_expedited = is_light
+        queue_position.is_expedited = is_light
             && blocker.is_none()
             && waiting
                 .find(|other| !other.is_expedited)
                 .is_some_and(|other| other.is_dominant);
-        (ticket, flow_round)
+        (queue_position, flow_round)
     }
 
     fn get_rank_state(&self, rank: Rank) -> RankState {
         self.ranks.get(&rank).copied().unwrap_or_default()
     }
 
-    fn find_index(&self, ticket: &Ticket) -> usize {
+    fn find_index(&self, queue_position: &QueuePosition) -> usize {
         self.entries
-            .partition_point(|(queued, _)| queued.get_order() < ticket.get_order())
+            .partition_point(|(queued, _)| queued.get_order() < queue_position.get_order())
     }
 }
 
@@ -291,14 +302,14 @@ mod tests {
                 is_child: false,
                 priority: Priority::Normal,
             };
-            let ticket = queue.issue_ticket(Flow { rank, caller }, usize::MAX);
-            queue.insert_job(Time::ZERO, ticket, Key([0; 32]));
-            ticket
+            let queue_position = queue.issue_queue_position(Flow { rank, caller }, usize::MAX);
+            queue.insert_job(Time::ZERO, queue_position, Key([0; 32]));
+            queue_position
         };
         let flood = Vec::from_iter((0..60).map(|_| enqueue_job(&mut queue, 1)));
         flood[..10]
             .iter()
-            .for_each(|ticket| queue.remove_job(ticket));
+            .for_each(|queue_position| queue.remove_job(queue_position));
         assert!((0..3).all(|_| enqueue_job(&mut queue, 2).is_expedited));
         assert!(!enqueue_job(&mut queue, 1).is_expedited);
     }

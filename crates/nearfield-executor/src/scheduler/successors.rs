@@ -58,7 +58,7 @@ impl Scheduler {
         let rank = grant.precedence.rank;
         let queue_head = function.queue.get_head();
         let mut competing_ranks = (function.claims.iter().map(|claim| claim.rank))
-            .chain(queue_head.map(|(ticket, _)| ticket.flow.rank));
+            .chain(queue_head.map(|(queue_position, _)| queue_position.flow.rank));
         let runs_alone = grant.batch_binding.is_none();
         if runs_alone
             || grant.expires_at <= now

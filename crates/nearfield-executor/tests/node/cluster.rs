@@ -6,7 +6,7 @@ use std::time::Duration;
 use nearfield_executor::ComputeSettings;
 pub use nearfield_executor::ExecutionResult;
 use nearfield_membership::{
-    ClusterMap, ControlMessage, Function, Intent, MapDelta, NodeDescriptor,
+    ClusterMap, ControlMessage, Function, LifecycleState, MapDelta, NodeDescriptor,
 };
 use nearfield_replication::{MemoryStorage, describe_message};
 use nearfield_wire::harness::{Network, VirtualClock};
@@ -436,7 +436,7 @@ impl Cluster {
                     Channel::Control.decode_message(payload).unwrap()
                     && self.renews_leases
                 {
-                    self.hosts[source].has_left = heartbeat.intent == Intent::Leave;
+                    self.hosts[source].has_left = heartbeat.intent == LifecycleState::Leave;
                     self.hosts[source].reported_steps = heartbeat.steps;
                     self.hosts[source].push_control_message(&ControlMessage::Renewal {
                         request: heartbeat.request,

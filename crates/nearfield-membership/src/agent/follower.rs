@@ -7,7 +7,7 @@ use nearfield_wire::Time;
 
 use super::{Agent, AgentAction, get_witnesses};
 use crate::map::*;
-use crate::message::{DiskLabel, Intent};
+use crate::message::{DiskLabel, LifecycleState};
 
 impl Agent {
     pub(super) fn handle_snapshot(&mut self, now: Time, snapshot: Arc<ClusterMap>) {
@@ -122,7 +122,7 @@ impl Agent {
             self.actions.push_back(AgentAction::MapChanged);
         }
         if liveness >= Liveness::Draining {
-            self.intent = self.intent.max(Intent::Drain);
+            self.intent = self.intent.max(LifecycleState::Drain);
         }
         if liveness == Liveness::Drained {
             self.finish_drain();

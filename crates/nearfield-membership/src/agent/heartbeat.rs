@@ -28,9 +28,9 @@ impl Agent {
         }
         if controller_silence >= DRAIN_CONTROLLER_TIMEOUT && !self.is_being_removed() {
             match self.intent {
-                Intent::Serve => {}
-                Intent::Drain => self.finish_drain(),
-                Intent::Leave => return self.exit(ExitReason::Left),
+                LifecycleState::Serve => {}
+                LifecycleState::Drain => self.finish_drain(),
+                LifecycleState::Leave => return self.exit(ExitReason::Left),
             }
         }
 
@@ -130,7 +130,7 @@ impl Agent {
         let Some((witness, map)) = &self.membership else {
             return;
         };
-        if self.intent != Intent::Leave
+        if self.intent != LifecycleState::Leave
             && map.is_named(request.holder.node, from)
             && self
                 .witness

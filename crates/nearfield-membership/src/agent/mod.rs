@@ -84,7 +84,7 @@ pub struct Agent {
     lease: Holder,
     age: AgeTracker,
     witness: Witness,
-    intent: Intent,
+    intent: LifecycleState,
     has_work: bool,
     is_copy_stalled: bool,
     is_drained: bool,
@@ -121,7 +121,7 @@ impl Agent {
             lease: Holder::default(),
             age: AgeTracker::new(now),
             witness: Witness::default(),
-            intent: Intent::Serve,
+            intent: LifecycleState::Serve,
             has_work: false,
             is_copy_stalled: false,
             is_drained: false,
@@ -221,7 +221,7 @@ impl Agent {
 
     /// Returns the time at which [`may_claim`](Self::may_claim) turns false without a renewal.
     pub fn get_claim_deadline(&self) -> Time {
-        if self.intent == Intent::Serve && !self.has_exited {
+        if self.intent == LifecycleState::Serve && !self.has_exited {
             self.lease.get_claim_deadline()
         } else {
             Time::ZERO
@@ -229,12 +229,12 @@ impl Agent {
     }
 
     pub fn is_draining(&self) -> bool {
-        self.intent != Intent::Serve
+        self.intent != LifecycleState::Serve
     }
 
     /// Stops claiming, and asks the controllers when the node may exit for a restart.
     pub fn start_drain(&mut self, now: Time) {
-        self.intent = self.intent.max(Intent::Drain);
+        self.intent = self.intent.max(LifecycleState::Drain);
         match self.membership {
             Some(_) => self.next_heartbeat_at = now,
             None => self.exit(ExitReason::Left),
@@ -255,7 +255,7 @@ impl Agent {
 
     /// Asks the controllers to declare this incarnation dead. The node must hold no claim.
     pub fn leave(&mut self) {
-        if mem::replace(&mut self.intent, Intent::Leave) != Intent::Leave {
+        if mem::replace(&mut self.intent, LifecycleState::Leave) != LifecycleState::Leave {
             self.next_heartbeat_at = self.last_heartbeat_at;
         }
     }

@@ -20,7 +20,8 @@ impl Context<'_> {
     pub fn is_serving(&self, node: &Node) -> bool {
         !node.is_witness
             && node.is_active()
-            && self.observations.get_intent(node.get_latest_incarnation()) == crate::Intent::Serve
+            && self.observations.get_intent(node.get_latest_incarnation())
+                == crate::LifecycleState::Serve
     }
 }
 

@@ -5,7 +5,7 @@ use nearfield_wire::Time;
 use super::observations::Observations;
 use crate::lease::Grantor;
 use crate::map::*;
-use crate::{Intent, LEASE_DURATION};
+use crate::{LEASE_DURATION, LifecycleState};
 
 /// Acts on each incarnation's intent, its silence and the expiry of its lease.
 ///
@@ -31,7 +31,7 @@ pub(super) fn update_liveness(
     for record in map.iter_records() {
         let incarnation = record.incarnation;
         let intent = observations.get_intent(incarnation);
-        if intent == Intent::Leave {
+        if intent == LifecycleState::Leave {
             (draft.edit_node(incarnation.node)).record_leave(incarnation.generation);
         } else if grantor.is_fenced(now, record, map) {
             draft.declare_dead(incarnation);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use nearfield_wire::Time;
 
-use crate::{ClusterMap, Heartbeat, Incarnation, Intent, NodeId};
+use crate::{ClusterMap, Heartbeat, Incarnation, LifecycleState, NodeId};
 
 /// A node, or the controller quorum, that has been silent for this long is unresponsive.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -16,7 +16,7 @@ struct NodeObservation {
     last_heartbeat_at: Option<Time>,
     /// When the incarnation last reported a valid lease, or else when the leader first saw it.
     last_lease_at: Time,
-    intent: Intent,
+    intent: LifecycleState,
     is_copy_stalled: bool,
     /// When the draining incarnation finished its work.
     idle_since: Option<Time>,
@@ -55,8 +55,9 @@ impl Observations {
             node.last_lease_at = now;
             node.last_working_at = now;
         }
-        let is_newly_idle =
-            heartbeat.intent != Intent::Serve && !heartbeat.has_work && node.idle_since.is_none();
+        let is_newly_idle = heartbeat.intent != LifecycleState::Serve
+            && !heartbeat.has_work
+            && node.idle_since.is_none();
         if is_newly_idle {
             node.idle_since = Some(now);
         }
@@ -92,9 +93,9 @@ impl Observations {
         })
     }
 
-    pub fn get_intent(&self, incarnation: Incarnation) -> Intent {
+    pub fn get_intent(&self, incarnation: Incarnation) -> LifecycleState {
         self.get_observation(incarnation)
-            .map_or(Intent::Serve, |node| node.intent)
+            .map_or(LifecycleState::Serve, |node| node.intent)
     }
 
     /// Returns whether the disk of `incarnation` is too full or too slow to complete a reconfiguration.

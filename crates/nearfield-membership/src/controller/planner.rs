@@ -12,7 +12,7 @@ use super::registrations::add_incarnation;
 use super::verification::Verification;
 use crate::disk_position::DiskPosition;
 use crate::map::*;
-use crate::{ControlSettings, Heartbeat, Intent, LeaseRequest, Operation, Registration};
+use crate::{ControlSettings, Heartbeat, LeaseRequest, LifecycleState, Operation, Registration};
 
 /// The seconds at which responsive nodes have sent heartbeats. By the last, every delay has passed.
 const HEARTBEAT_SECONDS: [u64; 3] = [2, 4, 6];
@@ -130,7 +130,7 @@ impl Planner {
             map_position: self.map.get_position(),
             outcome_position: None,
             needs_snapshot: false,
-            intent: Intent::Serve,
+            intent: LifecycleState::Serve,
             has_work: false,
             refusals: Vec::new(),
             steps: Vec::new(),

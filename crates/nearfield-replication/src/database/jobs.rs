@@ -50,7 +50,7 @@ fn find_cancellations(job_key: Key, record: &OutcomeRecord) -> [Option<Cancellat
         id,
         logical_time,
     };
-    let (job, saved_at) = (record.get_job(), record.header.stamp.saved_at);
+    let (job, saved_at) = (record.get_job(), record.header.times.saved_at);
     [
         (job.filter(|job| job.state == JobState::Cancelled))
             .map(|job| create_cancellation(job.id, saved_at.unwrap_or(0))),

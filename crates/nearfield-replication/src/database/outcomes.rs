@@ -56,7 +56,7 @@ impl<S: Storage> Database<S> {
         record: &OutcomeRecord,
         previous: Option<&OutcomeRecord>,
     ) -> StorageResult {
-        self.record_outcome_position(record.header.stamp.map_version)?;
+        self.record_outcome_position(record.header.times.map_version)?;
         // Peers need not copy a commit or the end of a job's error, and no reply waits for its sync.
         let is_repeated =
             previous.is_some_and(|previous| previous.header.ballot == record.header.ballot);

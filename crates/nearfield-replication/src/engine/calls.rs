@@ -42,9 +42,9 @@ impl<S: Storage> Engine<S> {
     /// saved later. The operation finds the outcome, or replaces the grants with a tombstone that
     /// keeps their attempts. It also returns false while missing disks may hold further attempts.
     pub fn start_settlement(&mut self, now: Time, key: Key, identity: Identity) -> bool {
-        let stamp = Box::new(self.acceptor.replica.lifetimes.create_stamp(None));
+        let times = Box::new(self.acceptor.replica.lifetimes.create_times(None));
         !(self.shared.topology).may_have_unknown_attempts(key.get_shard())
-            && self.start_operation(now, key, identity, OperationKind::RecordAttempts(stamp))
+            && self.start_operation(now, key, identity, OperationKind::RecordAttempts(times))
     }
 
     /// Saves the outcome of the execution that [`Granted`](crate::Event::Granted) allowed, retrying until it is
@@ -167,10 +167,10 @@ impl<S: Storage> Engine<S> {
         retention: Option<Duration>,
     ) {
         self.process_input(now, |engine| {
-            let stamp = engine.acceptor.replica.lifetimes.create_stamp(retention);
+            let times = engine.acceptor.replica.lifetimes.create_times(retention);
             engine
                 .coordinator
-                .save_outcome(&mut engine.shared, key, kind, &content, stamp);
+                .save_outcome(&mut engine.shared, key, kind, &content, times);
             Ok(())
         });
     }

@@ -40,18 +40,18 @@ impl<S: Storage> Engine<S> {
                     && let Some(operation) = self.coordinator.get_operation(key)
                 {
                     let identity = operation.get_identity().clone();
-                    let stamp = replica.lifetimes.create_stamp(None);
+                    let times = replica.lifetimes.create_times(None);
                     (replica.database)
-                        .add_failure(key, Some((identity.clone(), stamp.saved_at)))?;
+                        .add_failure(key, Some((identity.clone(), times.saved_at)))?;
                     let header = replica.database.read_outcome_header(key)?;
                     if header.is_none_or(|header| {
-                        header.attempt < MAX_ATTEMPTS || header.stamp.saved_at.is_none()
+                        header.attempt < MAX_ATTEMPTS || header.times.saved_at.is_none()
                     }) {
                         self.coordinator.remove_operation(key);
                         return self.start_or_defer(
                             key,
                             identity,
-                            OperationKind::RecordAttempts(Box::new(stamp)),
+                            OperationKind::RecordAttempts(Box::new(times)),
                         );
                     }
                 }
@@ -119,7 +119,7 @@ impl<S: Storage> Engine<S> {
     pub(super) fn index_last_attempt(&mut self, key: Key) -> StorageResult {
         if let Some(operation) = self.coordinator.get_operation(key) {
             let replica = &mut self.acceptor.replica;
-            let time = replica.lifetimes.create_stamp(None).saved_at;
+            let time = replica.lifetimes.create_times(None).saved_at;
             (replica.database).add_failure(key, Some((operation.get_identity().clone(), time)))?;
             replica.database.schedule_sync();
         }

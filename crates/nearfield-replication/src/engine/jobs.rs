@@ -20,8 +20,8 @@ impl<S: Storage> Engine<S> {
         self.process_input(now, |engine| {
             let job_key = convert_job_key(identity.compute_key());
             assert!(engine.coordinator.get_operation(job_key).is_none());
-            let stamp = engine.acceptor.replica.lifetimes.create_stamp(None);
-            let (operation, parts) = JobOperation::new(request, stamp);
+            let times = engine.acceptor.replica.lifetimes.create_times(None);
+            let (operation, parts) = JobOperation::new(request, times);
             let kind = OperationKind::Job(Box::new(operation));
             (engine.coordinator).start_operation(&mut engine.shared, job_key, identity, kind, None);
             engine.coordinator.set_content(job_key, parts);

@@ -248,7 +248,7 @@ impl<'a, S: Storage> OutcomeSearch<'a, S> {
 
     fn match_outcome(&self, selector: &Selector, key: Key, record: OutcomeRecord) -> Option<Match> {
         let topology = self.topology;
-        let saved_at = self.replica.lifetimes.get_stamp(&record).saved_at;
+        let saved_at = self.replica.lifetimes.get_times(&record).saved_at;
         if !selector.matches(record.identity.as_ref(), saved_at)
             || record.is_permanent()
             || !topology.is_replica(key.get_shard())

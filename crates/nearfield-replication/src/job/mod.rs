@@ -20,7 +20,7 @@ pub(crate) use self::horizon::RemovalHorizon;
 pub use self::inputs::JobInputs;
 pub(crate) use self::update::JobOperation;
 pub use self::update::{JobRequest, JobUpdate};
-use crate::outcome::{Body, OutcomeHeader, OutcomeRecord, Stamp};
+use crate::outcome::{Body, OutcomeHeader, OutcomeRecord, OutcomeTimes};
 use crate::rule::Rule;
 use crate::{Ballot, FailureReason, OutcomeKind};
 
@@ -153,7 +153,12 @@ pub(crate) fn convert_job_key(Key(mut bytes): Key) -> Key {
 impl OutcomeRecord {
     /// Keeps the parameters of `identity` only for a pending job, and for an error, which deletions
     /// and resets select by them.
-    pub fn new_job(ballot: Ballot, stamp: Stamp, identity: &Identity, body: JobBody) -> Self {
+    pub fn new_job(
+        ballot: Ballot,
+        times: OutcomeTimes,
+        identity: &Identity,
+        body: JobBody,
+    ) -> Self {
         let has_error = matches!(body.job.state, JobState::Failed(_));
         let identity = match has_error || body.job.is_pending() {
             true => identity.clone(),
@@ -164,7 +169,7 @@ impl OutcomeRecord {
             .to_identity(),
         };
         Self {
-            header: OutcomeHeader::new(ballot, OutcomeKind::Job, u8::from(has_error), stamp),
+            header: OutcomeHeader::new(ballot, OutcomeKind::Job, u8::from(has_error), times),
             identity,
             body: Body::Job(Box::new(body)),
         }
@@ -172,7 +177,7 @@ impl OutcomeRecord {
 
     pub fn new_ended_job(
         ballot: Ballot,
-        stamp: Stamp,
+        times: OutcomeTimes,
         identity: &Identity,
         job: JobRecord,
     ) -> Self {
@@ -182,7 +187,7 @@ impl OutcomeRecord {
             horizon: None,
             imported_renewals: None,
         };
-        Self::new_job(ballot, stamp, identity, body)
+        Self::new_job(ballot, times, identity, body)
     }
 
     pub fn get_job_body(&self) -> Option<&JobBody> {
@@ -215,7 +220,7 @@ impl OutcomeRecord {
             state: JobState::Finished,
             ..*self.get_job()?
         };
-        let OutcomeHeader { ballot, stamp, .. } = self.header;
-        Some(Self::new_ended_job(ballot, stamp, &self.identity, job))
+        let OutcomeHeader { ballot, times, .. } = self.header;
+        Some(Self::new_ended_job(ballot, times, &self.identity, job))
     }
 }

@@ -10,7 +10,7 @@ use super::{JobBody, JobDescription, JobInputs, JobRecord, JobState, RemovalHori
 use crate::Ballot;
 use crate::limits::MAX_INLINE_BYTES;
 use crate::operation::LocatedOutcome;
-use crate::outcome::{Body, OutcomeRecord, SegmentedBody, Stamp};
+use crate::outcome::{Body, OutcomeRecord, OutcomeTimes, SegmentedBody};
 use crate::rule::Rule;
 
 #[derive(Clone, Debug, PartialEq)]
@@ -55,7 +55,7 @@ pub(crate) struct JobOperation {
     pub loads_inputs: bool,
     /// Merges those of the replies to its prepares.
     pub horizon: RemovalHorizon,
-    stamp: Stamp,
+    times: OutcomeTimes,
     /// The origin of a segmented body is [`Ballot::ZERO`] until it is first proposed. Later rounds
     /// keep it, so that replicas continue their downloads.
     inputs: Body,
@@ -63,7 +63,7 @@ pub(crate) struct JobOperation {
 
 impl JobOperation {
     /// Also returns the parts of the content that replicas may fetch from this node.
-    pub fn new(request: JobRequest, stamp: Stamp) -> (Self, Vec<Bytes>) {
+    pub fn new(request: JobRequest, times: OutcomeTimes) -> (Self, Vec<Bytes>) {
         let loads_inputs = request == JobRequest::Load;
         let (update, parts) = match request {
             JobRequest::Update(update, inputs) => (Some(update), inputs.encode()),
@@ -73,7 +73,7 @@ impl JobOperation {
             update,
             loads_inputs,
             horizon: RemovalHorizon::default(),
-            stamp,
+            times,
             inputs: Body::from_parts(Ballot::ZERO, &parts),
         };
         (operation, parts)
@@ -128,7 +128,7 @@ impl JobOperation {
                 lock: None,
                 calls_cancelled_at: job.and_then(|job| job.calls_cancelled_at),
             };
-            OutcomeRecord::new_ended_job(ballot, self.stamp, identity, job)
+            OutcomeRecord::new_ended_job(ballot, self.times, identity, job)
         };
         // A record replaces the promise of an unfinished submit, which can then no longer take effect.
         let mut record = (previous.cloned()).unwrap_or_else(|| end_job(ballot, JobState::Finished));
@@ -177,7 +177,7 @@ impl JobOperation {
                     horizon: Some(self.horizon),
                     imported_renewals: None,
                 };
-                return OutcomeRecord::new_job(ballot, self.stamp, identity, body);
+                return OutcomeRecord::new_job(ballot, self.times, identity, body);
             }
             (Some(JobUpdate::Finish { generation, error }), state) if is_expected(*generation) => {
                 match (state, error) {
@@ -193,7 +193,7 @@ impl JobOperation {
             }
             (Some(JobUpdate::Cancel { .. }), _) if !is_pending => {
                 body.job.generation = ballot;
-                body.job.calls_cancelled_at = Some(self.stamp.saved_at.unwrap_or(0));
+                body.job.calls_cancelled_at = Some(self.times.saved_at.unwrap_or(0));
             }
             (Some(JobUpdate::Lock), _) if !is_pending => body.job.generation = ballot,
             (Some(JobUpdate::Lock), _) => body.job.lock = Some(ballot),

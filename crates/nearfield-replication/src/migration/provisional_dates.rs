@@ -7,7 +7,7 @@ use nearfield_membership::migration::{ClockLag, TimeMark};
 use nearfield_membership::{AgeOrigin, Deletion, Incarnation};
 use serde::{Deserialize, Serialize};
 
-use crate::outcome::Stamp;
+use crate::outcome::OutcomeTimes;
 
 /// Correct clocks could differ by this much.
 const MAX_OFFSET_SECONDS: u64 = 10;
@@ -42,8 +42,8 @@ impl ProvisionalDate {
     }
 }
 
-impl Stamp {
-    /// Returns the stamp with a final date. Without a time mark in `deletions`, an outcome counts as
+impl OutcomeTimes {
+    /// Returns the times with a final date. Without a time mark in `deletions`, an outcome counts as
     /// saved at `origin`, unless its date is an earlier upper bound.
     #[inline]
     pub fn finalize_date(self, deletions: &[Deletion], origin: Option<AgeOrigin>) -> Self {

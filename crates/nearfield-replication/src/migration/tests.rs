@@ -6,7 +6,7 @@ use nearfield_wire::Selector;
 use super::{ProvisionalDate, record_last_write_time};
 use crate::database::{Database, MetadataTag};
 use crate::model::create_initial_map;
-use crate::outcome::Stamp;
+use crate::outcome::OutcomeTimes;
 use crate::{MemoryStorage, Table, read_age_report};
 
 const EXECUTOR: Incarnation = Incarnation {
@@ -22,8 +22,8 @@ const DISPUTED: ProvisionalDate = ProvisionalDate::Disputed {
     difference_seconds: 8000,
 };
 
-fn create_stamp(provisional_date: Option<ProvisionalDate>, saved_at: u64) -> Stamp {
-    Stamp {
+fn create_times(provisional_date: Option<ProvisionalDate>, saved_at: u64) -> OutcomeTimes {
+    OutcomeTimes {
         saved_at: Some(saved_at),
         expires_at: Some(saved_at + 61),
         map_version: 5,
@@ -50,8 +50,8 @@ fn provisional_date_without_a_time_mark_is_no_later_than_the_upgrade() {
         (Some(DISPUTED), 1000, 1000),
         (Some(DISPUTED), 9000, 5000),
     ] {
-        let stamp = create_stamp(provisional_date, saved_at).finalize_date(&[], ORIGIN);
-        assert_eq!(stamp, create_stamp(None, expected));
+        let times = create_times(provisional_date, saved_at).finalize_date(&[], ORIGIN);
+        assert_eq!(times, create_times(None, expected));
     }
 }
 
@@ -63,15 +63,15 @@ fn time_mark_still_corrects_a_provisional_date() {
         (DISPUTED, 9000, "0;", 1000),
         (DISPUTED, 2000, "0;", 2000),
     ] {
-        let stamp = create_stamp(Some(provisional_date), saved_at);
-        let stamp = stamp.finalize_date(&[create_time_mark(lags)], ORIGIN);
-        assert_eq!(stamp, create_stamp(None, expected));
+        let times = create_times(Some(provisional_date), saved_at);
+        let times = times.finalize_date(&[create_time_mark(lags)], ORIGIN);
+        assert_eq!(times, create_times(None, expected));
     }
 }
 
 #[test]
 fn deletion_from_before_the_upgrade_selects_by_the_same_date_as_then() {
-    let get_date = create_stamp(Some(UNCONFIRMED), 1000).get_selection_dates(&[], ORIGIN);
+    let get_date = create_times(Some(UNCONFIRMED), 1000).get_selection_dates(&[], ORIGIN);
     for (number, expected) in [(19, 1000), (21, 5000)] {
         let deletion = Deletion::new(number, Selector::new("/ocr".parse().unwrap()));
         assert_eq!(get_date(&deletion), Some(expected));

@@ -5,7 +5,7 @@ use nearfield_wire::Identity;
 
 use crate::database::{Database, MetadataTag, StorageResult, read_value};
 use crate::lifetimes::Lifetimes;
-use crate::outcome::Stamp;
+use crate::outcome::OutcomeTimes;
 use crate::{OpenError, OutcomeKind, Storage, Table, read_disk_label};
 
 /// The last cluster time of release 0.6.0, which stored it every 10 s and with each expiry.
@@ -50,8 +50,8 @@ pub(crate) fn has_expired_live_outcomes(
     lifetimes: &Lifetimes,
 ) -> StorageResult<bool> {
     const TAG: u8 = MetadataTag::Expirations as u8;
-    // For each version and kind: the latest stamp that has expired, and when it did.
-    let entries = database.read_range::<34, (Identity, OutcomeKind, Stamp, u64)>(
+    // For each version and kind: the latest save time that has expired, and when it did.
+    let entries = database.read_range::<34, (Identity, OutcomeKind, OutcomeTimes, u64)>(
         Table::Metadata,
         &[TAG, 0],
         &[TAG + 1],
@@ -60,10 +60,10 @@ pub(crate) fn has_expired_live_outcomes(
     let seconds = lifetimes.age.get_seconds().unwrap_or(0);
     Ok(entries
         .iter()
-        .any(|(_, (identity, kind, stamp, expired_at))| {
+        .any(|(_, (identity, kind, times, expired_at))| {
             let was_ahead = seconds + CLUSTER_TIME_INTERVAL_SECONDS < *expired_at;
             was_ahead
-                || (lifetimes.get_stamp_expiry(identity.as_ref(), *kind, *stamp))
+                || (lifetimes.compute_effective_expiry(identity.as_ref(), *kind, *times))
                     .is_none_or(|expires_at| expires_at > seconds.max(*expired_at))
         }))
 }

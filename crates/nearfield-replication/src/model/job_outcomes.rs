@@ -13,7 +13,7 @@ use super::maps::{IDENTITY, KEY, create_initial_map, get_copyset, get_incarnatio
 use crate::database::Database;
 use crate::job::{JobEvidence, JobOperation, convert_job_key};
 use crate::message::{JobReport, Reply, Request, Vote};
-use crate::outcome::{OutcomeHeader, OutcomeRecord, Stamp};
+use crate::outcome::{OutcomeHeader, OutcomeRecord, OutcomeTimes};
 use crate::replica::Replica;
 use crate::rule::{REMOVED_RULE, Rule};
 use crate::topology::Topology;
@@ -110,8 +110,8 @@ impl Node {
             .vote
     }
 
-    fn store_outcome(&mut self, counter: u64, kind: OutcomeKind, attempt: u8, stamp: Stamp) {
-        let header = OutcomeHeader::new(self.create_ballot(counter), kind, attempt, stamp);
+    fn store_outcome(&mut self, counter: u64, kind: OutcomeKind, attempt: u8, times: OutcomeTimes) {
+        let header = OutcomeHeader::new(self.create_ballot(counter), kind, attempt, times);
         self.store_record(
             KEY,
             OutcomeRecord::new(header, IDENTITY.clone(), &Bytes::new()),
@@ -119,21 +119,21 @@ impl Node {
     }
 
     fn store_error(&mut self) {
-        let stamp = Stamp {
+        let times = OutcomeTimes {
             expires_at: Some(EXPIRY_SECONDS),
-            ..Stamp::default()
+            ..OutcomeTimes::default()
         };
-        self.store_outcome(1, OutcomeKind::Error, 1, stamp);
+        self.store_outcome(1, OutcomeKind::Error, 1, times);
     }
 
     fn remove_outcome(&mut self, removal: Removal) {
         match removal {
             Removal::Reset => {
-                let stamp = Stamp {
+                let times = OutcomeTimes {
                     map_version: self.topology.map.get_version(),
-                    ..Stamp::default()
+                    ..OutcomeTimes::default()
                 };
-                self.store_outcome(2, OutcomeKind::Tombstone, 0, stamp)
+                self.store_outcome(2, OutcomeKind::Tombstone, 0, times)
             }
             Removal::Deletion => {
                 let map = edit_map(&self.topology.map, |delta| {
@@ -155,7 +155,7 @@ impl Node {
             confirmed_ballot: None,
         };
         let request = JobRequest::Update(update, JobInputs::default());
-        let (mut operation, _) = JobOperation::new(request, Stamp::default());
+        let (mut operation, _) = JobOperation::new(request, OutcomeTimes::default());
         let prepare = Request::Prepare {
             ballot,
             held_claim: None,

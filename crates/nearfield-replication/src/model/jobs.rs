@@ -11,7 +11,7 @@ use super::scenarios::{Prefix, Scenario, Step};
 use super::system::{State, System};
 use crate::job::JobOperation;
 use crate::operation::OperationKind;
-use crate::outcome::{OutcomeRecord, Stamp};
+use crate::outcome::{OutcomeRecord, OutcomeTimes};
 use crate::rule::Rule;
 use crate::{Ballot, JobInputs, JobRecord, JobRequest, JobUpdate};
 
@@ -36,7 +36,9 @@ fn create_kind(update: Option<JobUpdate>) -> OperationKind {
     let request = update.map_or(JobRequest::Read, |update| {
         JobRequest::Update(update, JobInputs::default())
     });
-    OperationKind::Job(Box::new(JobOperation::new(request, Stamp::default()).0))
+    OperationKind::Job(Box::new(
+        JobOperation::new(request, OutcomeTimes::default()).0,
+    ))
 }
 
 impl JobHistory {

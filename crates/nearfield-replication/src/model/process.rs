@@ -14,7 +14,7 @@ use crate::claim_record::ClaimRecord;
 use crate::database::Database;
 use crate::message::{ClaimMessage, HolderStatus};
 use crate::operation::{Action, Context, Operation, OperationKind, OperationResult, Timer};
-use crate::outcome::{Body, OutcomeRecord, Stamp};
+use crate::outcome::{Body, OutcomeRecord, OutcomeTimes};
 use crate::replica::Replica;
 use crate::topology::Topology;
 use crate::{FailureReason, MemoryStorage, OutcomeKind, SyncId};
@@ -123,7 +123,12 @@ impl Process {
     pub fn finish_execution(&mut self) -> Vec<Envelope> {
         let content = Bytes::from(vec![self.topology.local.node.0 as u8]);
         self.drive_operation(|operation, context| {
-            operation.save_outcome(context, OutcomeKind::Result, &content, Stamp::default())
+            operation.save_outcome(
+                context,
+                OutcomeKind::Result,
+                &content,
+                OutcomeTimes::default(),
+            )
         })
     }
 
@@ -134,7 +139,7 @@ impl Process {
                 context,
                 OutcomeKind::Tombstone,
                 &Bytes::new(),
-                Stamp::default(),
+                OutcomeTimes::default(),
             )
         })
     }

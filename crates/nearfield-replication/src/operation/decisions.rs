@@ -11,7 +11,7 @@ use super::{
 };
 use crate::ballot::HeldClaim;
 use crate::message::{ClaimMessage, Request, Vote};
-use crate::outcome::{OutcomeHeader, OutcomeRecord, Stamp};
+use crate::outcome::{OutcomeHeader, OutcomeRecord, OutcomeTimes};
 use crate::rule::Rule;
 use crate::{Ballot, FailureReason, MAX_ATTEMPTS, OutcomeKind, ResetResult};
 
@@ -231,11 +231,11 @@ impl Operation {
                     replaced: highest_header,
                 }));
                 keeps_attempts = false;
-                let stamp = Stamp {
+                let times = OutcomeTimes {
                     map_version: context.topology.map.get_version(),
-                    ..Stamp::default()
+                    ..OutcomeTimes::default()
                 };
-                let header = OutcomeHeader::new(ballot, OutcomeKind::Tombstone, 0, stamp);
+                let header = OutcomeHeader::new(ballot, OutcomeKind::Tombstone, 0, times);
                 let record = Arc::new(OutcomeRecord::new(
                     header,
                     self.identity.clone(),
@@ -246,14 +246,14 @@ impl Operation {
                     source: local,
                 })
             }
-            OperationKind::RecordAttempts(stamp) if highest.is_none() => {
+            OperationKind::RecordAttempts(times) if highest.is_none() => {
                 // No deletion that precedes the refusal may clear it.
-                let map_version = stamp.map_version.max(self.latest_deletion_number);
-                let stamp = Stamp {
+                let map_version = times.map_version.max(self.latest_deletion_number);
+                let times = OutcomeTimes {
                     map_version,
-                    ..**stamp
+                    ..**times
                 };
-                let header = OutcomeHeader::new(ballot, OutcomeKind::Tombstone, 0, stamp);
+                let header = OutcomeHeader::new(ballot, OutcomeKind::Tombstone, 0, times);
                 let record = OutcomeRecord::new(header, self.identity.clone(), &Bytes::new());
                 Some(LocatedOutcome {
                     record: Arc::new(record),
@@ -276,11 +276,11 @@ impl Operation {
         {
             let map = &context.topology.map;
             if record.is_deleted_by(map.get_deletions(), map.get_age_origin()) {
-                let stamp = Stamp {
+                let times = OutcomeTimes {
                     map_version: map.get_version(),
-                    ..record.header.stamp
+                    ..record.header.times
                 };
-                let header = OutcomeHeader::new(ballot, OutcomeKind::Tombstone, 0, stamp);
+                let header = OutcomeHeader::new(ballot, OutcomeKind::Tombstone, 0, times);
                 let identity = self.identity.clone();
                 record = Arc::new(OutcomeRecord::new(header, identity, &Bytes::new()));
                 source = local;
@@ -294,20 +294,20 @@ impl Operation {
         // Storing a tombstone again discards the grants below it, so it takes over their count.
         if header.kind == OutcomeKind::Tombstone && keeps_attempts {
             // The exhaustion is dated by its refusal. A reset's tombstone has no date.
-            if let OperationKind::RecordAttempts(stamp) = &self.kind
+            if let OperationKind::RecordAttempts(times) = &self.kind
                 && (dead_attempt > header.attempt
-                    || header.is_failure() && header.stamp.saved_at.is_none())
+                    || header.is_failure() && header.times.saved_at.is_none())
             {
-                header.stamp = Stamp {
-                    map_version: header.stamp.map_version.max(stamp.map_version),
-                    ..**stamp
+                header.times = OutcomeTimes {
+                    map_version: header.times.map_version.max(times.map_version),
+                    ..**times
                 };
             }
             header.attempt = header.attempt.max(dead_attempt);
             // A deletion may hide this node's own tombstone, but not the attempts made since.
             if highest_header.is_none() && dead_attempt > 0 {
                 let map_version = context.topology.map.get_version();
-                header.stamp.map_version = header.stamp.map_version.max(map_version);
+                header.times.map_version = header.times.map_version.max(map_version);
             }
         }
         self.broadcast_request(context, Request::Store { record, source });

@@ -8,7 +8,7 @@ use super::LocatedOutcome;
 use crate::ballot::BallotClock;
 use crate::job::JobOperation;
 use crate::message::ClaimMessage;
-use crate::outcome::{OutcomeHeader, OutcomeRecord, Stamp};
+use crate::outcome::{OutcomeHeader, OutcomeRecord, OutcomeTimes};
 use crate::topology::Topology;
 use crate::{Ballot, FailureReason, ResetResult};
 
@@ -29,8 +29,8 @@ pub(crate) enum OperationKind {
         store: Option<Box<ResetStore>>,
     },
     /// Replaces the grants of crashed nodes with a tombstone that counts their attempts.
-    /// Unlike a grant it has this stamp, so that deletions and retention apply to it.
-    RecordAttempts(Box<Stamp>),
+    /// Unlike a grant it has these times, so that deletions and retention apply to it.
+    RecordAttempts(Box<OutcomeTimes>),
     /// Reads or updates the register of a job. It keeps this kind when it concludes.
     Job(Box<JobOperation>),
 }
@@ -53,7 +53,7 @@ impl ResetStore {
     /// replaced outcome, which a reader may have stored again.
     pub fn precedes(&self, header: OutcomeHeader) -> bool {
         let is_replaced = self.replaced.is_some_and(|replaced| {
-            (replaced.kind, replaced.stamp) == (header.kind, header.stamp)
+            (replaced.kind, replaced.times) == (header.kind, header.times)
                 && replaced.attempt <= header.attempt
         });
         header.ballot == self.ballot || (header.ballot > self.ballot && !is_replaced)

@@ -22,7 +22,7 @@ use smallvec::SmallVec;
 use crate::ballot::{HeldClaim, Reassertion};
 use crate::job::JobOperation;
 use crate::message::{ClaimMessage, JobReport, Reply, Request, Vote};
-use crate::outcome::{OutcomeHeader, OutcomeRecord, Stamp};
+use crate::outcome::{OutcomeHeader, OutcomeRecord, OutcomeTimes};
 use crate::rule::Rule;
 use crate::topology::VoterSet;
 use crate::{Ballot, FailureReason, MAX_ATTEMPTS, OutcomeKind};
@@ -202,7 +202,7 @@ impl Operation {
         context: &mut Context,
         kind: OutcomeKind,
         content: &Bytes,
-        stamp: Stamp,
+        times: OutcomeTimes,
     ) {
         let (Phase::Running, Some(HeldClaim { ballot, attempt })) = (&self.phase, self.held_claim)
         else {
@@ -214,11 +214,11 @@ impl Operation {
             && Rule::DoubtShortReruns.is_enforced();
         let attempt = if is_last_crash { MAX_ATTEMPTS } else { attempt };
         // A deletion that has allowed this run must not remove its outcome too, even if this node's map lags.
-        let stamp = Stamp {
-            map_version: stamp.map_version.max(self.deletion_number),
-            ..stamp
+        let times = OutcomeTimes {
+            map_version: times.map_version.max(self.deletion_number),
+            ..times
         };
-        let mut header = OutcomeHeader::new(ballot, kind, attempt, stamp);
+        let mut header = OutcomeHeader::new(ballot, kind, attempt, times);
         // Storing the error discards the grants and the tombstone that count the crashed attempts.
         if header.count_remaining_attempts() > 0 {
             header.tombstone_ballot = Some(ballot.get_predecessor());

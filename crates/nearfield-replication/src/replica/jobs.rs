@@ -14,7 +14,7 @@ use nearfield_wire::Key;
 use super::{Entry, Replica};
 use crate::database::{RetainedOutcome, StorageResult};
 use crate::job::{JobEvidence, RemovalHorizon, convert_job_key};
-use crate::outcome::{Body, OutcomeRecord, Stamp};
+use crate::outcome::{Body, OutcomeRecord, OutcomeTimes};
 use crate::rule::Rule;
 use crate::{JobRecord, JobState, OutcomeKind, Storage};
 
@@ -83,7 +83,7 @@ impl<S: Storage> Replica<S> {
             }
             _ => JobState::Finished,
         };
-        entry.outcome = Some(create_successor(record, state, outcome.header.stamp));
+        entry.outcome = Some(create_successor(record, state, outcome.header.times));
         Ok(())
     }
 
@@ -132,7 +132,7 @@ impl Entry {
         (job.is_pending()
             && job.generation == ended.generation
             && Rule::EndOutlastsRewrite.is_enforced())
-        .then(|| create_successor(record, ended.state.clone(), stored.header.stamp))
+        .then(|| create_successor(record, ended.state.clone(), stored.header.times))
     }
 
     /// Returns whether this replica's own end of another generation has the ballot of `record`. The next
@@ -147,7 +147,11 @@ impl Entry {
 }
 
 /// Returns the record that ends the job of `pending` with `state`.
-fn create_successor(pending: &OutcomeRecord, state: JobState, stamp: Stamp) -> Arc<OutcomeRecord> {
+fn create_successor(
+    pending: &OutcomeRecord,
+    state: JobState,
+    times: OutcomeTimes,
+) -> Arc<OutcomeRecord> {
     let job = JobRecord {
         state,
         ..*pending.get_job().expect("the record is a pending job")
@@ -155,7 +159,7 @@ fn create_successor(pending: &OutcomeRecord, state: JobState, stamp: Stamp) -> A
     let ballot = pending.header.ballot.get_successor();
     Arc::new(OutcomeRecord::new_ended_job(
         ballot,
-        stamp,
+        times,
         &pending.identity,
         job,
     ))

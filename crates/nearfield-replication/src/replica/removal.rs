@@ -145,12 +145,12 @@ impl<S: Storage> Replica<S> {
         if let Some(job) = ended.without_job_error() {
             return Ok(Some(job));
         }
-        let (ballot, stamp) = (ended.header.ballot, ended.header.stamp);
+        let (ballot, times) = (ended.header.ballot, ended.header.times);
         let attempt = ended.header.count_remaining_attempts();
-        let header = OutcomeHeader::new(ballot, OutcomeKind::Tombstone, attempt, stamp);
+        let header = OutcomeHeader::new(ballot, OutcomeKind::Tombstone, attempt, times);
         let mut tombstone = OutcomeRecord::new(header, ended.identity.clone(), &Bytes::new());
-        tombstone.header.stamp.expires_at =
-            (self.lifetimes).get_stamp_expiry(ended.identity.as_ref(), header.kind, stamp);
+        tombstone.header.times.expires_at =
+            (self.lifetimes).compute_effective_expiry(ended.identity.as_ref(), header.kind, times);
         if self.lifetimes.has_ended(&tombstone) {
             return Ok(None);
         }

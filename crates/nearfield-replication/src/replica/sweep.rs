@@ -243,7 +243,7 @@ mod tests {
     use super::*;
     use crate::database::Database;
     use crate::model::create_initial_map;
-    use crate::outcome::{OutcomeHeader, OutcomeRecord, Stamp};
+    use crate::outcome::{OutcomeHeader, OutcomeRecord, OutcomeTimes};
     use crate::{Ballot, MemoryStorage, OutcomeKind, StoredResult, SyncId};
 
     const RESULT_COUNT: usize = SCAN_BATCH_SIZE + 2;
@@ -277,16 +277,16 @@ mod tests {
     fn results_are_converted_once_there_is_space_and_survive_a_power_loss_at_any_write() {
         let (map, incarnation) = (create_initial_map(), Incarnation::new(NodeId(0), 1));
         let mut database = Database::open(MemoryStorage::new(), &map, incarnation).unwrap();
-        let stamp = Stamp {
+        let times = OutcomeTimes {
             saved_at: Some(1),
-            ..Stamp::default()
+            ..OutcomeTimes::default()
         };
         let identity = IdentityRef {
             function: b"\x08\x01f",
             version: b"1",
             params: b"",
         };
-        let header = OutcomeHeader::new(Ballot::ZERO, OutcomeKind::Result, 1, stamp);
+        let header = OutcomeHeader::new(Ballot::ZERO, OutcomeKind::Result, 1, times);
         let record = OutcomeRecord::new(header, identity.to_identity(), &Bytes::new());
         let keys = Vec::from_iter((0..RESULT_COUNT as Shard).map(get_first_key));
         for key in &keys {

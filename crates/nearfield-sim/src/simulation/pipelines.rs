@@ -5,7 +5,7 @@ use nearfield_wire::Failure;
 use rand::Rng;
 
 use super::Simulation;
-use super::uploads::draw_unique_blob;
+use super::uploads::generate_unique_blob;
 use crate::function::{OTHER_FUNCTION_INDEX, SHORT_FUNCTION_INDEX, build_stage_request};
 use crate::scenario::choose_value;
 use crate::test_request::Call;
@@ -47,7 +47,9 @@ impl Simulation {
         let (index, source_index) = (self.workload.test_requests.len(), call.test_request_index);
         let reference = result.to_reference(&self.workload.test_requests[source_index].request);
         let rng = &mut self.timeline.rng;
-        let blob = rng.random_ratio(1, 4).then(|| draw_unique_blob(rng, index));
+        let blob = rng
+            .random_ratio(1, 4)
+            .then(|| generate_unique_blob(rng, index));
         let digests = blob
             .iter()
             .map(Blob::to_hex_digest)

@@ -80,7 +80,7 @@ impl Scenario {
 }
 
 /// Returns a blob that is attached, or pulled in one window or two, which no other request names.
-pub fn draw_unique_blob(rng: &mut SmallRng, serial_number: usize) -> Blob {
+pub fn generate_unique_blob(rng: &mut SmallRng, serial_number: usize) -> Blob {
     let length = choose_value(rng, &[400, 270_000, 270_000, 270_000, 600_000]);
     let pattern = (serial_number as u64).to_le_bytes();
     Blob::new(pattern.repeat(length / pattern.len())).expect("the blob is small")

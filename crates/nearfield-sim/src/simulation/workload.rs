@@ -12,8 +12,10 @@ use rand::Rng;
 
 use super::Simulation;
 use super::pipelines::Stage;
-use super::uploads::draw_unique_blob;
-use crate::function::{FUNCTION_VERSION, draw_request, draw_request_with_runtime, list_functions};
+use super::uploads::generate_unique_blob;
+use crate::function::{
+    FUNCTION_VERSION, generate_request, generate_request_with_runtime, list_functions,
+};
 use crate::host::Input;
 use crate::scenario::choose_value;
 use crate::test_request::{Call, Cancellations, ExecutionHistory, LONG_DEADLINE, TestRequest};
@@ -74,8 +76,8 @@ impl Simulation {
         let blob = self
             .scenario
             .has_contended_uploads
-            .then(|| draw_unique_blob(&mut self.timeline.rng, index));
-        let (request, function) = draw_request(&mut self.timeline, index, crashes_node, blob);
+            .then(|| generate_unique_blob(&mut self.timeline.rng, index));
+        let (request, function) = generate_request(&mut self.timeline, index, crashes_node, blob);
         self.add_test_request(request, function)
     }
 
@@ -83,8 +85,15 @@ impl Simulation {
     pub fn add_timed_request(&mut self, is_long: bool, runtime: Duration) -> usize {
         let (rng, serial_number) = (&mut self.timeline.rng, self.workload.test_requests.len());
         let function = is_long.into();
-        let request =
-            draw_request_with_runtime(rng, serial_number, function, runtime, false, false, None);
+        let request = generate_request_with_runtime(
+            rng,
+            serial_number,
+            function,
+            runtime,
+            false,
+            false,
+            None,
+        );
         self.add_test_request(request, function)
     }
 
@@ -135,7 +144,7 @@ impl Simulation {
                     LONG_DEADLINE
                 },
                 remaining_retries: choose_value(&mut self.timeline.rng, &[0, 2, 8]),
-                ..self.draw_call(test_request_index)
+                ..self.generate_call(test_request_index)
             };
             let offset = self.timeline.draw_duration(0.0..=spread_seconds);
             self.schedule_call(call, delay + offset);
@@ -143,7 +152,7 @@ impl Simulation {
     }
 
     /// Returns a call with random options.
-    pub fn draw_call(&mut self, test_request_index: usize) -> Call {
+    pub fn generate_call(&mut self, test_request_index: usize) -> Call {
         let rng = &mut self.timeline.rng;
         let method = match rng.random_bool(self.scenario.query_probability) {
             true => choose_value(rng, &[Method::Lookup, Method::Cancel]),

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::database::{Database, MetadataTag, StorageResult};
 use crate::job::{JobBody, convert_job_key};
-use crate::outcome::{Body, OutcomeRecord, Stamp, slice_parts};
+use crate::outcome::{Body, OutcomeRecord, OutcomeTimes, slice_parts};
 use crate::{
     Ballot, CancellationRecord, JobDescription, JobInputs, JobRecord, JobState, OpenError, Storage,
     Table, read_stored_map,
@@ -177,7 +177,7 @@ impl<S: Storage> Database<S> {
         let ballot = record.header.ballot.get_successor();
         Ok(self.find_end(job.id, renewals)?.map(|state| {
             let job = JobRecord { state, ..*job };
-            OutcomeRecord::new_ended_job(ballot, Stamp::default(), &record.identity, job)
+            OutcomeRecord::new_ended_job(ballot, OutcomeTimes::default(), &record.identity, job)
         }))
     }
 
@@ -242,7 +242,8 @@ impl<S: Storage> Database<S> {
                 params: &[],
             };
             let (identity, job) = (identity.to_identity(), create_job(0, JobState::Finished));
-            let record = OutcomeRecord::new_ended_job(ballot, Stamp::default(), &identity, job);
+            let record =
+                OutcomeRecord::new_ended_job(ballot, OutcomeTimes::default(), &identity, job);
             return self.write_outcome(job_key, &record, None);
         };
         let parts = inputs.encode();
@@ -253,7 +254,7 @@ impl<S: Storage> Database<S> {
             imported_renewals: Some(submission.renewals),
         };
         let identity = &submission.header.identity;
-        let record = OutcomeRecord::new_job(ballot, Stamp::default(), identity, body);
+        let record = OutcomeRecord::new_job(ballot, OutcomeTimes::default(), identity, body);
         // Opening the database deletes the marker, and the segments that a crash has left.
         if let Some(body) = record.get_segmented_body() {
             self.mark_body(job_key, body)?;

@@ -23,7 +23,7 @@ use crate::ballot::{BallotClock, Reassertion};
 use crate::limits::{MAX_INLINE_BYTES, OUTAGE_PROBE_TIMEOUT};
 use crate::message::{ClaimMessage, Gap, HolderStatus, Message, Reply, Vote};
 use crate::operation::{Action, LocatedOutcome, Operation, OperationKind, OperationResult};
-use crate::outcome::{SegmentedBody, Stamp};
+use crate::outcome::{OutcomeTimes, SegmentedBody};
 use crate::{Ballot, Event, KeyMap, OutcomeKind, Settings};
 
 struct Entry {
@@ -193,7 +193,7 @@ impl Coordinator {
         key: Key,
         kind: OutcomeKind,
         content: &Bytes,
-        stamp: Stamp,
+        times: OutcomeTimes,
     ) {
         let has_slow_replica = self.bypass_slow_replica(shared, key);
         let Some(entry) = self.operations.get_mut(&key) else {
@@ -209,7 +209,7 @@ impl Coordinator {
             _ => None,
         };
         self.drive_hedged_operation(shared, key, spare, |operation, context| {
-            operation.save_outcome(context, kind, content, stamp)
+            operation.save_outcome(context, kind, content, times)
         });
     }
 

@@ -12,7 +12,7 @@ use rand::seq::IndexedRandom;
 
 use super::messages::MessageRule;
 use crate::fault_kind::FaultKind;
-use crate::function::draw_small_request;
+use crate::function::generate_small_request;
 use crate::scenario::{Interleavings, choose_value};
 use crate::simulation::Simulation;
 use crate::simulation::workload::to_wire_identity;
@@ -202,7 +202,7 @@ impl Simulation {
             .shards
             .clone();
         loop {
-            let (request, function) = draw_small_request(
+            let (request, function) = generate_small_request(
                 &mut self.timeline,
                 self.workload.test_requests.len(),
                 long_probability,
@@ -227,7 +227,7 @@ impl Simulation {
         let call = Call {
             device: coordinator.map(|host| devices.start + host % devices.len()),
             remaining_retries: choose_value(&mut self.timeline.rng, &[0, 0, 1]),
-            ..self.draw_call(test_request_index)
+            ..self.generate_call(test_request_index)
         };
         let delay = self.timeline.draw_duration(0.0..=max_delay_seconds);
         self.schedule_call(call, delay);
