@@ -663,6 +663,7 @@ Design decisions:
 - [Load generator](load-generator.md)
 - [The test loop](test-loop.md)
 - [Crate layout](crate-layout.md)
+- [Parts of `Executor` and `Engine`](executor-and-engine-parts.md)
 
 Bug records:
 
