@@ -55,9 +55,14 @@ The tests with killed processes had not shown it, since a refused connection tak
 ## Mistakes found by rereading
 
 The first version scanned a package only against the maps of the sites that `--site` selected. That let one site give a version's name to
-other code than its neighbour had. It now checks every site that answers. Two deployments that each miss the other's site still can, and
-no command can prevent that without refusing to work during a cut. The results stay apart, since the site is in their identities, and
-`function activate` reports it.
+other code than its neighbour had. It now checks every site that answers. Two deployments that each missed the other's site still could, and
+we took that for the price of working during a cut. That was a wrong guess, as an independent tester (a model) showed: a derived version is a
+digest of its code, and cannot collide. So `deploy` now refuses only an explicit `version` that no answering site has pinned, while any site is
+silent. The proposal covered `scope = "site"`, but a function with a home had the same hole: its previous home keeps its retired versions' names.
+The cost is that an operator omits `version` to deploy during a cut.
+
+Two commands that run at the same time can still give one version different code, since a staged version reserves no name and sites share no lock.
+The results stay apart, since the site is in their identities, and `function activate` reports it. That remains a known issue.
 
 The first version also read a line without a site, among lines with one, as a host of `main`. A forgotten prefix thus made a site of one host.
 Now only a cluster that already has `main` accepts such lines.

@@ -161,7 +161,7 @@ def repeat_commands(runner: Runner, commands: list[Invocation]) -> None:
     run_commands(runner, commands)
 
 
-def build_commands(runner: Runner) -> list[Invocation]:
+def build_commands(runner: Runner, has_derived_versions: bool = False) -> list[Invocation]:
     """Returns deployments, deletions and a revocation, each with its arguments."""
     commands: list[Invocation] = []
     for name, function in FUNCTIONS.items():
@@ -171,7 +171,7 @@ def build_commands(runner: Runner) -> list[Invocation]:
             commands.append((Command("delete", name, "1", runner.list_sites()), arguments))
         elif function.kind == "deployed":
             version = next(runner.versions)
-            path = runner.write_functions_file([name], version)
+            path = runner.write_functions_file([name], version, has_derived_versions)
             arguments = ["function", "deploy", path, "--activate"]
             commands.append((Command("activate", name, version, sites), arguments))
     if runner.revocable_devices:
@@ -183,7 +183,8 @@ def build_commands(runner: Runner) -> list[Invocation]:
 
 def run_commands_in_partition(runner: Runner, zone: str) -> None:
     """The operator cannot reach `zone`, and repeats the commands after the partition."""
-    commands = build_commands(runner)
+    # A new explicit `version` is refused while a site is unreachable.
+    commands = build_commands(runner, has_derived_versions=True)
     with runner.cut_links(runner.list_isolating_links(runner.list_zone_hosts(zone))):
         mark_partition(runner, "commands in a partition")
         for command, _ in commands:

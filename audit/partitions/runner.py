@@ -65,11 +65,17 @@ class Runner:
             pairs = (line.partition(",") for line in lines)
             self._tokens = {name: token for name, _, token in pairs if name in devices}
 
-    def write_functions_file(self, names: list[str], version: str) -> Path:
+    def write_functions_file(
+        self, names: list[str], version: str, is_derived: bool = False
+    ) -> Path:
+        """With `is_derived` the file omits `version`, and only the workers get it."""
         path = self.cluster.directory / f"functions/{version}.toml"
         path.parent.mkdir(exist_ok=True)
         history_directory = self.cluster.history_directory
         declarations = [declare_function(history_directory, name, version) for name in names]
+        if is_derived:
+            for declaration in declarations:
+                del declaration["version"]
         path.write_text(format_functions_file(declarations))
         return path
 

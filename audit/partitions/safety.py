@@ -1,6 +1,7 @@
 """The checks that no scheduling delay can excuse. Each yields one verdict for each item."""
 
 import math
+import re
 from collections import defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
@@ -51,7 +52,19 @@ def get_required_site(exchange: Exchange) -> str:
     return function.home or named_site or ("" if may_fail_over else exchange.site)
 
 
+def collect_derived_versions(history: History) -> dict[tuple[str, str], str]:
+    """Maps each function and derived version to the version that its workers record."""
+    return {
+        (command.subject, derived_version): command.version
+        for command in history.commands
+        for derived_version in re.findall(
+            r"version ([0-9a-f]{12}) of \S+ is active", command.output
+        )
+    }
+
+
 def check_identity(history: History) -> Iterator[Verdict]:
+    derived_versions = collect_derived_versions(history)
     for exchange in history.exchanges:
         if exchange.result is None:
             continue
@@ -62,6 +75,7 @@ def check_identity(history: History) -> Iterator[Verdict]:
         callee_run = history.runs.get(exchange.result.get("callee", {}).get("execution"))
         callee_request = callee_run and (callee_run.function, callee_run.digest, callee_run.site)
         versions = {text.split(",")[0] for text in (exchange.version, exchange.reply_version)}
+        versions = {derived_versions.get((run.function, text), text) for text in versions}
         violations: dict[str, object] = {
             "another request's result": (run.function, run.digest) != (exchange.function, digest),
             "another version's result": versions - {""} != {run.version},

@@ -79,6 +79,16 @@ class PartitionCheckTest(unittest.TestCase):
         exchange.result = {"execution": "unknown"}
         self.assert_violated("P1 identity", "no recorded run")
 
+    def test_result_of_another_derived_version(self) -> None:
+        for version in "23":
+            command = self.add_command("activate", HOME, 0, version)
+            command.output = f"site main: version {version * 12} of {HOME} is active"
+        exchange = self.add_result(self.add_run(HOME, 1, version="2"), 1)
+        exchange.reply_version = "2" * 12
+        self.assert_holds("P1 identity")
+        exchange.reply_version = "3" * 12
+        self.assert_violated("P1 identity", "another version's result")
+
     def test_callee_in_another_site(self) -> None:
         parent, callee = self.add_run("/audit/home-parent", 1), self.add_run(LOCAL, 1)
         result = {"execution": parent.execution_id, "callee": {"execution": callee.execution_id}}

@@ -9,9 +9,12 @@ use crate::support::{FUNCTION, Project, TIMEOUT, WORKER_KEYS, assert_fails_with}
 
 const PARAMS: &str = r#"{"n": 1}"#;
 const SITE_SCOPE: &str = "scope = 'site'";
+const SILENT_SITE_ERROR: &str = "site site-0 does not answer, and may have other code as version 1";
 
 /// Answers with the first line of `model.txt`, the node's name and a number that no other run has.
+/// It is not ready while the file `BLOCKER_PATH` exists.
 const WORKER_SCRIPT: &str = r#"
+    while [ -e "$BLOCKER_PATH" ]; do sleep 0.1; done
     echo '{"type":"ready","protocol":1}' >&0
     while read -r request; do
         id=$((id + 1))
@@ -45,11 +48,40 @@ fn deploy_version(
     keys: &str,
     options: &[&str],
 ) -> Result<String> {
-    let project = Project::new(&format!("version = '{version}'\n{WORKER_KEYS}{keys}\n"))?;
+    let keys = format!("version = '{version}'\n{keys}");
+    deploy_model(cluster, version, &keys, options)
+}
+
+/// Deploys a version whose results start with `model`. It is derived unless `keys` has `version`.
+fn deploy_model(
+    cluster: &LocalCluster,
+    model: &str,
+    keys: &str,
+    options: &[&str],
+) -> Result<String> {
+    let project = Project::new(&format!("{WORKER_KEYS}{keys}\n"))?;
     project.write_file("worker.sh", WORKER_SCRIPT)?;
-    project.write_file("model.txt", version)?;
+    project.write_file("model.txt", model)?;
     let path = project.get_path("functions.toml");
     cluster.run_command(&[&["function", "deploy", &*path.to_string_lossy()], options].concat())
+}
+
+/// Deploys version 1 in `site-0`, and while its workers start, other code as version 1 in `site-1`.
+/// Returns the outcome of each deployment.
+fn deploy_concurrently(cluster: &LocalCluster) -> Result<[Result<String>; 2]> {
+    let blocker = tempfile::NamedTempFile::new()?;
+    let blocker_path = blocker.path().display();
+    let keys = format!("{SITE_SCOPE}\nenvironment = {{ BLOCKER_PATH = '{blocker_path}' }}");
+    std::thread::scope(|scope| {
+        let first = scope.spawn(|| deploy_version(cluster, "1", &keys, &["--site=site-0"]));
+        wait_until("site-0 has staged the version", TIMEOUT, || {
+            let list = cluster.run_command(&["function", "list", "--site=site-0"])?;
+            Ok(list.contains(FUNCTION))
+        })?;
+        let second = deploy_version(cluster, "1", SITE_SCOPE, &["--site=site-1"]);
+        blocker.close()?;
+        Ok([first.join().unwrap(), second])
+    })
 }
 
 /// Returns the result that each site's devices get.
@@ -136,7 +168,7 @@ fn a_command_names_the_site_that_it_missed_and_its_repetition_completes_it() -> 
     let backup_path = cluster.get_directory().join("backup");
     let delete = ["delete", FUNCTION, "--function-version=1", "--yes"];
     let commands: [&(dyn Fn() -> Result<String> + Sync); 4] = [
-        &|| deploy_version(&cluster, "2", SITE_SCOPE, &["--activate"]),
+        &|| deploy_model(&cluster, "2", SITE_SCOPE, &["--activate"]),
         &|| cluster.run_command(&delete),
         &|| cluster.run_command(&["status"]),
         &|| cluster.run_command(&["backup", &backup_path.to_string_lossy()]),
@@ -171,7 +203,7 @@ fn a_command_names_the_site_that_it_missed_and_its_repetition_completes_it() -> 
 }
 
 #[test]
-fn sites_do_not_give_one_version_to_different_code_unnoticed() -> Result<()> {
+fn a_deployment_that_misses_a_site_gives_no_version_other_code() -> Result<()> {
     let cluster = start_sites(&[])?;
     let other_keys = format!("{SITE_SCOPE}\nenvironment = {{ MODE = 'other' }}");
     deploy_version(&cluster, "1", SITE_SCOPE, &["--site=site-0"])?;
@@ -182,8 +214,42 @@ fn sites_do_not_give_one_version_to_different_code_unnoticed() -> Result<()> {
         );
     }
     apply_to_site(&cluster, FaultAction::Kill, "site-0")?;
-    deploy_version(&cluster, "1", &other_keys, &["--site=site-1"])?;
+    std::thread::scope(|scope| {
+        let threads = [&[][..], &["--site=site-1"]]
+            .map(|options| scope.spawn(|| deploy_version(&cluster, "1", &other_keys, options)));
+        for thread in threads {
+            assert_fails_with(thread.join().unwrap(), SILENT_SITE_ERROR);
+        }
+    });
+    let list = cluster.run_command(&["function", "list", "--site=site-1"])?;
+    assert!(!list.contains(FUNCTION), "{list}");
+
+    // A version that an answering site has pinned needs no other site.
     apply_to_site(&cluster, FaultAction::Restart, "site-0")?;
+    deploy_version(&cluster, "1", SITE_SCOPE, &[])?;
+    apply_to_site(&cluster, FaultAction::Kill, "site-0")?;
+    deploy_version(&cluster, "1", SITE_SCOPE, &["--site=site-1"])?;
+    Ok(())
+}
+
+#[test]
+fn a_new_home_gives_no_version_of_the_previous_home_other_code() -> Result<()> {
+    let cluster = start_sites(&[])?;
+    deploy_version(&cluster, "1", "", &[])?;
+    cluster.run_command(&["function", "retire", FUNCTION, "1", "--force"])?;
+    deploy_version(&cluster, "2", "home = 'site-1'", &[])?;
+    apply_to_site(&cluster, FaultAction::Kill, "site-0")?;
+    let deployment = deploy_version(&cluster, "1", "home = 'site-1'", &[]);
+    assert_fails_with(deployment, SILENT_SITE_ERROR);
+    Ok(())
+}
+
+#[test]
+fn sites_do_not_give_one_version_to_different_code_unnoticed() -> Result<()> {
+    let cluster = start_sites(&[])?;
+    for deployment in deploy_concurrently(&cluster)? {
+        deployment?;
+    }
     let activation = cluster.run_command(&["function", "activate", FUNCTION, "1"]);
     assert_fails_with(activation, "different code as version 1");
     Ok(())
@@ -322,8 +388,10 @@ fn a_home_site_changes_its_functions_alone_but_takes_no_new_one() -> Result<()> 
         deploy_caller("home = 'site-1'"),
         "site site-0 may be the home of /test/caller",
     );
-    deploy_version(&cluster, "2", "home = 'site-1'", &[])?;
-    cluster.run_command(&["function", "activate", FUNCTION, "2"])?;
+    let output = deploy_model(&cluster, "2", "home = 'site-1'", &[])?;
+    let mut words = output.split(' ').skip_while(|word| *word != "version");
+    let derived_version = words.nth(1).expect("the summary names the version");
+    cluster.run_command(&["function", "activate", FUNCTION, derived_version])?;
     cluster.run_command(&["function", "retire", FUNCTION, "1"])?;
     assert!(
         cluster
@@ -432,14 +500,11 @@ mod known_issues {
 
     #[test]
     #[should_panic(expected = "version 1 has different code in two sites")]
-    fn a_deployment_that_misses_a_site_gives_no_version_other_code() {
+    fn concurrent_deployments_give_no_version_other_code() {
         let cluster = start_sites(&[]).unwrap();
-        deploy_version(&cluster, "1", SITE_SCOPE, &["--site=site-0"]).unwrap();
-        apply_to_site(&cluster, FaultAction::Kill, "site-0").unwrap();
-        let other_keys = format!("{SITE_SCOPE}\nenvironment = {{ MODE = 'other' }}");
-        let deployment = deploy_version(&cluster, "1", &other_keys, &["--site=site-1"]);
+        let deployments = deploy_concurrently(&cluster).unwrap();
         assert!(
-            deployment.is_err(),
+            deployments.iter().any(Result::is_err),
             "version 1 has different code in two sites"
         );
     }

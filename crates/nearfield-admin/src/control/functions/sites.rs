@@ -111,7 +111,7 @@ pub(super) async fn activate_in_sites(
     }
 }
 
-/// Fails if sites have given `version` to different code, as deployments that each missed a site can.
+/// Fails if sites have given `version` to different code, as concurrent deployments can.
 async fn check_same_code(
     clients: &[ControllerClient],
     name: &str,
@@ -171,6 +171,7 @@ pub(super) async fn deploy_in_sites(
     if sites.len() > 1 {
         for function in &functions {
             check_placement(&sites, function, activate)
+                .and_then(|()| check_explicit_version(&sites, function))
                 .and_then(|()| check_callees(&sites, function, &functions))
                 .map_err(|error| error.context("nothing was deployed"))?;
         }
@@ -261,6 +262,30 @@ fn check_placement(
             "site {site_name} is the home of {name}, and the other sites would switch to their first version at \
              once; pass --activate to switch every site"
         );
+    }
+    Ok(())
+}
+
+/// Fails if a site that does not answer may have other code under the explicit `version` of `function`.
+///
+/// This includes a function with a home: another site can have its versions from an earlier `home` or
+/// `scope`. A derived version is a digest of its code, and a pinned one has passed this check before.
+fn check_explicit_version(sites: &[SiteMap<'_>], function: &FunctionConfig) -> anyhow::Result<()> {
+    let (name, version) = (&function.name.to_string(), &function.version);
+    let is_pinned = (sites.iter())
+        .filter_map(|site| site.map.as_ref().ok()?.find_version(name, version))
+        .any(|found| found.state != VersionState::Staged);
+    if version.is_empty() || is_pinned {
+        return Ok(());
+    }
+    for site in sites {
+        if let Err(error) = &site.map {
+            bail!(
+                "site {} does not answer, and may have other code as version {version} of {name}; omit `version`, \
+                 or repeat the command when that site answers: {error:#}",
+                site.as_ref().get_site()
+            );
+        }
     }
     Ok(())
 }
