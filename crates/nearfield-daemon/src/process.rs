@@ -9,7 +9,7 @@ use std::process::ExitCode;
 use std::rc::Rc;
 
 use anyhow::{Context, ensure};
-use nearfield_transport::{LocalNode, create_runtime, request_short_time_slice};
+use nearfield_transport::{LocalNode, request_short_time_slice};
 use nearfield_wire::Role;
 use nearfield_wire::config::NodeConfig;
 pub use nearfield_worker::raise_file_limit;
@@ -110,7 +110,7 @@ pub fn run_node(
     init_logging();
     let context = NodeContext::load(arguments, roles)?;
     request_short_time_slice();
-    let runtime = create_runtime()?;
+    let runtime = context.local.create_runtime()?;
     let outcome = runtime.block_on(main(context));
     // A host name lookup cannot be cancelled, and must not delay the exit.
     runtime.shutdown_background();

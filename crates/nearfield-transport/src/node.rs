@@ -13,13 +13,13 @@ use anyhow::{Context, ensure};
 use nearfield_wire::Role;
 use nearfield_wire::config::{Listener, NodeConfig, split_address};
 
-use crate::IoThreads;
 use crate::authenticator::Authenticator;
 use crate::bulk::BulkHandler;
 use crate::refusal::Refusal;
 use crate::revocation_sync::RevocationSync;
 use crate::security::{CredentialsDirectory, HttpsSettings};
 use crate::socket::{self, DEVICE_TCP_SETTINGS, NODE_TCP_SETTINGS, TcpSettings};
+use crate::{IoThreads, Runtime};
 
 /// This process's end of every connection.
 pub struct LocalNode {
@@ -91,6 +91,11 @@ impl LocalNode {
     /// Returns whether the protocol thread is so busy that even short work is worth another thread.
     pub fn uses_io_threads(&self) -> bool {
         self.io_threads.is_in_use()
+    }
+
+    /// Creates the event loop of this node, which the calling thread must run.
+    pub fn create_runtime(&self) -> io::Result<Runtime> {
+        self.io_threads.create_protocol_runtime()
     }
 
     /// Returns `None` in a cluster without credentials.

@@ -13,6 +13,9 @@ const BURST_START_LOAD: f32 = 0.85;
 const SUSTAINED_WEIGHT: f32 = 0.25;
 /// The connections return once the sustained load has been below this for `STOP_DELAY`.
 const STOP_LOAD: f32 = 0.4;
+/// Replaces both while the host is short of cores. Another thread then takes its time from the others,
+/// so it pays only for a load that one thread can hardly carry.
+const SHORTAGE_LOAD: f32 = 0.8;
 const STOP_DELAY: Duration = Duration::from_secs(1);
 /// An I/O thread is filled to this load before the next is used, since a busy thread needs fewer wake-ups.
 const TARGET_LOAD: f32 = 0.5;
@@ -38,6 +41,8 @@ pub(super) struct ConnectionLoad {
 
 #[derive(Default)]
 pub(super) struct Balancer {
+    /// The protocol thread often waits for a core.
+    pub lacks_cores: bool,
     /// The I/O threads are in use until then.
     stop_time: Time,
     gather_time: Time,
@@ -67,6 +72,7 @@ impl Balancer {
         let total_load = protocol_load + io_load;
         self.sustained_load += SUSTAINED_WEIGHT * (total_load - self.sustained_load);
         let min_load = match now < self.stop_time {
+            _ if self.lacks_cores => SHORTAGE_LOAD,
             true => STOP_LOAD,
             false => START_LOAD,
         };
@@ -152,6 +158,20 @@ mod tests {
             });
             let threads = Vec::from_iter(intervals).pop().flatten();
             assert_eq!(threads.is_some(), is_used, "at {now_ms} ms");
+        }
+    }
+
+    #[test]
+    fn host_that_lacks_cores_needs_a_higher_load_for_the_threads() {
+        for (protocol_load, is_used) in [(0.7, false), (0.82, true)] {
+            let balancer = &mut Balancer {
+                lacks_cores: true,
+                ..Balancer::default()
+            };
+            let intervals =
+                (0..40).map(|index| assign_threads(balancer, 25 * index, protocol_load, &[]));
+            let threads = Vec::from_iter(intervals).pop().flatten();
+            assert_eq!(threads.is_some(), is_used, "protocol_load={protocol_load}");
         }
     }
 

@@ -4,12 +4,15 @@
 //! of each turn, and moves it to the thread that its [`Placement`] names. See `journal/io-threads.md`.
 
 mod balancer;
+mod core_shortage;
 mod cpu_meter;
 #[cfg(feature = "server")]
 mod movable_stream;
 mod pacer;
 mod thread;
 
+use std::cell::Cell;
+use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, OnceLock};
@@ -20,12 +23,13 @@ use nearfield_wire::{Role, Time};
 use tokio::runtime::{Builder, Handle};
 
 use self::balancer::{Balancer, ConnectionLoad};
+use self::core_shortage::CoreShortage;
 use self::cpu_meter::CpuMeter;
 #[cfg(feature = "server")]
 pub(crate) use self::movable_stream::MovableStream;
 use self::pacer::Pacer;
 pub(crate) use self::thread::IoThread;
-use crate::{lock_mutex, read_clock};
+use crate::{Runtime, lock_mutex, read_clock};
 
 /// The protocol thread and the functions need a core each, so a node with two has no I/O thread.
 const RESERVED_CORE_COUNT: usize = 2;
@@ -60,6 +64,7 @@ struct Interval {
     protocol_thread: CpuMeter,
     balancer: Balancer,
     pacer: Pacer,
+    core_shortage: CoreShortage,
 }
 
 impl IoThreads {
@@ -90,8 +95,30 @@ impl IoThreads {
                 protocol_thread: CpuMeter::for_current_thread(),
                 balancer: Balancer::default(),
                 pacer: Pacer::default(),
+                core_shortage: CoreShortage::default(),
             }),
         })
+    }
+
+    /// Creates the runtime of the calling thread, which is the protocol thread. While that serves every
+    /// connection and the host is short of cores, it pauses before it waits for input.
+    pub(crate) fn create_protocol_runtime(self: &Arc<Self>) -> io::Result<Runtime> {
+        thread_local! {
+            static WAKEUP_TIME: Cell<Time> = const { Cell::new(Time::ZERO) };
+        }
+        lock_mutex(&self.interval).core_shortage = CoreShortage::for_current_thread();
+        let pool = self.clone();
+        let pause_thread = move || {
+            let interval = (lock_mutex(&pool.interval).core_shortage).compute_wakeup_interval();
+            if !interval.is_zero() && !pool.is_in_use() {
+                std::thread::sleep(WAKEUP_TIME.get() + interval - read_clock());
+            }
+        };
+        Builder::new_current_thread()
+            .enable_all()
+            .on_thread_park(pause_thread)
+            .on_thread_unpark(|| WAKEUP_TIME.set(read_clock()))
+            .build_local(Default::default())
     }
 
     /// Returns `None` if there is no thread to move to.
@@ -117,11 +144,15 @@ impl IoThreads {
     pub(crate) fn balance_load(&self, now: Time) {
         let mut interval = lock_mutex(&self.interval);
         let elapsed = now - interval.start;
-        if elapsed < BALANCE_INTERVAL || self.threads.is_empty() {
+        if elapsed < BALANCE_INTERVAL {
+            return;
+        }
+        interval.start = now;
+        interval.core_shortage.sample_wait(elapsed);
+        if self.threads.is_empty() {
             return;
         }
         let protocol_load = (interval.protocol_thread.take_cpu_time()).div_duration_f32(elapsed);
-        interval.start = now;
         let placements = std::mem::take(&mut *lock_mutex(&self.active_placements));
         let mut connections = Vec::from_iter(placements.iter().map(|state| ConnectionLoad {
             thread_index: state.get_thread_index(),
@@ -138,6 +169,7 @@ impl IoThreads {
             }
             true
         } else {
+            interval.balancer.lacks_cores = interval.core_shortage.is_active();
             (interval.balancer).assign_threads(now, protocol_load, thread_count, &mut connections)
         };
         for (state, connection) in placements.iter().zip(connections) {
@@ -178,7 +210,8 @@ impl IoThreads {
 
     /// Assigns every connection to the protocol thread, permanently.
     pub(crate) fn stop_balancing(&self) {
-        lock_mutex(&self.interval).start = Time::MAX;
+        let mut interval = lock_mutex(&self.interval);
+        (interval.start, interval.core_shortage) = (Time::MAX, CoreShortage::default());
         self.is_in_use.store(false, Relaxed);
     }
 

@@ -17,7 +17,7 @@ use super::resource_sampler::{Sample, SampleTarget, sample_trees};
 use crate::context::FunctionContext;
 
 /// A sample reads two files for each tree, so the interval grows with their number, within this range.
-const SAMPLE_INTERVAL_PER_TREE: Duration = Duration::from_millis(100);
+const SAMPLE_INTERVAL_PER_TREE: Duration = Duration::from_millis(250);
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_SAMPLE_INTERVAL: Duration = Duration::from_secs(15);
 /// The interval for trees that have a limit, unless sampling would then take too much of a core.
