@@ -25,3 +25,22 @@ restarted every two minutes. One run used a release build, and two a build that 
 **Not shown.** No unbounded growth was found, but RSS still rose by about 0.1 MiB in ten minutes, so no run has reached a plateau. The
 links that hand-offs open still stay open, and are bounded by the number of compute nodes. The stand-ins' log is rotated at 1 GiB, which
 `a_full_log_is_rotated_once_for_all_of_its_writers` tests.
+
+## An accelerated soak
+
+Three edge routers and six zone routers served 60 rounds of 11 s on a busy host, 3 million requests in all. Each round had 6 s of `bench --workload port` at 8,000 requests/s and 2 s of the frame mix,
+each from 100 new connections. In each round one of three compute nodes was killed, paused or isolated for a second. The blob store had 4 MiB. This is anonymous RSS in MiB, as the range over the routers:
+
+| Round | 1 | 10 | 20 | 28 | 43 | 54 | 60 |
+|---|---|---|---|---|---|---|---|
+| Zone routers | 3.1 to 3.3 | 6.2 to 6.8 | 10.2 to 13.6 | 13.2 to 14.3 | 13.2 to 14.3 | 13.3 to 14.3 | 13.5 to 14.8 |
+| Edge routers | 17 to 22 | 30 to 37 | 30 to 41 | 38 to 41 | 36 to 42 | 35 to 41 | 39 to 44 |
+
+- **The steady rise is the content store.** The kernel maps the pages of its log, 8 MiB by default, as results fill them. A zone router sees results only during failovers, so with a fault each minute that
+  takes hours. In a second run with a content store of 256 KiB, zone routers were at 4.7 to 5.9 MiB from round 29 to round 44.
+- **The steps are new peaks.** Tables and buffers keep the capacity of their largest backlog. In round 57 the host's load average rose from 50 to 110, and both runs stepped up in that minute.
+  A run with glibc's allocator did the same at a load average of 190, so the steps are not mimalloc's: its edge routers went from 10 to 19 MiB in five rounds, and stayed between 18.6 and 20.7 for the next 17.
+  Which tables hold that memory was not profiled.
+
+I had blamed the spare send buffers. With a bound of 1 MiB on their sum, edge routers were at 23 to 27 MiB after 36 rounds, against 20 to 25, so that bound was not kept. No code changed. Between two peaks, memory did not
+grow with the number of requests, connections or faults, and the router's limits bound a backlog.
