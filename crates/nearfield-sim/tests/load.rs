@@ -157,6 +157,21 @@ fn three_times_the_highest_rate_is_served_at_80_percent_after_6_s() {
 mod known_issues {
     use super::*;
 
+    /// The backlog that precedes the first refusal takes seconds to drain.
+    #[test]
+    #[should_panic(expected = "the share of the highest rate is only")]
+    fn sudden_overload_is_served_at_90_percent_of_the_highest_rate() {
+        let (highest, phases) = measure_phases(Situation::CpuOverload, 3);
+        for phase in phases {
+            let share = phase.result_rate / highest.result_rate;
+            assert!(
+                share >= 0.9,
+                "the share of the highest rate is only {share} in {}",
+                phase.name
+            );
+        }
+    }
+
     /// Once packets queue for 100 ms, probes and lookups keep the switch saturated.
     #[test]
     #[should_panic(expected = "requests are lost in PhaseReport { name: \"back")]
