@@ -99,3 +99,21 @@ only a sender's clock in each request could restore it.
 The audit's [profile](independent-check.md) of late replies after a power loss showed page faults in two places. All requests that had waited for a route were
 copied into one growing buffer in one turn, and each `delete` allocated a new content store. Entries now move with 256 KiB per turn, a link's
 backlog is a list of reusable buffers, and the content store clears only its index. They were not measured apart.
+
+## Wider margins
+
+The script still failed two of four runs on a loaded host, by up to 10 ms. A reply at a deadline of 500 ms had a margin of 25 ms, and [a wait for a core](#the-last-late-replies) alone takes 20 to 40.
+
+| Option | Outcome |
+|---|---|
+| A margin that follows the loop's recent timer delays | Not built. A waiter's deadline is set at its admission, so the first stall would still make replies late. |
+| **A tenth of the deadline, up to 100 ms, and half of that on a device** | Kept. They were a twentieth and 50 ms. A result in the added 5% of a deadline below 1 s is now lost, as is one in the added 50 ms of a longer one. |
+
+These are five alternating runs of `collapse/late_replies`, on 20 cores at a load average of 70 to 76. The new side also has [the pause of event loops](core-shortage.md), and fat LTO.
+
+| | Late of 500 | By up to, ms |
+|---|---|---|
+| Before | 74, 21, 152, 45, 64 | 76, 28, 113, 180, 46 |
+| After | 0, 0, 0, 3, 1 | 19 and 10 |
+
+No margin covers a thread that gets no core for longer, on the edge router or on the device.

@@ -3,7 +3,7 @@
 ## Problem
 
 The aims for 64 KiB, 256 KiB and 2 MB were 0.7, 0.5 and 0.4 of the server CPU of [NATS with Valkey](../benchmarks/images/README.md), and 1.5, 2 and 2.5 times
-its highest rate. A small node was also to need less than release 0.6.0. **The aims against the peer are missed, and the last is not shown.**
+its highest rate. A small node was also to need less than release 0.6.0. **All are missed**, as [the final figures](#the-final-figures) show.
 
 "Quiet" figures are from a virtual machine with 32 AMD EPYC cores (Zen 3) and no other work. "Local" ones are from a busy Intel host, on which the variants
 ran at the same time. CPU is µs per first-seen request.
@@ -103,3 +103,48 @@ Another thread now copies a large body, and hashes a blob body, while the rest a
 
 I expected the event loop to gain too, but it fell only from 19.6 to 19.1 ms at 9 MiB, and the whole router needs about 5% more. My guess is that hyper now reads into new buffers, which are
 as cold as the body's was. Multipart still has multer's copy and a hash after the last byte, and WebSocket messages are still unmasked on the event loop.
+
+## The final figures
+
+The method is that of the first table, with runs of 5 s and fat LTO for all three sides. They include [the pause on a host that is short of cores](core-shortage.md), whose entry has the other designs that were tried.
+
+| | Server CPU: new | 0.6.0 | Peer | Ratio to the peer (aim) | Highest rate: new | 0.6.0 | Peer | Ratio (aim) |
+|---|---|---|---|---|---|---|---|---|
+| 4 × 16 KiB | 1,902, 1,942, 1,785 | 1,852, 1,838, 1,698 | 1,940, 2,003, 1,912 | 0.98 (0.7) | 6,847, 7,500, 7,500 | 6,250, 5,208, 6,847 | 5,705, 6,250, 6,250 | 1.20 (1.5) |
+| 16 × 16 KiB | 3,297, 3,570, 3,247 | 3,657, 3,813, 3,313 | 3,903, 4,040, 3,683 | 0.84 (0.5) | 2,130, 2,130, 2,130 | 2,130, 1,775, 2,333 | 1,775, 2,333, 2,333 | 0.91 (2) |
+| 2 MB | 11,320, 11,160, 10,080 | 11,680, 10,900, 11,140 | 19,580, 18,360, 17,680 | 0.61 (0.4) | 500, 600, 548 | 500, 500, 548 | 318, 381, 381 | 1.44 (2.5) |
+
+**All six aims are missed, and the small node needs 1.03 to 1.06 times the CPU of release 0.6.0.** The 1.11 to 1.15 above was partly the build: with thin LTO on both sides it was 1.05 to 1.08.
+The training of a store's dictionary fell into two of the new runs at 64 KiB, with about 90 µs, and into one of 0.6.0's, with 60. At 256 KiB it fell into two of 0.6.0's, with 139 and 188.
+The usage of 64 workers is now sampled every 15 s instead of every 6.4 s, which by calculation saves 13 µs at 64 KiB.
+
+### Profile and limit
+
+| µs and context switches per first-seen request, in the second run | 64 KiB | 256 KiB | 2 MB |
+|---|---|---|---|
+| Compute nodes' event loops | 963; 10.4 | 1,646; 13.8 | 5,203; 34.6 |
+| Their sync threads | 341; 11.0 | 446; 13.8 | 554; 17.3 |
+| Edge routers | 510; 3.6 | 1,336; 6.5 | 4,864; 15.2 |
+| All servers | 1,942 | 3,570 | 11,160 |
+| [The bytes alone](#the-limit) | 330 | 1,330 | 6,310 |
+| The aim | 1,360 | 1,950 | 7,340 |
+
+These shares are of one run each under `perf` on a busy Zen 5 host, without the pause:
+
+| Cause, % of the servers' samples | 64 KiB | 256 KiB | 2 MB |
+|---|---|---|---|
+| Sockets in the kernel, with the wake-ups of their readers | 18 | 14 | 14 |
+| Switching, waking and `epoll` | 11 | 13 | 11 |
+| Syncs | 12 | 12 | 6 |
+| SHA-256 and AES-GCM | 6 | 13 | 20 |
+| Copies in the kernel and in user space | 7 | 9 | 11 |
+| The rest of TLS | 4 | 4 | 4 |
+| The allocator and page faults | 6 | 6 | 6 |
+| Our eight crates, with no function above 0.4% | 19 | 15 | 13 |
+| tokio, libc, other libraries and the rest | 17 | 14 | 15 |
+
+At 64 KiB, a request costs about 900 µs on saturated cores, and 1,050 with a pause of 4 ms at 2,400/s. So about 800 of the 1,900 µs are the price of handling each message at once, with cold caches, and the aim of 0.7
+is a choice of CPU over latency. The peer also needs about 950 µs when saturated, so 1.5 times its rate would need a request of about 600 µs, over half of which are its bytes. No single cause is that large.
+The aims for the larger sizes leave 620 and 1,030 µs beside the bytes, and a request of 64 KiB already needs 1,600. An idle cluster of this size also uses about 0.1 cores, which is 1,000 µs per request at the rate of the 2 MB case.
+
+The difference to release 0.6.0 is spread over the compute node's loop: the exchange with workers, the executor, the result files' filter, the blob cache and the allocator each add under 1% of the samples.

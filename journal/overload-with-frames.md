@@ -47,3 +47,15 @@ the highest rate holds only up to about one and a half times that rate.
 The second second of a steep surge is the worst, at 17% to 30% of the capacity for three times the load. Devices attach their crops until their first
 `busy`, so the edge routers must still decrypt half a second of the whole offered load. An earlier limit would shorten that, and was
 [too close to a busy host's jitter](transit-time-window.md#options).
+
+## The final figures
+
+The aim was 90% of the highest rate, and recovery within 5 s. On four quiet cores, the best mean of any run with crops was 4,750 first-seen results a second, which stands for the highest rate here.
+Surges of 7 s to 5,000, 7,500 and 14,000/s were served at 90%, 83% and 60% of it in the median of [three runs](core-shortage.md#decision), and at 85%, 72% and 52% in the worst. The median latency was normal
+in the first second after each surge. **So the aim is missed from about 1.5 times the highest rate.**
+
+In a local profile of a surge to 12,000/s on two busy cores, the kernel's sockets had 21% of the samples, the allocator 6%, the forwarder 6%, TLS without its cipher 5%, the executor 5% and the request log's thread 4%.
+A refused request has one read and one write on its device's connection, and a lookup that the guarantee of saved results requires. At 14,000/s the servers refuse about 15,000 requests a second,
+duplicates included, and at 50 µs that is a fifth of their four cores. Only a refusal on the device would be free, and it could not return a saved result. The second second of that surge is the worst, with 720 to 2,200 results.
+
+A saturated network, on which [most failures were not `busy`](where-the-time-goes.md), was not examined again.
