@@ -55,4 +55,16 @@ Both sides of this table are one binary with fat LTO:
 | At 7,500/s | 3,600, 3,600, 3,750 | 3,420, 3,930, 4,300 |
 | At 14,000/s | 2,730, 3,040, 3,070 | 2,490, 3,100, 2,830 |
 
-**It does not help an overload, and just past the capacity it costs 8%.** My untested guess is that the busiest zone's nodes had won a larger share of the four cores through their I/O threads.
+Just past the capacity that looked like a loss of 8%. I guessed that the busiest zone's nodes had won a larger share of the cores through their I/O threads, and tried other thresholds.
+This series had thin LTO, and its host had more other work. The variants of one run were simultaneous.
+
+| Variant | Highest rate at 64 KiB | Mean results a second at 5,000/s |
+|---|---|---|
+| Without | 4,754, 4,754, 5,208 | 3,560, 2,830, 3,680, 4,240, 3,750, 3,900 |
+| **As kept** | 6,250, 6,250, 5,705, 6,250, 6,847, 5,705 | 3,690, 3,080, 3,910, 3,970, 3,620, 4,120 |
+| I/O threads from 0.62 cores | 6,250, 5,208, 5,705, 5,705, 5,208, 5,705 | 3,600, 3,690, 3,810 |
+| The pause alone, with I/O threads from 0.5 cores | 6,250, 5,208, 5,705, 6,847, 6,250, 4,754 | 3,440, 3,120, 4,250, 4,030, 3,920, 4,200 |
+| A pause of at most 2 ms | 5,208, 6,250, 5,705 | 2,910, 3,970, 3,990 |
+
+The loss did not repeat, so **the change raises the highest rate at 64 KiB by 30% to 45%, and has no shown effect on an overload or on larger images.** The pause has most of that gain. The higher threshold's
+own gain is within the noise here, and rests on the first table's rows without I/O threads.
