@@ -107,13 +107,14 @@ The script still failed two of four runs on a loaded host, by up to 10 ms. A rep
 | Option | Outcome |
 |---|---|
 | A margin that follows the loop's recent timer delays | Not built. A waiter's deadline is set at its admission, so the first stall would still make replies late. |
-| **A tenth of the deadline, up to 100 ms, and half of that on a device** | Kept. They were a twentieth and 50 ms. A result in the added 5% of a deadline below 1 s is now lost, as is one in the added 50 ms of a longer one. |
+| A tenth of the deadline, up to 100 ms, and half of that on a device | Built and measured, but **not kept**. The protocol documents a twentieth and at most 50 ms, which the audit checks, and every call would lose that much more of its time. |
 
-These are five alternating runs of `collapse/late_replies`, on 20 cores at a load average of 70 to 76. The new side also has [the pause of event loops](core-shortage.md), and fat LTO.
+These are five alternating runs of `collapse/late_replies`, on 20 cores at a load average of 70 to 76. The wider side also has [the pause of event loops](core-shortage.md), and fat LTO.
 
 | | Late of 500 | By up to, ms |
 |---|---|---|
-| Before | 74, 21, 152, 45, 64 | 76, 28, 113, 180, 46 |
-| After | 0, 0, 0, 3, 1 | 19 and 10 |
+| The present margins | 74, 21, 152, 45, 64 | 76, 28, 113, 180, 46 |
+| Twice those | 0, 0, 0, 3, 1 | 19 and 10 |
 
-No margin covers a thread that gets no core for longer, on the edge router or on the device.
+So replies stay late when a thread of the edge router or the device gets no core for longer than the margin. A tenth of the deadline with the present cap of 50 ms would give
+this script the same margin and pass the audit. It was not run.
