@@ -135,6 +135,7 @@ Design decisions:
 - [I/O threads](io-threads.md)
 - [Pacing a busy event loop](paced-event-loop.md)
 - [Splitting the protocol thread, and four other designs for dense nodes](splitting-the-protocol-thread.md)
+- [Event loops on a host that is short of cores](core-shortage.md)
 - [The copies in TLS](tls-copies.md)
 - [rustls's unbuffered API](unbuffered-tls.md)
 - [Nothing outside blocks a node](stalled-logs-and-name-servers.md)
