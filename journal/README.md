@@ -496,6 +496,7 @@ Measurements and reviews:
 
 - [Auditing two sites and two rooms](partition-audit.md)
 - [The full port and two rooms on separate machines (0.7.0)](port-and-rooms.md)
+- [The target's load for one hour (0.7.0)](one-hour.md)
 
 ## Storage
 
