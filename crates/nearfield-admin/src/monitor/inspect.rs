@@ -109,17 +109,7 @@ async fn read_content(
     report: &Report,
 ) -> anyhow::Result<Bytes> {
     let Some(outcome) = (report.outcome.as_ref()).filter(|outcome| outcome.kind == "result") else {
-        let (version, outcome) = (&report.version, describe_outcome(report));
-        let message = format!("version {version} has no saved result; its outcome is: {outcome}");
-        let is_certain = report
-            .replicas
-            .iter()
-            .all(|replica| replica.error.is_none());
-        return Err(if is_certain {
-            AbsentError::create(message)
-        } else {
-            anyhow!(message)
-        });
+        return Err(create_no_result_error(report));
     };
     let request = ContentRequest {
         identity,
@@ -135,6 +125,25 @@ async fn read_content(
         }
     }
     bail!("cannot read the result: {}", errors.join("; "))
+}
+
+/// Reports a result as absent only if every replica was read, since an unread one may have it.
+fn create_no_result_error(report: &Report) -> anyhow::Error {
+    let (version, outcome) = (&report.version, describe_outcome(report));
+    let errors = Vec::from_iter((report.replicas.iter()).filter_map(|replica| {
+        let error = replica.error.as_ref()?;
+        Some(format!("cannot read replica {} ({error})", replica.node))
+    }));
+    if errors.is_empty() {
+        AbsentError::create(format!(
+            "version {version} has no saved result; its outcome is: {outcome}"
+        ))
+    } else {
+        anyhow!(
+            "cannot confirm a result of version {version}; its outcome is: {outcome}; {}",
+            errors.join("; ")
+        )
+    }
 }
 
 /// Sets the version of `request`, and reads its replicas in the site that `config` is the view of.

@@ -550,6 +550,25 @@ fn inspect_prints_the_bytes_that_a_device_was_sent() -> Result<()> {
 }
 
 #[test]
+fn inspect_does_not_deny_a_result_whose_replicas_it_cannot_read() -> Result<()> {
+    let (_file, cluster) = start_cluster()?;
+    deploy_script(&cluster, "1", "echo saved")?;
+    assert_eq!(cluster.call(EDGES[0], PROGRAM, "{}")?.status, 200);
+    cluster.apply_fault(Kill, "compute-0")?;
+    cluster.apply_fault(Kill, "compute-1")?;
+
+    let arguments = ["inspect", PROGRAM, "--params={}", "--content"];
+    let output = cluster.build_command(&arguments).output()?;
+    assert!(!output.status.success() && output.stdout.is_empty());
+    let message = String::from_utf8(output.stderr)?;
+    assert!(!message.contains("has no saved result"), "{message}");
+    for node in ["compute-0", "compute-1"] {
+        assert!(message.contains(node), "{message}");
+    }
+    Ok(())
+}
+
+#[test]
 fn failures_prints_the_digest_that_reset_takes() -> Result<()> {
     let (_file, cluster) = start_cluster()?;
     cluster.call(EDGES[0], FUNCTION, &format_params(0, "error"))?;
