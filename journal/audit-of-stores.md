@@ -44,3 +44,14 @@ threads. The Node.js driver fell behind its open-loop load and answered many cal
 deadlines. Whether its cost per call grows with the backlog was not measured.
 
 A power loss keeps the boot ID, tears no sector, and hits all nodes at once. The libraries send no jobs or references.
+
+## The repetition after the last fix
+
+All 14 scenarios ran once against commit 0c9bab1e, on 16 cores, five at a time. They recorded 480,971 requests under 101 faults. No result was wrong or lost, and no two runs
+overlapped. Twelve scenarios had no violation, among them the frame mix on threaded nodes, both partition audits, and the power losses during an import and a conversion. Two had one each, and
+no check was changed for them:
+
+| Scenario | Violation | What the records show |
+|---|---|---|
+| Elastic and `async def` workers | 4a: a rerun began 2.2 s before the first executor's process exited | The first run finished 0.7 s after its node was cut off, so it could not be saved. Its worker was replaced 0.1 s later for another request's cancel or timeout. The node killed all workers at the end of its lease, 9 s into the cut, and the rerun began at 11.5 s. This is the elastic case above, for which the check has a rule, with an `async def` worker, for which it has none. |
+| Device libraries | 2a: one reply was 275 ms late | The TypeScript library returned a result to a call with a deadline of 15 ms. Its driver had waited 69 ms for a CPU, which does not explain the rest. The cause is unknown. |
