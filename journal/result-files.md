@@ -206,5 +206,23 @@ Three stores with 4.2 million results each were converted under 600 requests a s
 **For about 210 s of that, most requests failed,** and the peak memory reached 801 MiB. The garbage of the conversion had started a major compaction, whose thread got 3% to 6% of a core. The sweep kept
 causing flushes until level 0 had its 48 runs, and then left requests three log segments before their syncs waited. On a quiet host, a larger store's compaction would last long enough for the same.
 
-A sweep now pauses at 24 runs. That leaves requests 27 segments, or by estimate seven minutes at 600 results a second. A unit test covers the pause, and the run was not repeated. A compaction that
+A sweep now pauses at 24 runs. That leaves requests 27 segments, or by estimate seven minutes at 600 results a second. A compaction that
 lasts longer than that still stops syncs. Raising the limit of 48 was rejected, since the next compaction opens every run and holds the commit lock.
+
+An independent tester (a model) repeated the run with the binary of release 0.7.0, once for each column. Each had three stores of 0.6.0 and 600 new requests a second, in windows of 10 s.
+
+| | Loaded host | Quieter host | Compaction threads held to at most 5% of a core |
+|---|---|---|---|
+| Results on each node | 3.85 million | 2.26 million | 0.83 million |
+| Load average during the conversion, on 32 cores | 150 to 240 | 27 to 39 | 83 to 135 |
+| First result after the start, s | 0.65 | 0.84 | 1.08 |
+| Conversion, until the result files stopped growing faster than the load, s | About 170 | About 70 | About 180 |
+| Requests; failures | 126,000; 0 | 54,000; 0 | 126,000; 0 |
+| Longest gap between the results of a sequential caller, s | 0.57 | 0.14 | 0.35 |
+| p99 of the median and of the worst window of the conversion, ms | 146, 461 | 42, 79 | 62, 292 |
+| Peak memory of a node, MiB | 316 | 326 | 301 |
+
+After each run, 6,000 sampled results of 0.6.0 were unchanged, including their execution identifiers. So were 40 after each window. In the first run, one store was on a tmpfs for lack of disk space.
+
+In the third run, each node's result files grew only with the load for 50 to 60 s while it compacted, which fits the pause. No run had a compaction as long as the 300 s of the failed one,
+and none used the earlier binary as a control. The runs therefore do not show that the pause alone prevents that failure, and the estimate of seven minutes is untested.
