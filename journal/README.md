@@ -700,6 +700,7 @@ Measurements and reviews:
 - [First-seen p99 on one host](one-host-latency.md)
 - [Why compute nodes use more CPU after 120 s than after 20 s](cpu-over-time.md)
 - [The baseline](baseline.md)
+- [Release 0.7.0 against 0.6.0, the peer and the baseline](measurements-0.7.0.md)
 - [Every figure measured on the way to release 0.5.0](measurements-0.5.0.md)
 - [The image request's cost, profiled again](request-cost.md). **Superseded** by [cost-against-the-peer](cost-against-the-peer.md).
 - [The figures of release 0.4.0](measurements-0.4.0.md). **Superseded** by [measurements-0.5.0](measurements-0.5.0.md).
