@@ -44,7 +44,7 @@ from decimal import Decimal
 from functools import cache, partial
 from itertools import islice
 from pickle import PickleBuffer
-from typing import TYPE_CHECKING, Any, Generic, TypeVar, cast
+from typing import TYPE_CHECKING, Any, Generic, NoReturn, TypeVar, cast
 
 # Functions import it when they need it, since it adds to the startup and memory of every worker.
 if TYPE_CHECKING:
@@ -563,12 +563,18 @@ def _encode_outcome(outcome: object) -> bytes | Exception:
     if any(map(_is_process_corrupt, _list_causes(outcome))) and not _is_transient(outcome):
         # As after any crash, the node replaces the worker and runs the request once more.
         sys.stdout.flush()
-        print("exiting, because later requests would fail too", file=sys.stderr, flush=True)
-        os._exit(1)
+        _exit_process("exiting, because later requests would fail too")
     # A traceback retains the handler's variables, which would count as buffers that it reuses.
     for cause in _list_causes(outcome):
         BaseException.with_traceback(cause, None)
     return outcome
+
+
+def _exit_process(reason: str) -> NoReturn:
+    try:
+        print(reason, file=sys.stderr, flush=True)
+    finally:
+        os._exit(1)
 
 
 def _encode_result(result: object) -> bytes:
@@ -874,7 +880,49 @@ class _Connection:
         if resource.getrlimit(resource.RLIMIT_AS)[0] == resource.RLIM_INFINITY:
             ready["shared_memory"] = True
             _raise_malloc_thresholds()
-        self._socket.sendall(_encode_line(ready))
+        self._send_bytes(_encode_line(ready))
+
+    def _send_bytes(self, content: bytes) -> None:
+        """Writes all of `content`, or none of it and raises, or exits the process.
+
+        The node would take the next message for the rest of a partial one. The socket may be
+        non-blocking, as uvloop and gevent make it, and a signal handler may raise at any time.
+        """
+        descriptor, view = self._socket.fileno(), memoryview(content)
+        written_counts: list[int] = []
+        try:
+            while (offset := sum(written_counts)) < len(content):
+                try:
+                    # An assignment would lose the count if a signal handler raised before it.
+                    written_counts.extend(map(os.write, [descriptor], [view[offset:]]))
+                except BlockingIOError:
+                    poller = select.poll()
+                    poller.register(descriptor, select.POLLOUT)
+                    poller.poll()
+        except BaseException:
+            if 0 < sum(written_counts) < len(content):
+                _exit_process("exiting, because an exception has interrupted a message")
+            raise
+
+    def _read_line(self) -> bytes | None:
+        """Returns `None` at end of file. A non-blocking socket gives the line in parts."""
+        parts = [self._reader.readline()]
+        while not parts[-1].endswith(b"\n"):
+            self._poller.poll()
+            parts.append(self._reader.readline())
+            if not parts[-1]:
+                return None
+        return b"".join(parts)
+
+    def _read_bytes(self, length: int) -> bytes | None:
+        """Returns `None` at end of file."""
+        parts = [self._reader.read(length) or b""]
+        while length := length - len(parts[-1]):
+            self._poller.poll()
+            parts.append(self._reader.read(length))
+            if not parts[-1]:
+                return None
+        return b"".join(parts)
 
     def receive_batch(self) -> list[_RequestMessage]:
         """Returns no request at end of file."""
@@ -882,8 +930,7 @@ class _Connection:
         batch_size = 1
         self._wait_for_request()
         while len(batch) < batch_size:
-            line = self._reader.readline()
-            if not line.endswith(b"\n"):
+            if (line := self._read_line()) is None:
                 return []
             text = line.decode()
             header = _decode_header(text)
@@ -905,7 +952,7 @@ class _Connection:
     async def receive_messages(
         self, on_request: Callable[[_RequestMessage], None], on_cancel: Callable[[int], None]
     ) -> None:
-        """Returns at end of file. The socket stays blocking, since any thread may write to it."""
+        """Returns at end of file. The loop only reads, since any thread may write to the socket."""
         import asyncio
 
         loop, stream = asyncio.get_running_loop(), asyncio.StreamReader(limit=sys.maxsize)
@@ -942,6 +989,8 @@ class _Connection:
             for descriptor in descriptors:
                 self._shared_memory.map_arena(descriptor)
                 os.close(descriptor)
+        except BlockingIOError:
+            return
         except OSError as error:
             return stream.set_exception(error)
         if content:
@@ -969,9 +1018,9 @@ class _Connection:
             return self._shared_memory.open_blobs(request_id, headers)
         blobs = {}
         for blob in headers:
-            content = blobs[blob["sha256"]] = self._reader.read(blob["length"])
-            if len(content) < blob["length"]:
+            if (content := self._read_bytes(blob["length"])) is None:
                 return None
+            blobs[blob["sha256"]] = content
         return blobs
 
     def create_request(self, message: _RequestMessage) -> Request:
@@ -1001,7 +1050,7 @@ class _Connection:
             fraction_count += 1
             if fraction_count % _FRACTIONS_PER_REPORT == 0:
                 with self._send_lock.acquire():
-                    self._socket.sendall(report)
+                    self._send_bytes(report)
             return _parse_fraction(text)
 
         fields = json.loads(message.line, parse_float=parse_fraction)
@@ -1015,8 +1064,7 @@ class _Connection:
     def send_replies(self, outcomes: Mapping[int, bytes | Exception]) -> None:
         """Answers the requests with these IDs in one write."""
         if os.getpid() != self._pid:
-            print("ending a forked child that has left the handler", file=sys.stderr, flush=True)
-            os._exit(1)
+            _exit_process("ending a forked child that has left the handler")
         # A request that nothing else refers to then needs no copy of its blobs.
         for request_id in outcomes:
             del self._requests[request_id]
@@ -1036,7 +1084,7 @@ class _Connection:
         with self._send_lock.acquire():
             self._reply_count += 1
             self._shared_reply_count[0] = self._reply_count
-            self._socket.sendall(b"".join(parts))
+            self._send_bytes(b"".join(parts))
 
     def report_batch_step(self) -> None:
         """Counts a yielded result as progress of the batch."""
@@ -1057,7 +1105,7 @@ class _Connection:
                 line = _encode_line(message)
                 if checkpoint is not None:
                     line = b'%b,"checkpoint":%b}\n' % (line[:-2], checkpoint)
-                self._socket.sendall(line)
+                self._send_bytes(line)
 
 
 class _Execution:
