@@ -37,7 +37,7 @@ import time
 import traceback
 import weakref
 from collections import Counter, OrderedDict, deque
-from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from decimal import Decimal
@@ -653,26 +653,27 @@ class _Blobs(dict[str, bytes]):
 class _SharedBlobs:
     """One request's blobs in the node's shared memory, or else the copies that have been made."""
 
-    __slots__ = ("__weakref__", "contents")
+    __slots__ = ("__weakref__", "contents", "views")
 
     def __init__(self, views: dict[str, memoryview]) -> None:
         self.contents: Mapping[str, bytes | memoryview] = views
+        # Every view of the request's extent. One refers only to those before it.
+        self.views = list(views.values())
 
     def copy_contents(self) -> dict[str, bytes]:
-        try:
-            self.contents = copies = {key: bytes(value) for key, value in self.contents.items()}
-        except ValueError:
-            # Another thread has made the copies and released the views.
-            return {key: bytes(value) for key, value in self.contents.items()}
+        self.contents = copies = {key: bytes(value) for key, value in self.contents.items()}
         return copies
 
     def get_view(self, digest: str) -> memoryview:
-        key = digest.lower() if isinstance(digest, str) else digest
-        try:
-            # Unlike a slice, this counts as an export of the view, so `release` then fails.
-            return memoryview(PickleBuffer(self.contents[key]))
-        except ValueError:
-            return memoryview(self.contents[key])
+        content = self.contents[digest.lower() if isinstance(digest, str) else digest]
+        if isinstance(content, bytes):
+            return memoryview(content)
+        # A slice refers only to its view's `obj`, and NumPy keeps only that `obj`. `PickleBuffer`
+        # makes `content` the `obj` of `exporter`, whose slices then refer to a listed view too.
+        exporter = memoryview(PickleBuffer(content))
+        view = memoryview(PickleBuffer(exporter))
+        self.views += (exporter, view)
+        return view
 
 
 class _SharedRequest(Request):
@@ -695,14 +696,27 @@ class _SharedRequest(Request):
         return self._shared_blobs.get_view(digest)
 
 
+def _count_references(items: Sequence[object], index: int) -> int:
+    return sys.getrefcount(items[index])
+
+
+# The count of an object that only its list refers to.
+_SOLE_REFERENCE_COUNT = _count_references([object()], 0)
+
+
 class _Extent:
-    """The part of the shared memory that the node keeps unchanged for one request."""
+    """The part of the shared memory that the node keeps unchanged for one request.
+
+    Whatever reads a buffer holds a reference to its owner, though not always a buffer export.
+    Weak references would show that too, but before Python 3.12.7 the cycle collector crashes on an
+    exported view that only garbage refers to.
+    """
 
     __slots__ = ("_blobs", "_views", "is_inherited")
 
-    def __init__(self, blobs: _SharedBlobs, views: Iterable[memoryview]) -> None:
+    def __init__(self, blobs: _SharedBlobs) -> None:
         self._blobs = weakref.ref(blobs)
-        self._views = list(views)
+        self._views = blobs.views
         # A forked child has a view, and nothing tells this process when the child drops it.
         self.is_inherited = False
 
@@ -710,12 +724,13 @@ class _Extent:
         """Gives a request that is still in use copies. Returns whether no view is left."""
         if blobs := self._blobs():
             blobs.copy_contents()
-        try:
-            for view in self._views:
-                view.release()
-        except BufferError:
-            return False
-        return not self.is_inherited
+        # Another thread may append a view meanwhile, or release this extent before its fork.
+        with suppress(IndexError):
+            for index in reversed(range(len(self._views))):
+                if _count_references(self._views, index) > _SOLE_REFERENCE_COUNT:
+                    break
+                del self._views[index]
+        return not self._views and not self.is_inherited
 
 
 class _SharedMemory:
@@ -734,7 +749,7 @@ class _SharedMemory:
         arena = self._arena
         views = {blob["sha256"]: arena[blob["offset"] :][: blob["length"]] for blob in headers}
         blobs = _SharedBlobs(views)
-        self._extents[request_id] = _Extent(blobs, views.values())
+        self._extents[request_id] = _Extent(blobs)
         return blobs
 
     def release_extent(self, request_id: int) -> bool:
