@@ -9,7 +9,7 @@ pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
 pub const WIRE_VERSION: u32 = 3;
 /// The newest formats between nodes that this release understands. Nodes of different protocol
 /// versions connect, and use the version in the cluster map, which rises once every node supports it.
-pub const PROTOCOL_VERSION: u32 = 1;
+pub const PROTOCOL_VERSION: u32 = 2;
 /// The wire format version between a device and an edge router. It gains only optional parts.
 pub const DEVICE_WIRE_VERSION: u32 = 1;
 /// The number of shards that identities hash to.
