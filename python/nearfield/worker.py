@@ -26,6 +26,7 @@ import inspect
 import json
 import mmap
 import os
+import pickle
 import re
 import resource
 import select
@@ -36,14 +37,14 @@ import threading
 import time
 import traceback
 import weakref
+from base64 import b64decode, b64encode
 from collections import Counter, OrderedDict, deque
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from decimal import Decimal
 from functools import cache, partial
-from itertools import islice
-from pickle import PickleBuffer
+from itertools import chain, islice
 from typing import TYPE_CHECKING, Any, Generic, NoReturn, TypeVar, cast
 
 # Functions import it when they need it, since it adds to the startup and memory of every worker.
@@ -103,6 +104,9 @@ _STICKY_CUDA_MESSAGE = re.compile(
 _SCALAR_TYPES = (str, bytes, int, bool, float, Decimal, type(None))
 _CONTAINER_TYPES = {dict, list, tuple}
 _PLAIN_TYPES = {*_CONTAINER_TYPES, *_SCALAR_TYPES}
+_JSON_TYPES = {dict, list, str, int, bool, float, type(None)}
+# Starts the JSON string that holds a checkpoint which JSON itself would change.
+_PICKLE_PREFIX = "nearfield-pickle:"
 # A compute node sets this variable for its functions.
 _IS_ON_NODE = "NEARFIELD_FUNCTION" in os.environ
 
@@ -148,17 +152,13 @@ class Request:
         """Reports that the execution advances. Callers see ``fraction``, from 0 to 1.
 
         ``checkpoint`` is a state from which a rerun could continue, of up to 512 KiB as JSON. It is
-        encoded at once, so the handler may change it afterwards.
+        encoded at once, so the handler may change it afterwards. One that JSON would change, as it
+        does a tuple or an integer key, is pickled instead, and discarded if that fails.
         """
         if fraction is not None and not 0 <= fraction <= 1:
             raise ValueError(f"fraction must be from 0 to 1, got {fraction}")
         fraction = None if fraction is None else float(fraction)
-        content = None if checkpoint is None else _encode_value(checkpoint)
-        if content and len(content) > _MAX_CHECKPOINT_BYTES:
-            raise ValueError(
-                f"checkpoint must have at most {_MAX_CHECKPOINT_BYTES} bytes as JSON, "
-                f"got {len(content)}"
-            )
+        content = None if checkpoint is None else _encode_checkpoint(checkpoint)
         if isinstance(self.on_progress, _ProgressSender):
             self.on_progress(fraction, content)
         elif self.on_progress is not None:
@@ -593,6 +593,63 @@ def _encode_value(value: object) -> bytes:
     return (_MARKED_DECIMAL.sub(r"\1", text) if _DECIMAL_MARKER in text else text).encode()
 
 
+def _encode_checkpoint(checkpoint: object) -> bytes | None:
+    """Returns JSON from which a rerun gets the same values and types, or `None` to discard it."""
+    if _is_json_tree(checkpoint):
+        text = _encode_json(checkpoint)
+        if len(text) > _MAX_CHECKPOINT_BYTES:
+            raise ValueError(
+                f"checkpoint must have at most {_MAX_CHECKPOINT_BYTES} bytes as JSON, "
+                f"got {len(text)}"
+            )
+        # JSON joins adjacent surrogates.
+        has_equal_text = "\\ud" not in text or json.loads(text) == checkpoint
+        if has_equal_text and not text.startswith(_PICKLE_PREFIX, 1):
+            return text.encode()
+    try:
+        content = b'"%b%b"' % (_PICKLE_PREFIX.encode(), b64encode(pickle.dumps(checkpoint, 5)))
+    except Exception as error:
+        _log_once(f"discarding checkpoints that fail to pickle with {type(error).__name__}")
+        return None
+    if len(content) > _MAX_CHECKPOINT_BYTES:
+        _log_once(f"discarding checkpoints above {_MAX_CHECKPOINT_BYTES} bytes as a Base64 pickle")
+        return None
+    return content
+
+
+def _decode_checkpoint(value: object) -> object:
+    """The host that has reported the checkpoint may have other versions of its libraries."""
+    if not (isinstance(value, str) and value.startswith(_PICKLE_PREFIX)):
+        return value
+    try:
+        return pickle.loads(b64decode(value.removeprefix(_PICKLE_PREFIX)))
+    except Exception as error:
+        _log_once(f"discarding checkpoints that fail to unpickle with {type(error).__name__}")
+        return None
+
+
+def _is_json_tree(root: object) -> bool:
+    """Whether `root` has only JSON's own types, and no list or dict in two positions."""
+    container_ids: set[int] = set()
+    values: list[Any] = [root]
+    while values:
+        if not _JSON_TYPES.issuperset(map(type, values)):
+            return False
+        dicts = [value for value in values if type(value) is dict]
+        lists = [value for value in values if type(value) is list]
+        expected_count = len(container_ids) + len(dicts) + len(lists)
+        container_ids.update(map(id, dicts + lists))
+        if len(container_ids) < expected_count or set(map(type, chain(*dicts))) - {str}:
+            return False
+        values = list(chain(*lists, *map(dict.values, dicts)))
+    return True
+
+
+@cache
+def _log_once(message: str) -> None:
+    print(message, file=sys.stderr)
+
+
 def _convert_value(value: object) -> object:
     """Converts what ``json`` cannot encode. It has no way to emit digits, so they pass as text."""
     if isinstance(value, Decimal) and value.is_finite():
@@ -670,8 +727,8 @@ class _SharedBlobs:
             return memoryview(content)
         # A slice refers only to its view's `obj`, and NumPy keeps only that `obj`. `PickleBuffer`
         # makes `content` the `obj` of `exporter`, whose slices then refer to a listed view too.
-        exporter = memoryview(PickleBuffer(content))
-        view = memoryview(PickleBuffer(exporter))
+        exporter = memoryview(pickle.PickleBuffer(content))
+        view = memoryview(pickle.PickleBuffer(exporter))
         self.views += (exporter, view)
         return view
 
@@ -1051,7 +1108,7 @@ class _Connection:
             request._shared_blobs = message.blobs
         else:
             request = Request(params, _Blobs(message.blobs), on_progress, message.traceparent)
-        request.checkpoint, message.checkpoint = message.checkpoint, None
+        request.checkpoint, message.checkpoint = _decode_checkpoint(message.checkpoint), None
         self._requests[message.request_id] = request
         return request
 
