@@ -654,17 +654,37 @@ def _convert_value(value: object) -> object:
     """Converts what ``json`` cannot encode. It has no way to emit digits, so they pass as text."""
     if isinstance(value, Decimal) and value.is_finite():
         return f"{_DECIMAL_MARKER}{value}"
-    # The arrays and scalars of NumPy, and the tensors of most frameworks.
-    if hasattr(value, "tolist") and type(converted := value.tolist()) is not type(value):
+    return _convert_array(value)
+
+
+def _convert_array(value: Any) -> object:
+    """Returns `value.tolist()`, unless that may omit labels or units, such as a series' index."""
+    if _is_plain_array(value) and type(converted := value.tolist()) is not type(value):
         return converted
-    raise TypeError(f"{value!r:.100} of type {type(value).__name__} is not JSON serializable")
+    dtype = f" with dtype {value.dtype}" if hasattr(type(value), "dtype") else ""
+    raise TypeError(
+        f"{type(value).__name__}{dtype} is not JSON serializable; convert it to text, numbers, "
+        "lists or dicts that keep its labels and units"
+    )
+
+
+def _is_plain_array(value: Any) -> bool:
+    if not hasattr(value, "tolist"):
+        return False
+    if type(value).__module__.partition(".")[0] == "numpy":
+        return value.dtype.kind not in "mM" and not value.dtype.names
+    if hasattr(type(value), "__dlpack__"):
+        # A framework's tensor. Another library's subclass of NumPy's array inherits that method.
+        is_subclass = isinstance(value, getattr(sys.modules.get("numpy"), "ndarray", ()))
+        return not is_subclass and not any(getattr(value, "names", ()))
+    return type(value) in (array.array, memoryview)
 
 
 def _convert_keys(value: object) -> object:
     """Converts NumPy keys, for which ``json`` has no hook."""
     if isinstance(value, dict):
         return {
-            key.tolist() if hasattr(key, "tolist") else key: _convert_keys(item)
+            _convert_array(key) if hasattr(key, "tolist") else key: _convert_keys(item)
             for key, item in value.items()
         }
     return [_convert_keys(item) for item in value] if isinstance(value, (list, tuple)) else value

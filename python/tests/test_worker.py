@@ -491,9 +491,9 @@ def test_a_batch_has_the_results_that_its_requests_have_alone(body: str) -> None
         ("numpy.zeros(4)", "buffer[request.params['value'] :: -1]"),
         ("array.array('i', [0])", "buffer"),
         ("bytearray(1)", "memoryview(buffer)"),
-        ("numpy.zeros(1, [('x', 'i8')])", "buffer[0]"),
-        ("numpy.array([0])", "type('Series', (), {'tolist': buffer.tolist})()"),
-        ("numpy.array([0])", "{type('Tensor', (), {'tolist': buffer.item})(): 1}"),
+        ("numpy.ma.array([0])", "buffer[:1]"),
+        ("numpy.array([0])", "type('Tensor', (), {'tolist': buffer.tolist, '__dlpack__': 0})()"),
+        ("numpy.array([0])", "{type('Tensor', (), {'tolist': buffer.item, '__dlpack__': 0})(): 1}"),
         ("{0: 0}", "numpy.array([buffer])"),
         ("{0: 0}", "type('Proxy', (dict,), {'items': buffer.items})(unused=1)"),
     ],
@@ -507,7 +507,9 @@ def test_a_reused_buffer_is_found_at_any_depth(buffer: str, view: str, shape: st
         "worker.batch_function(lambda requests: [predict(r) for r in requests]).serve()"
     )
     with start_worker(script) as node:
-        assert node.run_batch(1, 2, 3) == [node.run_batch(value)[0] for value in (1, 2, 3)]
+        results = node.run_batch(1, 2, 3)
+        assert results == [node.run_batch(value)[0] for value in (1, 2, 3)]
+        assert len(set(results)) == 3
 
 
 def test_results_that_share_only_immutable_values_keep_their_batch() -> None:
