@@ -24,6 +24,7 @@ import fcntl
 import gc
 import inspect
 import json
+import math
 import mmap
 import os
 import pickle
@@ -67,6 +68,7 @@ _MAX_BLOCKED_SHARE = 0.25
 # A longer request line is decoded with progress reports.
 _MAX_SHORT_LINE_LENGTH = 64 << 10
 _FRACTIONS_PER_REPORT = 10_000
+_MAX_DECIMAL_DIGITS = 19
 _UNREACHABLE_ERRNOS = {errno.EHOSTDOWN, errno.EHOSTUNREACH, errno.ENETDOWN, errno.ENETUNREACH}
 # A full or failing disk, or a lack of descriptors, is not the request's fault. It may be the
 # worker's, as after a leak.
@@ -126,7 +128,8 @@ class Request:
     """The input of one execution. A unit test can construct one and call the function directly.
 
     Attributes:
-        params: The request's parameters.
+        params: The request's parameters, in canonical form: ``3.0`` is ``3``, and keys are sorted
+            by length and then by bytes. A unit test's are converted to it.
         blobs: The content of each blob that the parameters name, by hexadecimal SHA-256.
         on_progress: Receives each call of ``report_progress``.
         heartbeat_timeout: The seconds for which each report counts as progress.
@@ -140,6 +143,11 @@ class Request:
     heartbeat_timeout: float = field(default=0.0, init=False, repr=False)
     traceparent: str | None = None
     checkpoint: Any = None
+
+    def __post_init__(self) -> None:
+        # A node's parameters are canonical, and a deployed handler may construct any request.
+        if not (_IS_ON_NODE or isinstance(self.on_progress, _ProgressSender)):
+            self.params = _canonicalize_value(self.params)
 
     def get_blob_view(self, digest: str) -> memoryview:
         """Returns a read-only view of ``blobs[digest]``, without the copy that ``blobs`` needs.
@@ -688,6 +696,51 @@ def _convert_keys(value: object) -> object:
             for key, item in value.items()
         }
     return [_convert_keys(item) for item in value] if isinstance(value, (list, tuple)) else value
+
+
+def _canonicalize_value(value: Any) -> Any:
+    """Returns what a handler gets for a client's parameter. See reference/canonical-form.md."""
+    if value is None or isinstance(value, bool):
+        return value
+    if isinstance(value, str):
+        return str.__str__(value)
+    if isinstance(value, int):
+        if not -(2**63) <= value < 2**64:
+            raise ValueError(f"the integer parameter {value} is not from -2**63 to 2**64 - 1")
+        return int(value)
+    if isinstance(value, (float, Decimal)):
+        return _canonicalize_number(
+            Decimal(repr(float(value)) if isinstance(value, float) else value)
+        )
+    if isinstance(value, (bytes, bytearray)):
+        return value.hex()
+    if isinstance(value, (list, tuple)):
+        return list(map(_canonicalize_value, value))
+    if isinstance(value, Mapping):
+        if not all(isinstance(key, str) for key in value):
+            raise TypeError(f"the keys of parameters must be str, got {list(value)!r:.100}")
+        keys = sorted(value, key=lambda key: (len(key.encode()), key.encode()))
+        return {_canonicalize_value(key): _canonicalize_value(value[key]) for key in keys}
+    if type(value).__module__.partition(".")[0] == "nearfield":
+        # A `Blob`, a `Reference`, or a `Result`, which stands for its reference.
+        return getattr(value, "reference", value).sha256
+    return _canonicalize_value(_convert_array(value))
+
+
+def _canonicalize_number(number: Decimal) -> int | float | Decimal:
+    nearest = float(number)
+    if not math.isfinite(nearest) or (number and not nearest):
+        raise ValueError(f"the parameter {number} is out of the range of a float")
+    if not number:
+        return -0.0 if number.is_signed() else 0
+    if -(2**63) <= number < 2**64 and number == int(number):
+        return int(number)
+    digit_count = len(bytes(number.as_tuple().digits).rstrip(b"\0"))
+    if number in (Decimal(repr(nearest)), Decimal(f"{nearest:.{digit_count - 1}e}")):
+        return -(2**63) if nearest == -(2**63) else nearest
+    if digit_count > _MAX_DECIMAL_DIGITS:
+        raise ValueError(f"the parameter {number} has over {_MAX_DECIMAL_DIGITS} digits")
+    return Decimal(f"{number:.{digit_count - 1}e}")
 
 
 def _parse_fraction(text: str) -> float | Decimal:
