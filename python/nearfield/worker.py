@@ -552,12 +552,19 @@ def _list_causes(error: BaseException) -> list[BaseException]:
     causes = [error]
     for cause in causes:
         context = None if cause.__suppress_context__ else cause.__context__
-        for value in (cause.__cause__, context, *cause.args):
+        for value in (cause.__cause__, context, *cause.args, _parse_combined_errors(cause)):
             # An exception group has a list of errors as an argument.
             for item in value if isinstance(value, (list, tuple)) else [value]:
                 if isinstance(item, BaseException) and all(item is not seen for seen in causes):
                     causes.append(item)
     return causes
+
+
+def _parse_combined_errors(error: BaseException) -> list[OSError]:
+    """If a name's addresses all fail, asyncio and uvloop keep only the text of each error."""
+    if isinstance(error, OSError) and str(error).startswith("Multiple exceptions: "):
+        return [OSError(int(code), "") for code in re.findall(r"\[Errno (\d+)\]", str(error))]
+    return []
 
 
 def _encode_outcome(outcome: object) -> bytes | Exception:
