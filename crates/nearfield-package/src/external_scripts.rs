@@ -168,7 +168,7 @@ pub(crate) fn has_script_extension(path: &Path) -> bool {
 }
 
 /// `prefix` is the text of the command before `path`.
-fn is_script_file(config: &FunctionConfig, prefix: &str, path: &Path) -> bool {
+pub(crate) fn is_script_file(config: &FunctionConfig, prefix: &str, path: &Path) -> bool {
     let mut header = Vec::new();
     let _ = File::open(path).and_then(|file| file.take(4).read_to_end(&mut header));
     has_script_extension(path)
@@ -176,7 +176,7 @@ fn is_script_file(config: &FunctionConfig, prefix: &str, path: &Path) -> bool {
         || (follows_interpreter(config, prefix) && header != b"\x7fELF")
 }
 
-fn follows_interpreter(config: &FunctionConfig, prefix: &str) -> bool {
+pub(crate) fn follows_interpreter(config: &FunctionConfig, prefix: &str) -> bool {
     let mut words =
         prefix.split(|character: char| character.is_whitespace() || "\"';&|(".contains(character));
     words

@@ -12,6 +12,7 @@
 //! The crate reads and writes files and runs uv to write a lock file, but has no runtime and opens no socket.
 //! It may depend on the wire and membership types.
 
+mod command_files;
 mod content;
 mod credential_search;
 mod disk;

@@ -1,8 +1,9 @@
 //! Compares a node's own declarations with the versions in the cluster map.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
 
+use itertools::Itertools;
 use nearfield_membership::function::FunctionConfig;
 use nearfield_membership::{
     ClusterMap, CodeSource, FunctionVersion, VersionProposal, VersionState,
@@ -11,15 +12,17 @@ use nearfield_wire::Sha256Digest;
 use nearfield_wire::config::NodeConfig;
 use nearfield_wire::limits::MAX_VERSION_BYTES;
 
+use crate::command_files::CommandFiles;
 use crate::external_scripts::is_external_copy;
 use crate::originals::check_original_references;
 use crate::relocation::{align_directory, refers_to_directory};
 use crate::requirements::check_search_path;
-use crate::selection::find_pinned_executable;
 use crate::{FileScanner, Manifest, PackageError, Requirements, format_short_digest};
 
 /// The most files of one version whose own digests are in the map.
 const MAX_LISTED_FILES: usize = 64;
+/// Bounds the search for the outputs among the files that the map does not list.
+const MAX_COMPARED_MANIFESTS: usize = 64;
 
 /// A table of a functions file, with the files that it pins on this machine.
 #[derive(Clone, Debug, PartialEq)]
@@ -32,7 +35,7 @@ pub struct LocalDeclaration {
     pub refusal: Option<String>,
     /// Whether the refusal is for a script outside `directory`, which no node runs.
     has_external_script: bool,
-    executable: Option<PathBuf>,
+    command_files: CommandFiles,
 }
 
 /// Where the files of an [`Assignment`] come from.
@@ -141,7 +144,7 @@ impl LocalDeclaration {
             has_external_script: matches!(refusal, Some(PackageError::ExternalScript(_))),
             refusal: refusal.map(|error| error.to_string()),
             unpinned_requirement: requirements.and_then(|found| found.find_unpinned_line()),
-            executable: find_pinned_executable(&config),
+            command_files: CommandFiles::list(&config),
             config,
         }
     }
@@ -154,7 +157,7 @@ impl LocalDeclaration {
             unpinned_requirement: None,
             refusal: None,
             has_external_script: false,
-            executable: None,
+            command_files: CommandFiles::default(),
         }
     }
 
@@ -203,17 +206,16 @@ impl LocalDeclaration {
     pub fn to_development_version(&self, map: &ClusterMap) -> Result<FunctionVersion, String> {
         let mut new = self.to_version()?;
         let function = map.get_functions().get(&self.config.name.to_string());
+        let versions = function.map_or(&[][..], |function| &function.versions);
+        if let Some((pinned, _)) = self.find_installed_version(versions) {
+            return Ok(self.apply_settings(pinned));
+        }
         if let Some(refusal) = &self.refusal {
-            let mut versions = function.into_iter().flat_map(|function| &function.versions);
-            let pinned = versions.find(|pinned| self.is_installed_as(pinned));
-            return Ok(self.apply_settings(pinned.ok_or(refusal)?));
+            return Err(refusal.clone());
         }
         let Some(pinned) = function.and_then(|function| function.find_version(&new.version)) else {
             return Ok(new);
         };
-        if self.match_files(pinned).is_ok() {
-            return Ok(self.apply_settings(pinned));
-        }
         if pinned.digest != new.digest {
             let suffix = format!("+{}", format_short_digest(&new.digest));
             new.version.truncate(MAX_VERSION_BYTES - suffix.len());
@@ -242,8 +244,54 @@ impl LocalDeclaration {
         }
     }
 
-    /// Returns this node's files of `pinned`, or how the declaration or the files differ.
+    /// Returns the one of `versions` that this declares, with its files. Of several, that is the one
+    /// that takes the fewest files for outputs.
+    fn find_installed_version<'a>(
+        &self,
+        versions: &'a [FunctionVersion],
+    ) -> Option<(&'a FunctionVersion, Manifest)> {
+        (versions.iter())
+            .filter_map(|pinned| Some((pinned, self.match_files(pinned).ok()?)))
+            .min_by_key(|(_, manifest)| Reverse(manifest.files.len()))
+    }
+
+    /// Returns this node's files of `pinned`, or how the declaration or the files differ. A file that
+    /// `command` names and that did not exist at first is an output, such as a log, unless it is a script.
     fn match_files(&self, pinned: &FunctionVersion) -> Result<Manifest, String> {
+        self.match_files_except(pinned, &self.command_files.data_paths)
+    }
+
+    /// Returns the assignment of `pinned`, if that lacks only scripts that `command` names. They must not
+    /// run, but the version's saved outcomes are still served.
+    fn assign_without_scripts(&self, pinned: &FunctionVersion) -> Option<Assignment> {
+        let problem = self.match_files(pinned).err()?;
+        let CommandFiles {
+            data_paths,
+            script_paths,
+            ..
+        } = &self.command_files;
+        let optional_paths = [&data_paths[..], script_paths].concat();
+        let manifest = self.match_files_except(pinned, &optional_paths).ok()?;
+        Some(Assignment {
+            refusal: Some(problem),
+            ..self.assign_version(pinned, manifest)?
+        })
+    }
+
+    fn assign_version(&self, pinned: &FunctionVersion, manifest: Manifest) -> Option<Assignment> {
+        let config = (self.config).with_cluster_settings(&decode_declaration(pinned).ok()?);
+        Some(Assignment {
+            refusal: self.refusal.clone().filter(|_| self.has_external_script),
+            ..Assignment::new(config, pinned, Origin::Installed(manifest))
+        })
+    }
+
+    /// Like `match_files`, where `pinned` may lack any of `optional_paths`.
+    fn match_files_except(
+        &self,
+        pinned: &FunctionVersion,
+        optional_paths: &[String],
+    ) -> Result<Manifest, String> {
         let CodeSource::Installed { file_digests } = &pinned.source else {
             return Err("it was deployed as a package".into());
         };
@@ -259,20 +307,30 @@ impl LocalDeclaration {
         if self.has_external_script && file_digests.keys().any(|path| is_external_copy(path)) {
             return Ok(manifest);
         }
-        // A file that `command` names and that did not exist at first is an output, such as a log.
-        if self.config.files.is_none() && (1..MAX_LISTED_FILES).contains(&file_digests.len()) {
-            manifest.files.retain(|path, _| {
-                file_digests.contains_key(path)
-                    || self.executable.as_deref() == Some(Path::new(path))
-            });
-        }
-        match manifest.compute_digest() == pinned.files_digest {
-            true => Ok(manifest),
-            false => Err(format!(
-                "{}; other files need a new `version`",
-                describe_file_difference(&manifest, file_digests)
-            )),
-        }
+        // The map lists only the first files, so whether it pins a later one shows only in the digest.
+        let last_listed_path = file_digests.keys().nth(MAX_LISTED_FILES - 1);
+        let (undecided_paths, unpinned_paths): (Vec<_>, Vec<_>) = (optional_paths.iter())
+            .filter(|path| !file_digests.contains_key(*path))
+            .partition(|path| last_listed_path.is_some_and(|last| *path > last));
+        manifest
+            .files
+            .retain(|path, _| !unpinned_paths.contains(&path));
+        let subsets = undecided_paths.into_iter().powerset();
+        let mut candidates = subsets.take(MAX_COMPARED_MANIFESTS).map(|omitted_paths| {
+            let mut candidate = manifest.clone();
+            candidate
+                .files
+                .retain(|path, _| !omitted_paths.contains(&path));
+            candidate
+        });
+        (candidates.find(|candidate| candidate.compute_digest() == pinned.files_digest)).ok_or_else(
+            || {
+                format!(
+                    "{}; other files need a new `version`",
+                    describe_file_difference(&manifest, file_digests)
+                )
+            },
+        )
     }
 }
 
@@ -409,19 +467,11 @@ impl FunctionPlan {
             .get_functions()
             .get(&name)
             .map_or(&[][..], |function| &function.versions);
-        let matched = versions.iter().find_map(|pinned| {
-            Some((
-                pinned,
-                decode_declaration(pinned).ok()?,
-                local.match_files(pinned).ok()?,
-            ))
-        });
-        if let Some((pinned, settings, manifest)) = matched {
-            let config = local.config.with_cluster_settings(&settings);
-            return self.assignments.push(Assignment {
-                refusal: local.refusal.clone().filter(|_| local.has_external_script),
-                ..Assignment::new(config, pinned, Origin::Installed(manifest))
-            });
+        let stopped_versions =
+            (versions.iter()).filter_map(|old| local.assign_without_scripts(old));
+        self.assignments.extend(stopped_versions);
+        if let Some((pinned, manifest)) = local.find_installed_version(versions) {
+            return (self.assignments).extend(local.assign_version(pinned, manifest));
         }
         let own = local.to_version();
         let own_name = own
@@ -434,12 +484,6 @@ impl FunctionPlan {
         ) {
             (Some(pinned), _) if pinned.is_package() => {}
             (Some(pinned), Ok(own)) if pinned.digest == own.digest => {}
-            (Some(pinned), Ok(own))
-                if pinned.files_digest.is_none() && pinned.declaration == local.apply_settings(pinned).declaration =>
-            {
-                let declaration = pinned.declaration.clone();
-                self.add_proposal(local, FunctionVersion { declaration, ..own }, is_default);
-            }
             (Some(pinned), _) => {
                 let problem = local
                     .match_files(pinned)
@@ -541,6 +585,12 @@ impl FunctionPlan {
             return self
                 .differences
                 .push(format!("cannot pin {function}: {refusal}"));
+        }
+        if let Some(path) = &local.command_files.missing_script {
+            return self.differences.push(format!(
+                "cannot pin {function}: its script {} does not exist",
+                path.display()
+            ));
         }
         self.awaits_pinning = true;
         self.proposals.push(VersionProposal {

@@ -9,6 +9,7 @@ use glob::Pattern;
 use nearfield_membership::function::FunctionConfig;
 use walkdir::{DirEntry, WalkDir};
 
+use crate::command_files::list_named_paths;
 use crate::path_references::make_relative;
 use crate::privacy::PrivatePaths;
 use crate::requirements::is_interpreter;
@@ -23,7 +24,8 @@ pub(crate) fn list_pinned_paths(config: &FunctionConfig) -> Result<BTreeSet<Stri
     let mut private_paths = PrivatePaths::default();
     let mut paths = BTreeSet::new();
     if config.files.as_ref().is_none_or(|globs| !globs.is_empty()) {
-        paths.extend(list_command_paths(config));
+        let named_paths = list_named_paths(config).map(|(_, path)| path);
+        paths.extend(named_paths.filter(|path| directory.join(path).is_file()));
     }
     let (exclusions, inclusions): (Vec<_>, Vec<_>) =
         (config.files.iter().flatten()).partition(|glob| glob.starts_with('!'));
@@ -72,21 +74,6 @@ pub(crate) fn find_pinned_executable(config: &FunctionConfig) -> Option<PathBuf>
     let executable = config.command.first().filter(|text| text.contains('/'))?;
     make_relative(&config.directory, Path::new(executable))
         .filter(|_| has_own_executable(config) || !is_interpreter(config, executable))
-}
-
-/// Lists the files in the function's directory that are an argument, or the value of `--key=value`.
-fn list_command_paths(config: &FunctionConfig) -> impl Iterator<Item = PathBuf> {
-    list_argument_values(config)
-        .filter_map(|path| make_relative(&config.directory, path))
-        .chain(find_pinned_executable(config))
-        .filter(|path| config.directory.join(path).is_file())
-}
-
-fn list_argument_values(config: &FunctionConfig) -> impl Iterator<Item = &Path> {
-    (config.command.iter().skip(1)).flat_map(|argument| {
-        let value = argument.split_once('=').map(|pair| pair.1);
-        [argument.as_str()].into_iter().chain(value).map(Path::new)
-    })
 }
 
 /// A directory stands for the files below it. Only a literal name matches a hidden file.

@@ -92,13 +92,8 @@ impl Proposals {
                     version = settings.with_retentions(retentions);
                     has_majority || version != *pinned
                 }
-                // The version was pinned before its code was installed.
-                Some(pinned) => {
-                    pinned.files_digest.is_none()
-                        && proposed.files_digest.is_some()
-                        && pinned.declaration == proposed.declaration
-                        && !proposed.shortens_retention(pinned)
-                }
+                // The keys of the version's results and jobs include its digest.
+                Some(_) => false,
             };
             if is_accepted {
                 function.set_version(version);

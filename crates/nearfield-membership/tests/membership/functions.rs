@@ -93,21 +93,21 @@ fn each_retention_key_has_its_own_vote() {
 }
 
 #[test]
-fn a_version_without_files_is_completed_once() {
+fn a_version_without_files_keeps_its_digest() {
     let mut cluster = Cluster::start(3, 3);
     let without_files = FunctionVersion {
         files_digest: None,
         ..create_version("1", 0)
     };
     for version in [
-        without_files,
+        without_files.clone(),
         create_version("1", 1),
         create_version("1", 2),
     ] {
         propose_version(&mut cluster, &[0, 1, 2], &version);
         cluster.run_for(seconds(5));
+        assert_eq!(find_active(&cluster), Some(&without_files));
     }
-    assert_eq!(find_active(&cluster), Some(&create_version("1", 1)));
 }
 
 #[test]

@@ -6,16 +6,26 @@ use nearfield_membership::{
 };
 use nearfield_package::plan_functions;
 use nearfield_wire::config::NodeConfig;
-use serde_json::json;
+use serde_json::{Value, json};
 
 const NODES: [&str; 3] = ["added", "first", "second"];
 
-fn create_node_config(name: &str) -> NodeConfig {
+pub fn create_node_config(name: &str) -> NodeConfig {
     let fields = json!({
         "name": name, "role": "compute", "zone": "a",
         "ndn_address": "127.0.0.1:1", "http_address": "127.0.0.1:2",
     });
     serde_json::from_value(fields).unwrap()
+}
+
+pub fn create_map_fields() -> Value {
+    let descriptors = NODES.map(|name| NodeDescriptor {
+        name: name.into(),
+        zone: "a".into(),
+        address: "127.0.0.1:1".into(),
+        is_witness: false,
+    });
+    json!(ClusterMap::new_running(descriptors.into(), 3).unwrap())
 }
 
 fn create_declaration(nodes: &[&str], labels: &[&str]) -> String {
@@ -29,12 +39,6 @@ fn create_declaration(nodes: &[&str], labels: &[&str]) -> String {
 /// Returns whether the node `added`, whose cluster file lists `known_nodes`, withholds a version that
 /// moves there from the placement of `confirmed`.
 fn awaits_confirmation(confirmed: &str, known_nodes: &[&str]) -> bool {
-    let descriptors = NODES.map(|name| NodeDescriptor {
-        name: name.into(),
-        zone: "a".into(),
-        address: "127.0.0.1:1".into(),
-        is_witness: false,
-    });
     let mut version = FunctionVersion {
         version: "1".into(),
         digest: [1; 32],
@@ -47,7 +51,7 @@ fn awaits_confirmation(confirmed: &str, known_nodes: &[&str]) -> bool {
         state: VersionState::Published,
     };
     version.mark_settings_unconfirmed();
-    let mut fields = json!(ClusterMap::new_running(descriptors.into(), 3).unwrap());
+    let mut fields = create_map_fields();
     fields["functions"] =
         json!({"/f": Function { versions: vec![version], ..Function::default() }});
     fields["confirmed_declarations"] = json!({"/f": {"1": confirmed}});

@@ -4,12 +4,12 @@
 //! deposed leader believes that it leads until it hears from its successor, its last proposals may
 //! or may not commit, and a new leader may learn of its term before it has applied the log.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Deref, Index, IndexMut};
 use std::sync::Arc;
 use std::time::Duration;
 
-use nearfield_membership::{ClusterId, ClusterMap, Command, Recovery};
+use nearfield_membership::{ClusterId, ClusterMap, Command, Function, Recovery, VersionState};
 use nearfield_wire::{Role, Time};
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -85,6 +85,20 @@ impl Index<usize> for SiteLogs {
 impl IndexMut<usize> for SiteLogs {
     fn index_mut(&mut self, site: usize) -> &mut Consensus {
         &mut self.0[site]
+    }
+}
+
+/// Only a staged version has no results or jobs, whose keys include the digest.
+fn check_digests(previous_functions: &BTreeMap<String, Arc<Function>>, map: &ClusterMap) {
+    for (name, function) in previous_functions {
+        for previous in (function.versions.iter()).filter(|old| old.state != VersionState::Staged) {
+            assert_eq!(
+                (map.find_version(name, &previous.version)).map(|version| version.digest),
+                Some(previous.digest),
+                "P3: version {} of {name} has changed its digest",
+                previous.version
+            );
+        }
     }
 }
 
@@ -288,6 +302,10 @@ impl Simulation {
     }
 
     fn commit_command(&mut self, site: usize, command: Command) {
+        let previous_functions = match (&command, &self.consensus[site].state) {
+            (Command::Update(_), Some(map)) => map.get_functions().clone(),
+            _ => BTreeMap::new(),
+        };
         let has_changed = command.apply_to(&mut self.consensus[site].state);
         if has_changed {
             self.consensus[site].map = self.consensus[site].state.clone();
@@ -304,6 +322,7 @@ impl Simulation {
                 "{}",
                 describe_delta(self.consensus[site].get_map(), delta)
             );
+            check_digests(&previous_functions, self.consensus[site].get_map());
             for node in &delta.nodes {
                 self.check_fencing(self.network.resolve_address(&node.address));
             }
