@@ -192,7 +192,11 @@ fn is_external(config: &FunctionConfig, path: &Path) -> bool {
     let resolved = path.canonicalize().unwrap_or_else(|_| path.into());
     make_relative(&config.directory, path).is_none()
         && !is_launcher(config, path)
-        && !(SYSTEM_DIRECTORIES.iter()).any(|directory| resolved.starts_with(directory))
+        && !is_system_path(&resolved)
+}
+
+pub(crate) fn is_system_path(canonical_path: &Path) -> bool {
+    (SYSTEM_DIRECTORIES.iter()).any(|directory| canonical_path.starts_with(directory))
 }
 
 /// Returns whether `path` is an interpreter's wrapper, or a command that a runtime's installer has written.

@@ -5,6 +5,8 @@ use std::path::Path;
 
 use nearfield_membership::function::FunctionConfig;
 
+use crate::command_files::list_named_paths;
+use crate::disk::list_directory;
 use crate::external_scripts::{DIRECTORY_CHANGE_WORDS, has_script_extension};
 use crate::path_references::{find_paths, is_delimiter, make_relative};
 use crate::relocation::{contains_path, is_in_virtual_environment, relocate_paths};
@@ -21,6 +23,19 @@ pub(crate) fn check_original_references(
 ) -> Result<(), PackageError> {
     if config.files.as_ref().is_some_and(Vec::is_empty) {
         return Ok(());
+    }
+    // Nothing tells whether a directory is for output or holds the code.
+    let mut named_paths = list_named_paths(config).filter(|_| manifest.files.is_empty());
+    if let Some((index, _)) = named_paths.find(|(index, path)| {
+        config.command[*index].contains('/')
+            && list_directory(&config.directory.join(path))
+                .next()
+                .is_some()
+    }) {
+        return Err(PackageError::Invalid(format!(
+            "`command` names the directory {}, and the version pins no file; list the code in `files`, or set `files = []`",
+            config.command[index]
+        )));
     }
     let relocated = relocate_to_placeholder(config, manifest)?;
     let arguments = (relocated.command.iter())

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 
 use glob::Pattern;
 use nearfield_membership::function::FunctionConfig;
@@ -17,6 +18,18 @@ use crate::{PackageError, Requirements};
 
 /// Python writes these directories, and their content differs between machines.
 pub(crate) const BYTECODE_DIRECTORY: &str = "__pycache__";
+/// Editors, version control and other tools leave entries with these names beside a project's files.
+const TOOL_FILE_PATTERNS: [&str; 9] = [
+    BYTECODE_DIRECTORY,
+    ".git",
+    ".git[aikm]*",
+    ".*.sw?",
+    ".#*",
+    ".*_cache",
+    ".DS_Store",
+    ".ipynb_checkpoints",
+    ".nfs*",
+];
 
 /// Returns paths relative to `config.directory`.
 pub(crate) fn list_pinned_paths(config: &FunctionConfig) -> Result<BTreeSet<String>, PackageError> {
@@ -56,6 +69,27 @@ pub(crate) fn list_pinned_paths(config: &FunctionConfig) -> Result<BTreeSet<Stri
         })
     };
     paths.into_iter().map(check_path).collect()
+}
+
+/// Returns what `files` matches at present, without any check.
+pub(crate) fn list_matching_paths(config: &FunctionConfig) -> BTreeSet<PathBuf> {
+    let mut private_paths = PrivatePaths::default();
+    let (mut paths, mut excluded_paths) = (BTreeSet::new(), BTreeSet::new());
+    for glob in config.files.iter().flatten() {
+        let (output, glob) = match glob.strip_prefix('!') {
+            Some(glob) => (&mut excluded_paths, glob),
+            None => (&mut paths, glob.as_str()),
+        };
+        output.extend(expand_glob(&config.directory, glob, &mut private_paths).unwrap_or_default());
+    }
+    &paths - &excluded_paths
+}
+
+pub(crate) fn is_tool_file(name: &OsStr) -> bool {
+    static PATTERNS: LazyLock<[Pattern; TOOL_FILE_PATTERNS.len()]> = LazyLock::new(|| {
+        TOOL_FILE_PATTERNS.map(|text| Pattern::new(text).expect("the pattern is valid"))
+    });
+    (PATTERNS.iter()).any(|pattern| pattern.matches(&name.to_string_lossy()))
 }
 
 /// Returns whether the executable of `config`, with its links resolved, is in the function's directory.

@@ -23,5 +23,5 @@ pub use process::launch::NOTIFY_SOCKET_VARIABLE;
 pub use process::reaper::{CLEANUP_TIMEOUT, Command, kill_descendants};
 pub use run::Execution;
 pub use runner::{Runner, RunnerError, StartCause};
-pub use sandbox::{Sandbox, SandboxMechanism};
+pub use sandbox::{Redirections, Sandbox, SandboxMechanism, SharedAncestor};
 pub use stand_in::ocr::derive_container_number;

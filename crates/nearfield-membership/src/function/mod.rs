@@ -178,6 +178,10 @@ pub struct FunctionConfig {
     /// Pinning sets it if the declaration has a path in `directory`. Releases up to 0.5.0 never did.
     #[serde(skip)]
     pub relocates_embedded_paths: bool,
+    /// Lists the paths at which the sandbox replaces originals with their pinned copies. A node sets it
+    /// when it installs the version.
+    #[serde(skip)]
+    pub redirections_file: Option<PathBuf>,
     /// How long outcomes are stored, or `None` for ever.
     #[serde(default, with = "duration")]
     pub retention: Option<Duration>,
@@ -254,6 +258,7 @@ impl FunctionConfig {
             calls: Vec::new(),
             predates_calls: false,
             relocates_embedded_paths: false,
+            redirections_file: None,
             retention: None,
             error_retention: None,
             max_requests_per_worker: None,

@@ -170,7 +170,10 @@ def configure_process(
     environment: str, installation: str, host_executable: str, prefixes: "list[str]", abi_tag: str
 ) -> None:
     """`prefixes` are `sys.prefix` and `sys.exec_prefix` of `host_executable` before `site` runs."""
-    environment, installation = os.path.abspath(environment), os.path.abspath(installation)
+    # The sandbox may give the node's packages another path than the one in these arguments.
+    name, installation = os.path.basename(environment), os.path.relpath(installation, environment)
+    environment = os.path.abspath(__file__.rpartition(name)[0] + name)
+    installation = os.path.normpath(os.path.join(environment, installation))
     executable = os.path.join(environment, "bin", "python")
     execute_sitecustomize = site.execsitecustomize
 

@@ -189,6 +189,24 @@ fn a_function_without_files_may_enter_its_directory_only_for_output() {
 }
 
 #[test]
+fn a_command_that_names_a_directory_with_files_must_pin_something() {
+    let directory = create_directory(&["tool/__main__.py"]);
+    fs::create_dir(directory.path().join("output")).unwrap();
+    for (name, files, is_refused) in [
+        ("tool", None, true),
+        ("", None, true),
+        ("tool", Some(&["tool"][..]), false),
+        ("tool", Some(&[]), false),
+        ("output", None, false),
+    ] {
+        let path = directory.path().join(name);
+        let config = declare_function(directory.path(), &["run", path.to_str().unwrap()], files);
+        let refusal = scan_declaration(&config).refusal;
+        assert_eq!(refusal.is_some(), is_refused, "{name} {files:?}");
+    }
+}
+
+#[test]
 fn a_version_keeps_the_relocation_rule_of_the_release_that_pinned_it() {
     let directory = create_directory(&["src/a.py"]);
     let source = directory.path().to_str().unwrap();

@@ -364,6 +364,8 @@ fn execute_command(
     SigSet::empty().thread_set_mask()?;
     // When memory runs out, the kernel then kills a function, and not the node with all its work.
     let _ = fs::write("/proc/self/oom_score_adj", FUNCTION_OOM_SCORE_ADJUSTMENT);
+    let mut function_command = std::process::Command::new(&command[0]);
+    restore_variables(function_command.args(&command[1..]));
     if let Some(sandbox) = sandbox {
         // The node's lock on its directory is an open descriptor, and so a way around the sandbox.
         for entry in Vec::from_iter(Process::myself()?.fd()?.flatten()) {
@@ -372,9 +374,12 @@ fn execute_command(
                 unsafe { libc::fcntl(entry.fd, libc::F_SETFD, libc::FD_CLOEXEC) };
             }
         }
-        sandbox
+        let alias = sandbox
             .enter()
             .context("cannot enter the sandbox; if the host has changed, restart the node")?;
+        if let Some(alias) = alias {
+            function_command = alias.apply_to(&function_command);
+        }
         (guard_socket
             .write_all(&[0])
             .and_then(|()| guard_socket.read_exact(&mut [0])))
@@ -382,10 +387,7 @@ fn execute_command(
     }
     lower_priority(resources.idle_priority);
     resources.file_limit.map(set_soft_limit).transpose()?;
-    let mut function_command = std::process::Command::new(&command[0]);
-    restore_variables(&mut function_command);
     let error = function_command
-        .args(&command[1..])
         .env_remove(SANDBOX_VARIABLE)
         .process_group(0)
         .exec();

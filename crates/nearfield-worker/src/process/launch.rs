@@ -146,6 +146,7 @@ impl ProcessTree {
             (sandbox.hidden_paths).extend(sandbox.secrets_directory.take());
             sandbox.mechanism = choose_mechanism(&function.runner).await?;
             sandbox.read_only_paths.extend(secrets_directory);
+            (sandbox.redirections_file).clone_from(&function.config.redirections_file);
         }
         home::share_python_user_base(function, &mut command, sandbox.as_mut()).await;
         defer_variables(command.as_std_mut());

@@ -1,12 +1,13 @@
-//! Notices when an operator replaces a protected path of a running function.
+//! Notices when an operator replaces a protected path of a running function, or the original of a pinned file.
 //!
 //! Mounts and Landlock rules belong to files, not to names, and Linux detaches a mount when another
 //! namespace deletes its mount point. A new file is unprotected until this module has reacted.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::fs::{self, File};
 use std::os::fd::{AsFd, AsRawFd};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
@@ -16,8 +17,10 @@ use nix::sys::signal::{SigSet, Signal};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
 use nix::unistd::Pid;
 
+use super::directory_stamp::{DirectoryStamp, get_file_id};
 use super::namespace::Namespace;
-use super::{Sandbox, SandboxMechanism, open_path, resolve_paths};
+use super::redirections::mount_entries;
+use super::{Redirections, Sandbox, SandboxMechanism, open_path, resolve_paths};
 
 /// Covers the changes that cause no notification, such as a replaced ancestor.
 const CHECK_INTERVAL_MS: u16 = 1000;
@@ -28,6 +31,7 @@ const DN_MULTISHOT: c_uint = 0x8000_0000;
 pub(crate) struct ReplacementGuard {
     hidden_paths: Vec<WatchedPath>,
     read_only_paths: Vec<WatchedPath>,
+    redirections: Redirections,
     mechanism: Option<SandboxMechanism>,
     namespace: Option<Namespace>,
 }
@@ -47,6 +51,7 @@ impl ReplacementGuard {
         Self {
             hidden_paths: open_paths(&sandbox.hidden_paths),
             read_only_paths: open_paths(&sandbox.read_only_paths),
+            redirections: sandbox.redirections.clone(),
             mechanism: sandbox.mechanism,
             namespace: None,
         }
@@ -55,7 +60,7 @@ impl ReplacementGuard {
     /// The process `pid` must have entered the sandbox, and not yet have run the function's code.
     pub fn attach_process(&mut self, pid: Pid) -> Result<()> {
         if self.mechanism != Some(SandboxMechanism::Landlock) {
-            self.namespace = Some(Namespace::open(pid)?);
+            self.namespace = Some(Namespace::join(pid)?);
         }
         Ok(())
     }
@@ -67,8 +72,13 @@ impl ReplacementGuard {
         let signals = SignalFd::with_flags(&signals, SfdFlags::SFD_NONBLOCK)?;
         let paths = (self.hidden_paths.iter().chain(&self.read_only_paths))
             .flat_map(|watched| [Some(watched.path.clone()), watched.path.canonicalize().ok()]);
-        let _directories = Vec::from_iter(paths.filter_map(|path| watch_parent(&path?)));
+        let _directories =
+            Vec::from_iter(paths.filter_map(|path| watch_directory(path?.parent()?)));
+        let mut originals = WatchedOriginals::default();
         loop {
+            if let Some(namespace) = &self.namespace {
+                originals.mount_copies(&self.redirections, namespace)?;
+            }
             self.protect_replacements()?;
             let mut sources = [PollFd::new(signals.as_fd(), PollFlags::POLLIN)];
             poll(&mut sources, CHECK_INTERVAL_MS)?;
@@ -100,6 +110,50 @@ impl ReplacementGuard {
     }
 }
 
+/// The directories of [`Redirections::iter_directories`].
+#[derive(Default)]
+struct WatchedOriginals {
+    stamps: Vec<DirectoryStamp>,
+    watches: Vec<File>,
+}
+
+impl WatchedOriginals {
+    /// Covers the originals that have been replaced or created since the last call.
+    fn mount_copies(&mut self, redirections: &Redirections, namespace: &Namespace) -> Result<()> {
+        let directories = Vec::from_iter(redirections.iter_directories());
+        let stamps = Vec::from_iter(
+            directories
+                .iter()
+                .map(|(path, _)| DirectoryStamp::read(path)),
+        );
+        let get_id = |stamp: &DirectoryStamp| stamp.id;
+        let has_new_directory = !(stamps.iter().map(get_id)).eq(self.stamps.iter().map(get_id));
+        if has_new_directory {
+            // The parent reports a replacement of the directory itself.
+            let paths = directories
+                .iter()
+                .flat_map(|(path, _)| path.ancestors().take(2));
+            self.watches = Vec::from_iter(
+                BTreeSet::from_iter(paths)
+                    .into_iter()
+                    .filter_map(watch_directory),
+            );
+        }
+        let has_changed = |index: &usize| {
+            stamps[*index].id.is_some()
+                && (has_new_directory || stamps[*index].may_differ_from(self.stamps[*index]))
+        };
+        let indexes = Vec::from_iter((0..stamps.len()).filter(has_changed));
+        self.stamps = stamps;
+        if indexes.is_empty() {
+            return Ok(());
+        }
+        namespace.run_inside(|| {
+            (indexes.into_iter()).try_for_each(|index| mount_entries(directories[index].1))
+        })
+    }
+}
+
 struct WatchedPath {
     path: PathBuf,
     /// While this is open, no replacement can get the same inode number.
@@ -116,16 +170,18 @@ impl WatchedPath {
 
     /// Returns whether `path` exists and is not `file`.
     fn is_replaced(&self) -> bool {
-        let get_id = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
+        let get_id = |metadata: fs::Metadata| get_file_id(&metadata);
         let original = self.file.as_ref().and_then(|file| file.metadata().ok());
         fs::metadata(&self.path).is_ok_and(|current| Some(get_id(current)) != original.map(get_id))
     }
 }
 
-/// While the result is open, this process gets SIGIO for each new entry beside `path`. With inotify,
+/// While the result is open, this process gets SIGIO for each new entry in `path`. With inotify,
 /// a user could have only 128 such processes.
-fn watch_parent(path: &Path) -> Option<File> {
-    let directory = File::open(path.parent()?).ok()?;
+fn watch_directory(path: &Path) -> Option<File> {
+    let directory = (File::options().read(true).custom_flags(libc::O_DIRECTORY))
+        .open(path)
+        .ok()?;
     let events = DN_CREATE | DN_MULTISHOT;
     // SAFETY: `F_NOTIFY` takes an integer, and the descriptor is open.
     unsafe { libc::fcntl(directory.as_raw_fd(), libc::F_NOTIFY, events) };

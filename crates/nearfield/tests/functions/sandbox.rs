@@ -568,11 +568,10 @@ fn a_function_can_create_the_namespaces_of_a_browsers_sandbox() -> Result<()> {
 }
 
 mod known_issues {
-    use anyhow::{Context, ensure};
     use nix::sys::signal::{Signal, kill};
-    use nix::unistd::{Pid, getpgid, getpgrp};
 
     use super::*;
+    use crate::guard_process::stop_guard;
 
     #[test]
     #[should_panic(expected = "chmod failed in a non-dumpable process")]
@@ -626,35 +625,6 @@ signal.setitimer(signal.ITIMER_REAL, 0)
         );
     }
 
-    fn read_status_field(pid: Pid, prefix: &str) -> Result<String> {
-        let status = fs::read_to_string(format!("/proc/{pid}/status"))?;
-        let value = status.lines().find_map(|line| line.strip_prefix(prefix));
-        Ok(value
-            .with_context(|| format!("no field {prefix}"))?
-            .trim()
-            .into())
-    }
-
-    fn get_parent(pid: Pid) -> Result<Pid> {
-        Ok(Pid::from_raw(read_status_field(pid, "PPid:")?.parse()?))
-    }
-
-    /// Returns the processes that watch the protected paths for the reaper of `function`. It omits
-    /// the sentinel in this process group, because a stopped sentinel also stops `function`.
-    fn list_reaper_helpers(function: Pid) -> Result<Vec<Pid>> {
-        let reaper = get_parent(function)?;
-        ensure!(
-            get_parent(reaper)? == Pid::this(),
-            "{reaper} is not a reaper of this test"
-        );
-        Ok(fs::read_dir("/proc")?
-            .filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok())
-            .map(Pid::from_raw)
-            .filter(|&pid| pid != function && get_parent(pid).ok() == Some(reaper))
-            .filter(|&pid| getpgid(Some(pid)) != Ok(getpgrp()))
-            .collect())
-    }
-
     /// Returns what a function reads from a replaced key while its reaper gets no CPU time.
     fn read_replaced_key() -> Result<String> {
         let (directory, signals) = (TempDir::new()?, TempDir::new()?);
@@ -674,22 +644,13 @@ signal.setitimer(signal.ITIMER_REAL, 0)
         let mut runner = create_runner(root, &script, sandbox);
         runner.start_execution("{}", Vec::new());
         let function = runner.wait_for_pid(&signals.path().join("function.pid").to_string_lossy());
-        let helpers = list_reaper_helpers(function)?;
-        ensure!(helpers.len() == 1, "expected one helper: {helpers:?}");
-        for &pid in &helpers {
-            kill(pid, Signal::SIGSTOP)?;
-            runner.wait_until(|_| {
-                read_status_field(pid, "State:").is_ok_and(|state| state.starts_with('T'))
-            });
-        }
+        let guard = stop_guard(&mut runner, function)?;
         fs::rename(root.join("credentials"), root.join("credentials.old"))?;
         fs::create_dir(root.join("credentials"))?;
         fs::write(root.join("credentials/key"), "new key")?;
         fs::write(signals.path().join("replaced"), "")?;
         runner.wait_until(|_| signals.path().join("done").exists());
-        for pid in helpers {
-            kill(pid, Signal::SIGCONT)?;
-        }
+        kill(guard, Signal::SIGCONT)?;
         Ok(fs::read_to_string(signals.path().join("key"))?)
     }
 

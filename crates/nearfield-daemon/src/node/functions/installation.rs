@@ -5,11 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nearfield_membership::function::{FunctionConfig, FunctionKind};
-use nearfield_package::{Assignment, Manifest, Origin, Package, PackageError, relocate_function};
+use nearfield_package::{
+    Assignment, Manifest, Origin, Package, PackageError, list_redirections, relocate_function,
+};
 use nearfield_wire::limits::DEFAULT_DEADLINE;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
+use super::redirections::save_redirections;
 use super::standby::update_workers;
 use super::{FunctionHost, run_blocking};
 use crate::monitor::functions::{VersionPhase, VersionStatus};
@@ -62,9 +65,12 @@ impl FunctionHost {
         if matches!(config.kind, FunctionKind::Worker | FunctionKind::Program) {
             let package = self.prepare_package(assignment).await?;
             let copy = package.clone();
-            config = run_blocking(move || {
-                relocate_function(&mut config, copy.get_files_directory(), &copy.manifest)
-                    .map(|()| config)
+            let redirections;
+            (config, redirections) = run_blocking(move || {
+                let directory = copy.get_files_directory();
+                let redirections = list_redirections(&config, &directory, &copy.manifest);
+                relocate_function(&mut config, directory, &copy.manifest)
+                    .map(|()| (config, redirections))
             })
             .await?;
             (self.reactor).with(|driver, _, _| {
@@ -72,8 +78,12 @@ impl FunctionHost {
             });
             if config.requirements.is_some() {
                 self.update_status(id, |status| status.phase = VersionPhase::Installing);
-                self.install_requirements(&mut config, package).await?;
+                self.install_requirements(&mut config, package.clone())
+                    .await?;
             }
+            let directory = assignment.config.directory.clone();
+            let path = run_blocking(move || save_redirections(redirections, &directory, &package));
+            config.redirections_file = Some(path.await?);
         }
         let index = self.reactor.with(|driver, _, _| {
             let index = driver

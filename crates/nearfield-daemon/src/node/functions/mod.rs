@@ -4,6 +4,7 @@ mod download;
 mod installation;
 mod packages;
 mod readiness;
+mod redirections;
 mod requirements;
 mod sandboxed_command;
 mod standby;

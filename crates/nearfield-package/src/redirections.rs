@@ -1,0 +1,114 @@
+//! Lists the paths at which a node may have the originals of a version's files. The sandbox puts the
+//! version's copies there, or denies reading them.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+
+use nearfield_membership::function::FunctionConfig;
+
+use crate::Manifest;
+use crate::disk::list_directory;
+use crate::external_scripts::is_system_path;
+use crate::selection::{BYTECODE_DIRECTORY, is_tool_file, list_matching_paths};
+
+/// A directory with one of these entries holds an interpreter, which runs in place.
+const RUNTIME_MARKERS: [&str; 2] = ["pyvenv.cfg", "conda-meta"];
+
+/// A path of the host, and the pinned file or directory that replaces it. With `None`, it is hidden.
+pub type Redirection = (PathBuf, Option<PathBuf>);
+
+/// Lists the redirections from `config.directory` to `copy_directory`, which has the files of `manifest`. It blocks.
+///
+/// A subdirectory is replaced as a whole, unless it has entries that `files` does not match. The function may
+/// open those, and the other entries of `config.directory`, by their absolute paths.
+pub fn list_redirections(
+    config: &FunctionConfig,
+    copy_directory: &Path,
+    manifest: &Manifest,
+) -> Vec<Redirection> {
+    let matching_paths = list_matching_paths(config);
+    let mut planner = Planner {
+        directory: &config.directory,
+        copy_directory,
+        pinned_paths: add_ancestors(manifest.files.keys().map(Path::new)),
+        matching_paths: add_ancestors(matching_paths.iter().map(PathBuf::as_path)),
+        link_targets: Vec::new(),
+    };
+    let mut redirections = planner.list_entries(Path::new("")).0;
+    redirections.append(&mut planner.link_targets);
+    redirections
+}
+
+fn add_ancestors<'a>(paths: impl Iterator<Item = &'a Path>) -> BTreeSet<&'a Path> {
+    paths.flat_map(Path::ancestors).collect()
+}
+
+/// Its sets have relative paths.
+struct Planner<'a> {
+    directory: &'a Path,
+    copy_directory: &'a Path,
+    pinned_paths: BTreeSet<&'a Path>,
+    /// What a new version would pin.
+    matching_paths: BTreeSet<&'a Path>,
+    link_targets: Vec<Redirection>,
+}
+
+impl Planner<'_> {
+    /// Returns the redirections of the entries of `relative`, and whether one for the directory can replace them.
+    fn list_entries(&mut self, relative: &Path) -> (Vec<Redirection>, bool) {
+        let original = self.directory.join(relative);
+        let mut is_replaceable = list_directory(&original).all(|path| {
+            let name = path.file_name().unwrap_or_default();
+            let entry = relative.join(name);
+            is_tool_file(name)
+                || self.pinned_paths.contains(&*entry)
+                || self.matching_paths.contains(&*entry)
+        });
+        let entries = (self.pinned_paths.range::<&Path, _>(relative..).skip(1))
+            .take_while(|path| path.starts_with(relative))
+            .filter(|path| path.parent() == Some(relative));
+        let entries = Vec::from_iter(entries.copied());
+        let mut redirections = Vec::new();
+        // Python takes the bytecode instead of a source that has the same size and modification time.
+        if (entries.iter()).any(|entry| entry.extension() == Some("py".as_ref())) {
+            redirections.push((original.join(BYTECODE_DIRECTORY), None));
+        }
+        for entry in entries {
+            is_replaceable &= self.add_entry(entry, &mut redirections);
+        }
+        (redirections, is_replaceable)
+    }
+
+    /// Returns whether the copy of `relative` can replace the whole original.
+    fn add_entry(&mut self, relative: &Path, redirections: &mut Vec<Redirection>) -> bool {
+        let (original, copy) = (
+            self.directory.join(relative),
+            self.copy_directory.join(relative),
+        );
+        let link_target = (original.is_symlink().then(|| original.canonicalize().ok())).flatten();
+        if link_target.as_deref().is_some_and(is_system_path) {
+            return true;
+        }
+        if original.is_dir() {
+            if (RUNTIME_MARKERS.iter()).any(|name| original.join(name).exists()) {
+                return false;
+            }
+            if let (mut entries, false) = self.list_entries(relative) {
+                redirections.append(&mut entries);
+                return false;
+            }
+        }
+        if let Some(target) = link_target.filter(|target| !self.is_pinned(target)) {
+            self.link_targets.push((target, Some(copy.clone())));
+        }
+        redirections.push((original, Some(copy)));
+        true
+    }
+
+    fn is_pinned(&self, canonical_path: &Path) -> bool {
+        self.directory.canonicalize().is_ok_and(|directory| {
+            (canonical_path.strip_prefix(directory))
+                .is_ok_and(|relative| self.pinned_paths.contains(relative))
+        })
+    }
+}
