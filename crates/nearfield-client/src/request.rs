@@ -8,8 +8,8 @@ use nearfield_wire::binding::covers_version;
 use nearfield_wire::limits::{DEFAULT_DEADLINE, MAX_BOUND_VERSION_BYTES, MAX_INLINE_PARAMS_BYTES};
 use nearfield_wire::{
     Attachments, BlobReference, ErrorCode, Failure, FunctionName, IdentityRef, InterestFlags,
-    InterestOptions, Method, OutgoingInterest, Priority, Reference, Sha256Digest, Traceparent,
-    compute_parameters_digest, compute_sha256,
+    InterestOptions, Method, OutgoingInterest, Priority, Reference, Sha256Digest, Time,
+    Traceparent, compute_parameters_digest, compute_sha256,
 };
 
 use crate::blob::{Blob, check_blob_size};
@@ -249,6 +249,7 @@ impl Request {
     /// Calls `visit` with the Interest.
     pub(crate) fn with_interest(
         &self,
+        now: Time,
         token: u64,
         lifetime: Duration,
         attachments: Attachments<'_>,
@@ -272,6 +273,7 @@ impl Request {
                     references: &Reference::encode_list(&self.references),
                     attachments,
                     upload_window,
+                    timestamp_ns: now.as_nanos(),
                     ..InterestOptions::default()
                 },
                 identity: IdentityRef {

@@ -173,11 +173,12 @@ impl Catalog {
         self.rebuild();
     }
 
-    pub fn set_map(&mut self, map: &ClusterMap) {
+    /// Returns whether `map` changes a function, or deletes outcomes.
+    pub fn set_map(&mut self, map: &ClusterMap) -> bool {
         let deletion_numbers = (map.get_deletions().iter())
             .map(|deletion| (deletion.selector.function.clone(), deletion.number))
             .collect();
-        if (
+        let has_changed = (
             &self.functions,
             &self.active_versions,
             &self.deletion_numbers,
@@ -185,12 +186,14 @@ impl Catalog {
             map.get_functions(),
             map.get_active_versions(),
             &deletion_numbers,
-        ) {
+        );
+        if has_changed {
             self.deletion_numbers = deletion_numbers;
             self.functions.clone_from(map.get_functions());
             self.active_versions.clone_from(map.get_active_versions());
             self.rebuild();
         }
+        has_changed
     }
 
     /// Lists one route per function that has an active version, whether or not this node runs it.

@@ -26,6 +26,7 @@ mod catalog;
 mod checkpoints;
 mod executor;
 mod inputs;
+mod interest_ages;
 mod isolated_reruns;
 mod job;
 mod job_directory;

@@ -37,6 +37,8 @@ pub(crate) struct Waiter {
     pub references: Box<[Reference]>,
     /// Another compute node has handed the job off, and has its inputs.
     pub is_handoff: bool,
+    /// The call may have been answered on another path since its Interest was sent.
+    pub is_delayed: bool,
     pub received_at: Time,
     pub deadline: Time,
     /// The job's last advance that was reported to this waiter.
@@ -68,6 +70,7 @@ impl Waiter {
                 .ok()?
                 .into(),
             is_handoff,
+            is_delayed: false,
             received_at: now,
             deadline: now + Duration::from_millis(interest.lifetime_ms),
             reported_advance: None,
@@ -139,6 +142,8 @@ pub(crate) struct Waiters {
     first_caller: Option<u64>,
     /// Another caller has had a call. Its segments, too, may outlive it in a fetch.
     has_had_other_caller: bool,
+    /// The job has had a call that was not delayed, a confirmed one, or a pending register.
+    pub has_recent_call: bool,
 }
 
 impl Waiters {
@@ -203,6 +208,7 @@ impl Waiters {
         (self.entries).retain(|other| (other.face, other.token) != (waiter.face, waiter.token));
         self.has_had_private_inputs |= waiter.flags.contains(InterestFlags::PRIVATE_INPUTS);
         if waiter.is_call() {
+            self.has_recent_call |= !waiter.is_delayed;
             let first_caller = *self.first_caller.get_or_insert(waiter.caller);
             self.has_had_other_caller |= !waiter.is_only_for(first_caller);
         }
@@ -236,6 +242,10 @@ impl Waiters {
 
     pub fn has_call(&self) -> bool {
         self.detached_flow.is_some() || self.iter_calls().next().is_some()
+    }
+
+    pub fn has_only_delayed_calls(&self) -> bool {
+        !self.has_recent_call && self.has_call()
     }
 
     /// Returns false if there is no call.
@@ -345,7 +355,7 @@ impl Waiters {
         let flow = self.detached_flow.get_or_insert(Flow { rank, caller });
         flow.rank.priority = flow.rank.priority.max(rank.priority);
         self.is_detached_shared |= !description.is_requested_only_by(flow.caller);
-        self.is_submitted = true;
+        (self.is_submitted, self.has_recent_call) = (true, true);
     }
 
     /// Forgets the detached calls that are no longer waiters.

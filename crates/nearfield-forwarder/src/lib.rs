@@ -18,6 +18,7 @@ mod blobs;
 mod config;
 mod local;
 mod params;
+mod pause;
 mod pipeline;
 mod progress;
 mod replier;

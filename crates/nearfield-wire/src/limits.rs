@@ -54,7 +54,7 @@ pub const SLOW_FRAME_INTERVAL: Duration = Duration::from_millis(50);
 pub const DEFAULT_DEADLINE: Duration = Duration::from_secs(120);
 /// A request that has waited in a socket for longer than its lifetime is stale, but not before this
 /// time: a caller may use a very short deadline to start long work.
-const MIN_STALE_DELAY: Duration = Duration::from_millis(100);
+pub const MIN_STALE_DELAY: Duration = Duration::from_millis(100);
 
 /// Returns whether a request that is read `input_delay` after its arrival must start no work, unless
 /// it is detached.

@@ -208,6 +208,7 @@ pub mod types {
     pub const CALLER: u64 = 912;
     pub const ATTACHMENTS: u64 = 916;
     pub const TRACE: u64 = 920;
+    pub const TIMESTAMP: u64 = 940;
     pub const UPLOAD_WINDOW: u64 = 944;
     pub const TRACEPARENT: u64 = 948;
     pub const CALL_DEPTH: u64 = 952;

@@ -55,6 +55,7 @@ fn options_round_trip_outside_the_name() {
         caller: u64::MAX,
         depth: 3,
         upload_window: 3 << 20,
+        timestamp_ns: 5 << 40,
         version: b"v2",
         attachments: Attachments::new(&inputs).unwrap(),
     };

@@ -200,7 +200,7 @@ impl Call {
         self.offered_edges |= u64::from(has_offer) << edge;
         let upload_window = connection.compute_upload_window(self.request.get_max_input_length());
         let lifetime = self.deadline - now;
-        (self.request).with_interest(id, lifetime, attachments, upload_window, |interest| {
+        (self.request).with_interest(now, id, lifetime, attachments, upload_window, |interest| {
             // Probes and small requests overtake uploads.
             match attachments.count_bytes() {
                 0..=MAX_URGENT_BYTES => out.send(face, |buffer| interest.encode(buffer)),

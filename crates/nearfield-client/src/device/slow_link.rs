@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use nearfield_wire::link::LinkMessage;
+use nearfield_wire::link::{LinkMessage, UNTIMED_PROBE_VALUE};
 use nearfield_wire::transfer::LinkActivity;
 use nearfield_wire::{FaceId, Outbox, Time};
 
@@ -15,7 +15,7 @@ use super::connection::LONG_ROUND_TRIP;
 use super::replies::Source;
 
 /// The value of a [`BacklogProbe`]. Every other probe carries its time.
-pub(super) const BACKLOG_PROBE_VALUE: u64 = u64::MAX;
+pub(super) const BACKLOG_PROBE_VALUE: u64 = UNTIMED_PROBE_VALUE;
 
 /// Behind a shorter queue, a call's Interest and its progress reports arrive well within its timeout.
 const MIN_BACKLOG_DELAY: Duration = Duration::from_secs(1);

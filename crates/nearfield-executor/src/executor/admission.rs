@@ -56,13 +56,14 @@ impl<S: Storage> Executor<S> {
         is_handoff: bool,
         out: &mut impl Outbox,
     ) {
-        let Some((identity, waiter)) =
+        let Some((identity, mut waiter)) =
             (interest.get_identity()).zip(Waiter::new(now, face, interest, is_handoff))
         else {
             // No router sends this. Closing the face moves its entries to another node.
             return out.close(face);
         };
         self.replier.counters.requests += 1;
+        waiter.is_delayed = self.interest_ages.record_interest(now, face, interest);
         match waiter.method {
             Method::Call | Method::Submit => {
                 let key = identity.compute_key();
@@ -255,6 +256,14 @@ impl<S: Storage> Executor<S> {
                 return self.fail_or_park_job(now, key, reply, out);
             }
         };
+        if job.waiters.has_only_delayed_calls() {
+            if needs_lookup {
+                return self.enter_lookup_phase(now, key, work);
+            }
+            self.engine.leave_upload_election(key, false);
+            self.set_phase(key, Phase::Suspended(work));
+            return self.check_callers(now, key, out);
+        }
         // A change of a version's settings gives it a new index, and so a new queue.
         if let Some(work) = work.as_mut().filter(|work| work.function_index != index) {
             (work.function_index, work.queue_position) = (index, None);

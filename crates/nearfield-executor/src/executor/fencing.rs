@@ -78,18 +78,21 @@ impl<S: Storage> Executor<S> {
             && !self.engine.has_local_outcome(key)
     }
 
-    /// Asks whether the calls of a cancelled identity are still pending. A copy of a cancelled call
-    /// that a router or another node has delayed would otherwise restart the work.
+    /// Asks whether the calls of a cancelled identity, or delayed ones, are still pending. A copy of a
+    /// call that has had its reply would otherwise restart the work.
     pub(super) fn check_callers(&mut self, now: Time, key: Key, out: &mut impl Outbox) {
-        if let Some((fence, cutoff)) = self.cancellations.find_cutoff(key)
-            && let Some(job) = self.jobs.find_job_mut(key)
-            && !self.engine.has_local_outcome(key)
-        {
+        let Some(job) = self.jobs.find_job_mut(key) else {
+            return;
+        };
+        let is_delayed =
+            job.waiters.has_only_delayed_calls() && matches!(job.phase, Phase::Suspended(_));
+        let cutoff = self.cancellations.find_cutoff(key);
+        if is_delayed || cutoff.is_some() && !self.engine.has_local_outcome(key) {
             job.callers_checked_at = now;
             match cutoff {
-                Cutoff::Unknown => self.start_cutoff_query(now, key, fence, out),
-                Cutoff::Requested => {}
-                Cutoff::Absent | Cutoff::Known(_) => self.send_checks(now, key, out),
+                Some((fence, Cutoff::Unknown)) => self.start_cutoff_query(now, key, fence, out),
+                Some((_, Cutoff::Requested)) => {}
+                _ => self.send_checks(now, key, out),
             }
         }
         self.update_suspension(now, key, out);
@@ -98,7 +101,7 @@ impl<S: Storage> Executor<S> {
     /// A job that is already confirmed asks only about new calls, which may be cancelled ones.
     fn send_checks(&mut self, now: Time, key: Key, out: &mut impl Outbox) {
         let job = self.jobs.get_job_mut(key);
-        let was_confirmed = job.has_confirmed_caller;
+        let was_confirmed = job.has_confirmed_caller && job.waiters.has_recent_call;
         let mut checks = Vec::new();
         for waiter in job.waiters.iter_mut().filter(|waiter| waiter.is_call()) {
             if !was_confirmed || waiter.checked_at.is_none() && !waiter.is_handoff {
@@ -122,9 +125,11 @@ impl<S: Storage> Executor<S> {
         token: u64,
         out: &mut impl Outbox,
     ) {
+        self.interest_ages.record_confirmation(face);
         match self.jobs.find_key(face, token) {
             Some(key) => {
-                self.jobs.get_job_mut(key).has_confirmed_caller = true;
+                let job = self.jobs.get_job_mut(key);
+                (job.has_confirmed_caller, job.waiters.has_recent_call) = (true, true);
                 (self.submissions.acceptances).record_confirmation(key, face, token);
                 self.update_suspension(now, key, out);
             }
@@ -141,7 +146,7 @@ impl<S: Storage> Executor<S> {
         if is_suspended && !job.waiters.has_call() {
             self.leave_phase(now, key, out);
             self.admit_job(now, key, None, Preparation::None, out);
-        } else if is_suspended && !self.is_blocked(now, key) {
+        } else if is_suspended && job.waiters.has_recent_call && !self.is_blocked(now, key) {
             self.readmit_job(now, key, out);
         } else if !is_suspended && self.suspend_blocked_job(now, key, out) {
             self.update_suspension(now, key, out);
@@ -191,6 +196,8 @@ impl<S: Storage> Executor<S> {
         let job = self.jobs.get_job_mut(key);
         if is_locked {
             job.record_advance(now, None);
+        } else if job.waiters.has_only_delayed_calls() {
+            self.revalidate_delayed_job(now, key, out);
         } else if is_unconfirmed && now - job.callers_checked_at >= CONFIRMATION_TIMEOUT {
             let message = "the work was cancelled, and no device has confirmed a later call";
             let reply = Reply::new_failure(ErrorCode::Unavailable, message);

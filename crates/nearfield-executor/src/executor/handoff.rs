@@ -61,6 +61,9 @@ impl<S: Storage> Executor<S> {
                             }
                         }
                     }
+                    Ok(LinkMessage::Probe(value)) => {
+                        self.interest_ages.record_timestamp(now, face, value);
+                    }
                     // A job that is blocked has ended its hand-off.
                     Ok(LinkMessage::CheckWaiter(token))
                         if self.find_handoff(face, Some(token)).is_some() =>
@@ -250,6 +253,7 @@ impl<S: Storage> Executor<S> {
                 depth: lineage.depth,
                 traceparent: lineage.traceparent,
                 attachments: Attachments::new(&inputs).unwrap_or_default(),
+                timestamp_ns: now.as_nanos(),
                 ..InterestOptions::default()
             },
             identity,

@@ -9,6 +9,7 @@ mod cancellation;
 mod cancellation_rounds;
 mod claims;
 mod cutoffs;
+mod delayed_calls;
 mod execution;
 mod fencing;
 mod handoff;
@@ -39,6 +40,7 @@ use crate::cancellations::CancellationTable;
 use crate::catalog::Catalog;
 use crate::checkpoints::CheckpointTable;
 use crate::inputs::{InputStore, SharedReads};
+use crate::interest_ages::InterestAges;
 use crate::isolated_reruns::IsolatedReruns;
 use crate::job::Phase;
 use crate::job_table::JobTable;
@@ -64,6 +66,7 @@ pub struct Executor<S> {
     pub(crate) scheduler: Scheduler,
     jobs: JobTable,
     inputs: InputStore,
+    interest_ages: InterestAges,
     reads: SharedReads,
     replier: Replier,
     work_stealer: WorkStealer,
@@ -110,6 +113,7 @@ impl<S: Storage> Executor<S> {
             replier: Replier::new(descriptor.name.clone(), settings.result_memory_bytes),
             work_stealer: WorkStealer::new(descriptor.name.clone(), descriptor.zone.clone()),
             scaler: Scaler::default(),
+            interest_ages: InterestAges::default(),
             reads: SharedReads::default(),
             queries: Queries::default(),
             cancellations,
@@ -282,6 +286,7 @@ impl<S: Storage> Executor<S> {
 
     /// Advances jobs as far as their grants, until none can advance without another input.
     pub(crate) fn process_events(&mut self, now: Time, out: &mut impl Outbox) {
+        self.detect_pause(now, out);
         loop {
             if let Some(event) = self.engine.poll_event() {
                 self.handle_engine_event(now, event, out);
@@ -303,6 +308,7 @@ impl<S: Storage> Executor<S> {
 
     /// Starts runs only now, so that all the grants of one batch of events can share a worker.
     pub(crate) fn handle_batch_end(&mut self, now: Time, out: &mut impl Outbox) {
+        self.detect_pause(now, out);
         self.last_batch_at = now;
         while let Some(id) = self.lookup_batches.find_expired_batch(now) {
             self.finish_lookup_batch(now, id, &[], out);

@@ -40,7 +40,9 @@ impl<S: Storage> Executor<S> {
         }
         self.packages.update_handover(&self.engine, out);
         self.submissions.retirement_leases.handle_map_change(map);
-        self.catalog.set_map(map);
+        if self.catalog.set_map(map) {
+            self.interest_ages.last_invalidation = now;
+        }
         (self.announcer).announce_map(&self.catalog, map, incarnation, out);
     }
 
@@ -95,6 +97,7 @@ impl<S: Storage> Executor<S> {
         peer: &Peer,
         out: &mut impl Outbox,
     ) {
+        self.interest_ages.add_face(now, face, peer.role);
         match peer.role {
             Role::ZoneRouter | Role::Edge => {
                 self.announcer.add_router(face, out);
@@ -103,6 +106,8 @@ impl<S: Storage> Executor<S> {
                 }
             }
             Role::Compute => {
+                // The peer then knows this node's clock ahead of any hand-off.
+                LinkMessage::Probe(now.as_nanos()).send(face, out);
                 self.work_stealer.add_peer(face, peer);
                 self.packages.add_peer(face, out);
             }
@@ -118,6 +123,7 @@ impl<S: Storage> Executor<S> {
         self.announcer.remove_router(face);
         self.load.remove_subscriber(face);
         self.jobs.remove_face(face);
+        self.interest_ages.remove_face(face);
         (self.inputs.fetcher).handle_close(now, face, &mut send_to(out));
         self.replier.offers.handle_close(face);
         self.work_stealer.remove_peer(face);
@@ -143,7 +149,10 @@ impl<S: Storage> Executor<S> {
             Packet::Interest(interest) => self.handle_interest(now, face, interest, false, out),
             Packet::Message(Channel::Link, payload) => {
                 match LinkMessage::decode_in_frame(frame, payload) {
-                    Ok(LinkMessage::Probe(value)) => LinkMessage::ProbeReply(value).send(face, out),
+                    Ok(LinkMessage::Probe(value)) => {
+                        self.interest_ages.record_timestamp(now, face, value);
+                        LinkMessage::ProbeReply(value).send(face, out)
+                    }
                     Ok(LinkMessage::Transfer(TransferMessage::Request(request))) => {
                         self.replier
                             .offers

@@ -34,7 +34,7 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(2500);
 
 /// Progress reports at this interval prolong that wait, since the device's link may be queued.
 const CONFIRMATION_REPORT_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_CONFIRMATION_WAIT: Duration = Duration::from_secs(30);
+pub(crate) const MAX_CONFIRMATION_WAIT: Duration = Duration::from_secs(30);
 
 /// An exit resets the connections, which discards a reply that is still in flight. This covers one
 /// retransmission of it.

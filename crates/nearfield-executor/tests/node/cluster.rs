@@ -42,6 +42,7 @@ pub struct Call<'a> {
     pub priority: Priority,
     pub caller: u64,
     pub lifetime_ms: u64,
+    pub timestamp: Time,
     pub attachments: Attachments<'a>,
     pub references: &'a [Reference],
 }
@@ -55,6 +56,7 @@ impl Call<'_> {
             priority: Priority::Normal,
             caller: 1,
             lifetime_ms: 120_000,
+            timestamp: Time::ZERO,
             attachments: Attachments::default(),
             references: &[],
         }
@@ -283,6 +285,7 @@ impl Cluster {
             flags: call.flags,
             options: InterestOptions {
                 upload_window: 0,
+                timestamp_ns: call.timestamp.as_nanos(),
                 traceparent: None,
                 depth: 0,
                 method: call.method,

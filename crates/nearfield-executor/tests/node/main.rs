@@ -6,6 +6,7 @@ mod checkpoints;
 mod children;
 mod cluster;
 mod cutoffs;
+mod delayed_calls;
 mod deletion;
 mod execution_results;
 mod forked_code;

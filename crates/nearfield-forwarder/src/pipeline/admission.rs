@@ -122,6 +122,7 @@ impl<O: Observer> Forwarder<O> {
             let mut waiter = apply_options(waiter, options).with_timeout(lifetime);
             waiter.arrived_at = uploaded_at;
             waiter.set_upload_window(interest.options.upload_window);
+            waiter.set_timestamp(now, interest.options.timestamp_ns);
             IncomingRequest {
                 references: options.references,
                 ..IncomingRequest::new(now, waiter)
@@ -230,6 +231,7 @@ impl<O: Observer> Forwarder<O> {
         waiter.caller = interest.options.caller;
         waiter.depth = interest.options.depth;
         waiter.set_traceparent(interest.options.traceparent);
+        waiter.set_timestamp(now, interest.options.timestamp_ns);
         let request = Request {
             target: &target,
             params: identity.params,

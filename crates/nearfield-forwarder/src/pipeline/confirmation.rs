@@ -1,7 +1,7 @@
 //! Tells a compute node whether a device still waits for an Interest.
 //!
 //! A router may deliver a copy of an Interest long after the device has had its reply. The copy of a
-//! cancellation would then end the work of a later call, and that of a call restart cancelled work.
+//! cancellation would then end the work of a later call, and that of a call run the work again.
 //! Only one copy of a cancellation is ever confirmed, because a second could kill a second run.
 
 use std::collections::BTreeMap;
@@ -69,6 +69,7 @@ impl<O: Observer> Forwarder<O> {
         let Some(id) = face.find_request(token) else {
             return;
         };
+        face.clock.borrow_mut().reset_offset();
         if !face.is_device() {
             return self.send_confirmation(id, call, out);
         }

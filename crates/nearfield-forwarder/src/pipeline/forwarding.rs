@@ -148,6 +148,7 @@ impl<O: Observer> Forwarder<O> {
             true => Attachments::default(),
             false => entry.get_attachments(),
         };
+        let timestamp = (self.pauses).compute_earliest_arrival(now, entry.compute_timestamp());
         let interest = OutgoingInterest {
             token: &id.to_token().to_be_bytes(),
             flags,
@@ -161,6 +162,7 @@ impl<O: Observer> Forwarder<O> {
                 references: entry.get_references(),
                 version: &[],
                 upload_window: 0,
+                timestamp_ns: timestamp.as_nanos(),
             },
             identity: entry.get_identity(),
             digest,

@@ -24,7 +24,7 @@ mod version_selection;
 use std::rc::Rc;
 
 use foldhash::fast::FixedState;
-use nearfield_wire::link::{LinkMessage, TransferMessage};
+use nearfield_wire::link::{LinkMessage, PeerClock, TransferMessage, UNTIMED_PROBE_VALUE};
 use nearfield_wire::transfer::{Fetcher, LinkActivity, send_to};
 use nearfield_wire::{
     Channel, Endpoint, FaceId, Frame, Outbox, Packet, Peer, RetryBudget, Role, Time,
@@ -32,6 +32,7 @@ use nearfield_wire::{
 
 use crate::blobs::BlobRelay;
 use crate::params::PreparedFrame;
+use crate::pause::PauseMonitor;
 use crate::progress::ProgressRelay;
 use crate::replier::Replier;
 use crate::routing::{
@@ -77,6 +78,7 @@ pub struct Forwarder<O = ()> {
     progress: ProgressRelay,
     orphans: OrphanQueue,
     shedder: Shedder,
+    pauses: PauseMonitor,
     waiter_count: u64,
     /// After the router itself was paused, no entry times out until then.
     grace_until: Time,
@@ -118,6 +120,7 @@ impl<O: Observer> Forwarder<O> {
             progress: ProgressRelay::default(),
             orphans: OrphanQueue::new(),
             shedder: Shedder::default(),
+            pauses: PauseMonitor::default(),
             waiter_count: 0,
             grace_until: Time::ZERO,
             admission_deadline: Time::MAX,
@@ -232,6 +235,9 @@ impl<O: Observer> Forwarder<O> {
         face.is_native.set(true);
         match (message, face.hop) {
             (LinkMessage::Probe(value), _) => {
+                if value != UNTIMED_PROBE_VALUE {
+                    face.clock.borrow_mut().record_timestamp(now, value);
+                }
                 if face.is_device() {
                     face.probed_at.set(now);
                 } else if self.config.role == Role::ZoneRouter {
@@ -380,11 +386,12 @@ impl<O: Observer> Forwarder<O> {
 }
 
 impl<O: Observer> Endpoint for Forwarder<O> {
-    fn handle_open(&mut self, _now: Time, id: FaceId, peer: &Peer, out: &mut impl Outbox) {
+    fn handle_open(&mut self, now: Time, id: FaceId, peer: &Peer, out: &mut impl Outbox) {
         let hop = self
             .get_locality(peer)
             .map(|locality| self.fib.add_hop(NextHop::new(id, peer, locality)));
         let face = self.faces.open(id, peer, hop);
+        face.clock.replace(PeerClock::new(Some(now)));
         self.load.send_zone_load(&face, out);
         self.announcer.send_announcement(&face, out);
     }
@@ -465,6 +472,7 @@ impl<O: Observer> Endpoint for Forwarder<O> {
             self.reroute_blocked_entries(now, out);
         }
         self.reroutes.reset_budget();
+        self.pauses.record_batch_end(now, self.poll_timeout());
     }
 
     fn poll_timeout(&self) -> Option<Time> {

@@ -64,7 +64,9 @@ impl FreshnessMonitor {
     ) {
         self.first_announcement_at.get_or_insert(now);
         self.next_refresh = self.next_refresh.min(now + VERSION_REFRESH_INTERVAL);
-        if !fib.has_fresh_versions(now) {
+        // A new next hop also learns this router's clock from the probe, ahead of any Interest.
+        let is_new = fib.get_hop(hop).silence.get_min_round_trip() == Duration::MAX;
+        if is_new || !fib.has_fresh_versions(now) {
             liveness.send_probe(now, fib.get_hop_mut(hop), out);
         }
     }

@@ -350,6 +350,20 @@ impl Entry {
             && (flags.contains(InterestFlags::ABANDONED) || deadline <= now)
     }
 
+    /// Returns the latest time at which a caller is known to have waited. A detached request needs no
+    /// caller once it is pending on a node, which its progress shows.
+    #[inline]
+    pub fn compute_timestamp(&self) -> Time {
+        let flags = self.get_scheduling_options().flags;
+        let progress = (self.has_progress && flags.contains(InterestFlags::DETACH))
+            .then_some(self.last_progress);
+        let timestamps = self.iter_waiters().map(Waiter::get_timestamp);
+        timestamps
+            .chain(progress)
+            .max()
+            .unwrap_or(self.last_progress)
+    }
+
     pub fn get_merged_waiters(&self) -> &[Waiter] {
         self.extension
             .as_ref()

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::rc::{Rc, Weak};
 
 use hashbrown::HashMap;
+use nearfield_wire::link::PeerClock;
 use nearfield_wire::transfer::ActivityLimiter;
 use nearfield_wire::{FaceId, Peer, Role, Time, compute_caller_id};
 use slotmap::{SecondaryMap, SlotMap};
@@ -46,6 +47,7 @@ pub struct Face {
     pub probed_at: Cell<Time>,
     /// When the peer's last frame, or part of one, arrived.
     pub received_at: Cell<Time>,
+    pub clock: RefCell<PeerClock>,
     /// The site that a device has stated, unless it is this router's.
     pub device_site: RefCell<Option<Box<str>>>,
     /// The identifier under which compute nodes share capacity among devices.
@@ -199,6 +201,7 @@ impl FaceTable {
             large_reply_bytes: Cell::new(0),
             activity_limiter: ActivityLimiter::default(),
             probed_at: Cell::new(Time::ZERO),
+            clock: PeerClock::new(None).into(),
             received_at: Cell::new(Time::ZERO),
             usage,
         })

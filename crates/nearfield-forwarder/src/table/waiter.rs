@@ -16,6 +16,9 @@ use crate::timing::get_deadline_margin;
 /// The most waiters of one identity. It bounds the time of a scan for passed deadlines.
 pub const MAX_WAITERS: usize = 1 << 17;
 
+/// A younger Interest counts as sent at its arrival, which saves an allocation.
+const MIN_RECORDED_AGE: Duration = Duration::from_millis(50);
+
 /// The last component of an Interest's name, which its reply must repeat.
 #[derive(Clone, Copy, Debug)]
 pub enum NameDigest {
@@ -69,6 +72,7 @@ struct BoxedToken {
     bytes: [u8; MAX_TOKEN_BYTES],
     traceparent: Option<Traceparent>,
     started_at: Option<Time>,
+    timestamp: Option<Time>,
     upload_window: Option<u32>,
 }
 
@@ -232,6 +236,26 @@ impl Waiter {
         match &self.token {
             Token::Inline(..) => self.arrived_at,
             Token::Boxed(token, _) => token.started_at.unwrap_or(self.arrived_at),
+        }
+    }
+
+    /// Takes the [`timestamp_ns`](nearfield_wire::InterestOptions::timestamp_ns) of the Interest.
+    #[inline]
+    pub fn set_timestamp(&mut self, now: Time, timestamp_ns: u64) {
+        if timestamp_ns != 0 {
+            let age = (self.face.clock.borrow_mut()).record_timestamp(now, timestamp_ns);
+            if age > MIN_RECORDED_AGE {
+                self.token.ensure_boxed().timestamp = Some(now - age);
+            }
+        }
+    }
+
+    /// Returns the latest time at which a caller behind this waiter is known to have waited.
+    #[inline]
+    pub fn get_timestamp(&self) -> Time {
+        match &self.token {
+            Token::Inline(..) => self.arrived_at,
+            Token::Boxed(token, _) => token.timestamp.unwrap_or_else(|| self.get_start_time()),
         }
     }
 

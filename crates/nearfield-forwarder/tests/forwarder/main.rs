@@ -27,5 +27,6 @@ mod retries;
 mod sites;
 mod slow_links;
 mod stock_clients;
+mod timestamps;
 mod versions;
 mod window;

@@ -157,6 +157,7 @@ pub struct Job {
     pub caller: u64,
     pub attachments: Vec<(Sha256Digest, Bytes)>,
     pub lifetime_ms: u64,
+    pub timestamp_ns: u64,
 }
 
 impl Network {
@@ -287,6 +288,7 @@ impl Network {
                         .map(|(digest, content)| (*digest, Bytes::copy_from_slice(content)))
                         .collect(),
                     lifetime_ms: interest.lifetime_ms,
+                    timestamp_ns: interest.options.timestamp_ns,
                 }),
                 _ => None,
             })

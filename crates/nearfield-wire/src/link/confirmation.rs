@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::Time;
 
 /// Two hosts' measurements of a duration differ by less than the duration divided by this.
-const DRIFT_DIVISOR: u32 = 500;
+pub(super) const DRIFT_DIVISOR: u32 = 500;
 
 /// A pending call, on the clock of the edge router or device that has confirmed it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

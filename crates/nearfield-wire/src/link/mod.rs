@@ -6,6 +6,7 @@
 mod confirmation;
 mod lineage;
 mod load;
+mod peer_clock;
 mod routes;
 mod sites;
 mod transfer;
@@ -17,6 +18,7 @@ pub use self::lineage::RouteLineage;
 pub use self::load::{
     CANNOT_SERVE, FunctionLoad, FunctionShares, LoadReport, STARTS_ON_DEMAND, ZoneLoad,
 };
+pub use self::peer_clock::PeerClock;
 pub use self::routes::{
     Announcement, CallsByVersion, FunctionClass, FunctionRoute, NodeAddress, RouteKey, VERSION_TTL,
     VersionRoute,
@@ -29,6 +31,9 @@ use crate::{Channel, FaceId, Frame, InterestFlags, Outbox, Priority};
 /// Results above this size travel as a [`Content::Reference`](crate::Content::Reference) and are
 /// pulled in segments.
 pub const MAX_INLINE_RESULT_BYTES: usize = 32 << 10;
+
+/// The value of a [`LinkMessage::Probe`] that does not carry its sender's time.
+pub const UNTIMED_PROBE_VALUE: u64 = u64::MAX;
 
 /// The most bytes that precede a segment's content in its frame.
 pub(crate) const MAX_SEGMENT_HEADER_BYTES: usize = 64;
@@ -45,7 +50,8 @@ pub enum LinkMessage<'a> {
     /// Sent downstream when a face opens and after every change. It replaces the sender's previous
     /// announcement.
     Announcement(Announcement),
-    /// Asks the neighbour for a [`LinkMessage::ProbeReply`] with the same value.
+    /// Asks the neighbour for a [`LinkMessage::ProbeReply`] with the same value. From a sender of
+    /// [timestamps](crate::InterestOptions::timestamp_ns) that is its time, or [`UNTIMED_PROBE_VALUE`].
     Probe(u64),
     /// Answers a [`LinkMessage::Probe`].
     ProbeReply(u64),

@@ -81,6 +81,9 @@ pub struct InterestOptions<'a> {
     pub traceparent: Option<Traceparent>,
     /// From a device: the window in bytes that a pull of its inputs needs, or zero for the default.
     pub upload_window: u32,
+    /// The latest time, on the sender's clock, at which a caller is known to have waited, or zero.
+    /// The receiver converts it with a [`PeerClock`](crate::link::PeerClock).
+    pub timestamp_ns: u64,
     /// The version that a device names, or empty for the active one. Between nodes the version is
     /// a name component.
     pub version: &'a [u8],
@@ -108,6 +111,7 @@ impl<'a> InterestOptions<'a> {
             (types::UPLOAD_WINDOW, _) => {
                 self.upload_window = tlv::read_integer(value)?.try_into().unwrap_or(u32::MAX);
             }
+            (types::TIMESTAMP, _) => self.timestamp_ns = tlv::read_integer(value)?,
             (types::TRACEPARENT, _) => self.traceparent = Traceparent::from_bytes(value),
             (types::NAMED_VERSION, _) => self.version = value,
             (types::ATTACHMENTS, _) => self.attachments = Attachments::parse(value)?,
@@ -124,6 +128,7 @@ impl<'a> InterestOptions<'a> {
             (self.caller != 0).then_some((types::CALLER, self.caller)),
             (self.depth != 0).then_some((types::CALL_DEPTH, self.depth.into())),
             (self.upload_window != 0).then_some((types::UPLOAD_WINDOW, self.upload_window.into())),
+            (self.timestamp_ns != 0).then_some((types::TIMESTAMP, self.timestamp_ns)),
         ]
         .into_iter()
         .flatten()
