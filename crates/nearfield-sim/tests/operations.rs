@@ -30,9 +30,10 @@ fn joins_removals_and_rolling_restarts_fail_no_call_and_rerun_nothing() {
 
 #[test]
 fn references_supply_the_right_bytes_through_faults() {
-    let coverage = run_seeds(Suite::Pipelines, 100);
+    // About one seed in 30 has an unreadable reference.
+    let coverage = run_seeds(Suite::Pipelines, 400);
     for name in ["result", "unreadable"] {
-        assert!(coverage.get_count("reference", name) > 0, "{coverage}");
+        assert!(coverage.get_count("reference", name) >= 4, "{coverage}");
     }
 }
 
