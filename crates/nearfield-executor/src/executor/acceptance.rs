@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use nearfield_replication::{FailureReason, JobDescription, JobInputs, JobRecord, Storage};
 use nearfield_wire::link::{LinkMessage, RequestState};
-use nearfield_wire::{ErrorCode, Identity, InterestFlags, Key, Outbox, Time};
+use nearfield_wire::{Attachments, ErrorCode, Identity, InterestFlags, Key, Outbox, Time};
 
 use super::Executor;
 use super::admission::Preparation;
@@ -198,7 +198,30 @@ impl<S: Storage> Executor<S> {
         out: &mut impl Outbox,
     ) {
         let key = identity.compute_key();
-        let submitters = self.submissions.acceptances.finish_store(key);
+        let (submitters, deferred) = self.submissions.acceptances.finish_store(key);
+        self.answer_stored_submitters(now, identity.clone(), submitters, record.clone(), out);
+        for waiter in deferred {
+            if let Err(reason) = record {
+                let reply = Reply::new_failure(ErrorCode::Unavailable, reason.to_string());
+                self.answer_waiter(now, identity.as_ref(), waiter, &reply, out);
+            } else {
+                // The outcome is read again, since only one that outlasts the store ends the job.
+                self.unanswered_submit_keys.insert(key);
+                let attachments = Attachments::default();
+                self.add_waiter(now, (key, identity.as_ref()), waiter, attachments, out);
+            }
+        }
+    }
+
+    fn answer_stored_submitters(
+        &mut self,
+        now: Time,
+        identity: Identity,
+        submitters: Submitters,
+        record: Result<Option<JobRecord>, FailureReason>,
+        out: &mut impl Outbox,
+    ) {
+        let key = identity.compute_key();
         let reply = match record {
             Ok(Some(record)) if record.get_required_ballot().is_none() => {
                 // A job that has ended meanwhile has usually had an outcome.

@@ -161,6 +161,12 @@ impl<S: Storage> Executor<S> {
             self.set_phase(key, Phase::Parked(work));
             return self.answer_waiters(now, key, |waiter| !waiter.is_submitter(), &reply, out);
         }
+        if job.waiters.has_submitter()
+            && reply.is_permanent()
+            && let Some(deferred) = self.submissions.acceptances.find_deferred_submitters(key)
+        {
+            deferred.extend(self.jobs.remove_waiters(key, Waiter::is_submitter));
+        }
         self.complete_submitted_job(now, key, &reply);
         self.leave_phase(now, key, out);
         self.engine.leave_upload_election(key, false);

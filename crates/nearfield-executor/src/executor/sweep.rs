@@ -154,6 +154,15 @@ impl<S: Storage> Executor<S> {
                     });
             }
         }
+        // A store that does not advance fails.
+        for waiter in self.submissions.acceptances.iter_deferred_submitters() {
+            let report = ProgressReport {
+                token: waiter.token,
+                age_ms: 0,
+                fraction: None,
+            };
+            reports.entry(waiter.face).or_default().push(report);
+        }
         for (face, reports) in reports {
             LinkMessage::Progress(reports).send(face, out);
         }

@@ -13,6 +13,7 @@ use nearfield_wire::{ErrorCode, FaceId, Identity, Key, Time};
 
 use crate::peer_message::{Rejection, SubmissionMessage};
 use crate::reply::{Refusal, Reply};
+use crate::waiters::Waiter;
 
 /// How long a submit waits for its reservations, and for its device's confirmation.
 const STEP_TIMEOUT: Duration = Duration::from_secs(2);
@@ -44,7 +45,9 @@ enum Step {
         confirmed_ballot: Option<Ballot>,
         answers: BTreeMap<NodeId, Result<(), Rejection>>,
     },
-    Storing,
+    /// Has the submitters of a job that has had an outcome meanwhile. If they got it now, they could
+    /// delete it before the replicas have the record, which would then start the job again.
+    Storing(Vec<Waiter>),
     /// Waits until a device confirms, and then until its job may continue.
     Confirming {
         required_ballot: Ballot,
@@ -105,7 +108,7 @@ impl Acceptances {
 
     /// Returns whether there was a submit of `key` whose store had not started.
     pub(super) fn abort_acceptance(&mut self, key: Key) -> bool {
-        (self.entries.get(&key)).is_some_and(|entry| !matches!(entry.step, Step::Storing))
+        (self.entries.get(&key)).is_some_and(|entry| !matches!(entry.step, Step::Storing(_)))
             && self.entries.remove(&key).is_some()
     }
 
@@ -134,7 +137,7 @@ impl Acceptances {
             submit,
             confirmed_ballot,
             ..
-        } = std::mem::replace(&mut entry.step, Step::Storing)
+        } = std::mem::replace(&mut entry.step, Step::Storing(Vec::new()))
         else {
             unreachable!("the step is matched above");
         };
@@ -147,10 +150,31 @@ impl Acceptances {
         Some((submit.identity, JobRequest::Update(update, submit.inputs)))
     }
 
-    /// The store of `key` has ended. Returns its submitters.
-    pub fn finish_store(&mut self, key: Key) -> Submitters {
-        let entry = self.entries.remove(&key);
-        entry.expect("a store ends only here").submitters
+    /// Returns the submitters that wait for the end of the store of `key`, if one is in progress.
+    pub fn find_deferred_submitters(&mut self, key: Key) -> Option<&mut Vec<Waiter>> {
+        match &mut self.entries.get_mut(&key)?.step {
+            Step::Storing(waiters) => Some(waiters),
+            _ => None,
+        }
+    }
+
+    pub fn iter_deferred_submitters(&self) -> impl Iterator<Item = &Waiter> {
+        self.entries.values().flat_map(|entry| match &entry.step {
+            Step::Storing(waiters) => &waiters[..],
+            _ => &[],
+        })
+    }
+
+    /// The store of `key` has ended. Returns its submitters, and the deferred ones.
+    pub fn finish_store(&mut self, key: Key) -> (Submitters, Vec<Waiter>) {
+        match self.entries.remove(&key) {
+            Some(Acceptance {
+                submitters,
+                step: Step::Storing(waiters),
+                ..
+            }) => (submitters, waiters),
+            _ => unreachable!("a store ends only here"),
+        }
     }
 
     /// The register has `required_ballot`, and `submitters` have been asked for a confirmation.

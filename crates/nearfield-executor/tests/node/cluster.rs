@@ -83,6 +83,8 @@ pub struct Cluster {
     /// Without them, no node learns of another's backlog, so queued jobs stay where they are.
     pub delivers_executor_messages: bool,
     pub delivers_replica_messages: bool,
+    /// Those of large outcomes and of jobs' inputs, between replicas.
+    pub delivers_segments: bool,
     pub election_message_count: usize,
     pub claim_message_count: usize,
     pub executor_message_count: usize,
@@ -247,6 +249,7 @@ impl Cluster {
             renews_leases: true,
             delivers_executor_messages: true,
             delivers_replica_messages: true,
+            delivers_segments: true,
             election_message_count: 0,
             claim_message_count: 0,
             executor_message_count: 0,
@@ -455,6 +458,9 @@ impl Cluster {
                 self.executor_message_count += usize::from(is_executor_message);
                 if let Packet::Message(Channel::Replica, payload) = packet {
                     let description = describe_message(payload);
+                    if !self.delivers_segments && description.contains("Segment(") {
+                        return;
+                    }
                     self.election_message_count += usize::from(description.contains("Upload("));
                     self.claim_message_count += usize::from(description.contains("Claim("));
                 }

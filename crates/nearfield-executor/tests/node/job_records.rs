@@ -322,6 +322,35 @@ fn error_of_a_job_is_counted_once_until_it_is_deleted() {
     }
 }
 
+/// The transfer of the job's input outlasts its run, and the outcome is removed as soon as the submitter has it.
+#[test]
+fn job_whose_submit_has_returned_its_outcome_does_not_run_again_after_a_deletion() {
+    let mut cluster = Cluster::new();
+    cluster.move_shards([1, 2]);
+    let (identity, input) = create_job_with_input();
+    let inputs = [input];
+    let call = Call {
+        method: Method::Submit,
+        attachments: Attachments::new(&inputs).unwrap(),
+        ..Call::new()
+    };
+    cluster.delivers_segments = false;
+    let token = cluster.send_call(0, &identity, call);
+    cluster.finish_execution(0, Ok(b"a"));
+    let deadline = cluster.now + Duration::from_secs(2);
+    while cluster.get_reply(token).is_none() {
+        assert!(cluster.now < deadline, "the submit has no reply");
+        cluster.advance_time(1);
+        cluster.delivers_segments |= deadline - cluster.now < Duration::from_millis(1900);
+    }
+    assert_eq!(cluster.get_reply(token), Some(Reply::Result(b"a".into())));
+    remove_outcome(&mut cluster, &identity, WITH_BLOBS, Removal::Deletion);
+    cluster.delivers_segments = true;
+    cluster.advance_time(10_000);
+    assert_eq!(cluster.count_executions(), 1);
+    assert_eq!(cluster.count_job_copies(), [0; 3]);
+}
+
 /// The second submit meets the error that the replicas repeat.
 #[test]
 fn submit_is_accepted_although_its_run_has_a_transient_error_first() {
