@@ -29,7 +29,7 @@ const MAX_COMPARED_MANIFESTS: usize = 64;
 pub struct LocalDeclaration {
     pub config: FunctionConfig,
     pub manifest: Result<Manifest, String>,
-    /// A requirement without a hash. Only a version that release 0.4.0 pinned may have one.
+    /// A requirement that needs a lock file. Only a version that an earlier release pinned may have one.
     pub unpinned_requirement: Option<String>,
     /// Why no new version may have this declaration. One that an earlier release pinned keeps running.
     pub refusal: Option<String>,
@@ -134,7 +134,8 @@ impl LocalDeclaration {
                 align_directory(&mut aligned, &manifest);
                 let refusal = refusal
                     .or_else(|| check_original_references(&aligned, &manifest).err())
-                    .or_else(|| check_search_path(&config).err());
+                    .or_else(|| check_search_path(&config).err())
+                    .or_else(|| requirements.as_ref()?.check_exact_versions().err());
                 (Ok(manifest), refusal)
             }
             Err(error) => (Err(error.to_string()), None),
@@ -143,7 +144,8 @@ impl LocalDeclaration {
             manifest,
             has_external_script: matches!(refusal, Some(PackageError::ExternalScript(_))),
             refusal: refusal.map(|error| error.to_string()),
-            unpinned_requirement: requirements.and_then(|found| found.find_unpinned_line()),
+            unpinned_requirement: requirements
+                .and_then(|found| found.find_unresolved_line(&config)),
             command_files: CommandFiles::list(&config),
             config,
         }

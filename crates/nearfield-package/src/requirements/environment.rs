@@ -10,6 +10,7 @@ use nearfield_wire::compute_sha256;
 use super::find_interpreter;
 use super::virtual_environment::{VirtualEnvironment, create_link};
 use crate::disk::list_directory;
+use crate::path_references::make_relative;
 use crate::{Package, PackageError, describe_io, format_short_digest};
 
 /// Prints one line for each variable in [`Interpreter::parse`]. An installation's key covers the first two.
@@ -84,7 +85,7 @@ impl Interpreter {
         // A launcher, such as a version manager's shim, may set variables that the interpreter needs.
         let is_launcher = !self.is_executable(config, &name);
         // No virtual environment applies to a `#!` line or a script that has the host's path.
-        prepend_path(config, "PYTHONPATH", &modules_directory);
+        insert_after_own_paths(config, &modules_directory);
         prepend_path(config, "PYTHONPATH", &environment.get_startup_directory());
         let scripts_directory = installation.join("bin");
         if scripts_directory.is_dir() {
@@ -141,6 +142,20 @@ impl Interpreter {
 
 fn get_variable(config: &FunctionConfig, variable: &str) -> Option<String> {
     (config.environment.get(variable).cloned()).or_else(|| env::var(variable).ok())
+}
+
+/// Puts `directory` on `PYTHONPATH`, after the function's pinned directories and before the host's.
+fn insert_after_own_paths(config: &mut FunctionConfig, directory: &Path) {
+    let is_declared = config.environment.contains_key("PYTHONPATH");
+    let value = get_variable(config, "PYTHONPATH").filter(|value| !value.is_empty());
+    let (own_paths, host_paths): (Vec<_>, Vec<_>) = (value
+        .iter()
+        .flat_map(|value| value.split(':')))
+    .partition(|path| is_declared && make_relative(&config.directory, Path::new(path)).is_some());
+    let value = [own_paths, vec![&directory.to_string_lossy()], host_paths]
+        .concat()
+        .join(":");
+    config.environment.insert("PYTHONPATH".into(), value);
 }
 
 fn prepend_path(config: &mut FunctionConfig, variable: &str, directory: &Path) {

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use nearfield_membership::function::FunctionConfig;
 use percent_encoding::percent_decode_str;
 
-use super::{Requirements, remove_marker};
+use super::{Requirements, is_option, remove_marker};
 use crate::disk::list_directory;
 use crate::scanner::compute_file_sha256;
 use crate::{PackageError, describe_io};
@@ -40,7 +40,8 @@ impl Requirements {
 
     /// Returns the path of the requirements for uv. It would prefer a later wheel with a build tag, and
     /// fail on its hash. So if a `--find-links` directory has such a wheel, this writes a copy of the
-    /// requirements to `staging`, with directories that link only to the other wheels.
+    /// requirements to `staging`, with directories that link only to the other wheels. If uv requires
+    /// hashes, the copy also has those of the function's own wheels.
     pub fn prepare_installer_input(
         &self,
         directory: &Path,
@@ -49,14 +50,26 @@ impl Requirements {
         let comparisons = self.compare_wheels(directory)?.into_iter();
         let unpinned_paths =
             BTreeSet::from_iter(comparisons.flat_map(|comparison| comparison.unpinned_paths));
-        if unpinned_paths.is_empty() {
+        let mut lines = self.list_lines();
+        for (_, line) in &mut lines {
+            if self.requires_hashes() && !is_option(line) && !line.contains("--hash") {
+                let location = remove_marker(line).rsplit('@').next().unwrap_or_default();
+                let path = directory.join(location.split('[').next().unwrap_or_default().trim());
+                // The package may lack a wheel that a marker leaves to other platforms.
+                if path.is_file() {
+                    *line += &format!(" --hash=sha256:{}", hash_wheel(&path)?);
+                }
+            }
+        }
+        if unpinned_paths.is_empty() && lines == self.list_lines() {
             return Ok(self.path.clone().into());
         }
         let write = || {
             let mut text = String::new();
-            for (number, mut line) in self.list_lines() {
+            for (number, mut line) in lines {
                 let location = super::parse_wheel_location(&line);
-                let location = location.map(|location| resolve_location(directory, location));
+                let location =
+                    location.map(|location| self.resolve_wheel_location(directory, location));
                 if let Some(location) = location.filter(|location| location.is_dir()) {
                     let links_directory = staging.join(format!("wheels-{number}"));
                     fs::create_dir(&links_directory)?;
@@ -84,9 +97,17 @@ impl Requirements {
         requirement: &str,
     ) -> BTreeSet<PathBuf> {
         (self.list_wheel_locations().iter())
-            .flat_map(|location| list_directory(&resolve_location(directory, location)))
+            .flat_map(|location| list_directory(&self.resolve_wheel_location(directory, location)))
             .filter(|path| is_wheel_of(path, requirement))
             .collect()
+    }
+
+    /// uv prefers a `--find-links` directory beside this file to one in the working directory.
+    fn resolve_wheel_location(&self, directory: &Path, location: &str) -> PathBuf {
+        let base = directory.join(&self.path).with_file_name("");
+        Some(resolve_location(&base, location))
+            .filter(|path| path.exists())
+            .unwrap_or_else(|| resolve_location(directory, location))
     }
 
     fn compare_wheels(&self, directory: &Path) -> Result<Vec<WheelComparison>, PackageError> {

@@ -1,26 +1,23 @@
 //! Writes the lock file that gives each requirement the hashes of its wheels.
 
 use std::io::Write;
-use std::ops::RangeInclusive;
 use std::path::PathBuf;
-use std::process::Command;
 
 use nearfield_membership::function::FunctionConfig;
 
 use super::includes::MergedRequirements;
 use super::local_wheels::hash_wheel;
-use super::{Interpreter, Requirements, find_interpreter, is_exact, remove_marker};
+use super::resolution::resolve_requirements;
+use super::{Interpreter, Requirements, has_unresolved_extras};
 use crate::scanner::compute_file_sha256;
 use crate::{PackageError, describe_io};
 
-/// The minor versions of Python 3 that may be the oldest for which a lock file holds.
-const PYTHON_MINOR_VERSIONS: RangeInclusive<u32> = 6..=20;
 /// Precedes that minor version in a lock file. Those of release 0.6.0 and earlier have none.
 const OLDEST_PYTHON_PREFIX: &str = "# Oldest Python: 3.";
 /// Precedes the SHA-256 and the path of each included file.
 const INCLUDED_FILE_PREFIX: &str = "# Included: ";
-/// uv exits with another code if it cannot read its input or reach an index.
-const NO_SOLUTION_EXIT_CODE: i32 = 1;
+/// Follows the header if a requirement has extras. Release 0.7.0 and earlier may have omitted them.
+const RESOLVED_EXTRAS_COMMENT: &str = "# Extras are resolved.";
 
 impl Requirements {
     /// Returns whether this is a lock file, and an included file or a local wheel has changed since.
@@ -40,19 +37,24 @@ impl Requirements {
             || self.has_replaced_wheel(config)?)
     }
 
-    /// Returns whether this is a lock file from which an earlier release may have removed markers, because
-    /// they held for the Python that wrote it.
-    pub fn may_lack_markers(&self, config: &FunctionConfig) -> Result<bool, PackageError> {
-        let has_version_marker = |source: Self| {
-            let mut lines = source.list_lines().into_iter();
-            lines.any(|(_, line)| {
-                line.split_once(';')
-                    .is_some_and(|(_, marker)| marker.contains("_version"))
-            })
+    /// Returns whether this is a lock file in which an earlier release may have omitted markers that held
+    /// for its own Python, extras, or an included file.
+    pub fn is_incomplete_lock(&self, config: &FunctionConfig) -> Result<bool, PackageError> {
+        let Some(source) = Self::load_source(config)?.filter(|_| self.is_lock(config)) else {
+            return Ok(false);
         };
-        Ok(self.is_lock(config)
-            && self.list_comments(OLDEST_PYTHON_PREFIX).is_empty()
-            && Self::load_source(config)?.is_some_and(has_version_marker))
+        let mut merged = MergedRequirements::default();
+        merged.add_file(config, &source)?;
+        let has_version_marker = |line: &String| {
+            (line.split_once(';')).is_some_and(|(_, marker)| marker.contains("_version"))
+        };
+        let lacks_comment = |prefix| self.list_comments(prefix).is_empty();
+        Ok(
+            lacks_comment(OLDEST_PYTHON_PREFIX) && merged.lines.iter().any(has_version_marker)
+                || lacks_comment(RESOLVED_EXTRAS_COMMENT)
+                    && merged.lines.iter().any(|line| has_unresolved_extras(line))
+                || self.list_comments(INCLUDED_FILE_PREFIX).len() < merged.digests_by_path.len(),
+        )
     }
 
     /// Fails if this is a lock file whose lines do not hold for `interpreter`.
@@ -69,7 +71,7 @@ impl Requirements {
         }
     }
 
-    fn is_lock(&self, config: &FunctionConfig) -> bool {
+    pub(super) fn is_lock(&self, config: &FunctionConfig) -> bool {
         config.requirements.as_ref() != Some(&self.path)
     }
 
@@ -105,6 +107,9 @@ pub fn write_lock_file(
     };
     let (oldest_python, output) = resolve_requirements(config, source, &merged).map_err(refuse)?;
     text += &format!("{OLDEST_PYTHON_PREFIX}{oldest_python}\n");
+    if merged.lines.iter().any(|line| has_unresolved_extras(line)) {
+        text += &format!("{RESOLVED_EXTRAS_COMMENT}\n");
+    }
     for line in merged.lines.iter().filter(|line| source.is_pinned(line)) {
         text += &format!("{line}\n");
     }
@@ -146,103 +151,6 @@ pub fn write_lock_file(
     };
     write().map_err(describe_io(&path))?;
     Ok(path)
-}
-
-/// Returns the unpinned lines with the hashes of their files for every platform, and the oldest minor version
-/// of Python for which they hold.
-///
-/// uv drops the markers that are true from one version on, by default this machine's. So this tries each in
-/// turn, since a requirement may exclude the older ones.
-fn resolve_requirements(
-    config: &FunctionConfig,
-    source: &Requirements,
-    merged: &MergedRequirements,
-) -> Result<(u32, Vec<u8>), String> {
-    let is_option = |line: &&String| line.starts_with("--");
-    let (pinned_lines, unpinned_lines): (Vec<_>, Vec<_>) =
-        (merged.lines.iter().filter(|line| !is_option(line)))
-            .partition(|line| source.is_pinned(line));
-    let mut input = Vec::from_iter(
-        merged
-            .lines
-            .iter()
-            .filter(is_option)
-            .chain(unpinned_lines.iter().copied())
-            .cloned(),
-    );
-    let mut arguments = Vec::from_iter(
-        (merged.constraint_paths.iter()).map(|path| format!("--constraints={path}")),
-    );
-    // Only a list of exact versions, as from `pip freeze`, already has its dependencies.
-    if unpinned_lines.iter().all(|line| is_exact(line)) {
-        arguments.push("--no-deps".into());
-    } else {
-        input.extend(pinned_lines.iter().copied().cloned());
-        let names = pinned_lines.iter().map(|line| parse_name(line));
-        arguments.extend(names.map(|name| format!("--no-emit-package={name}")));
-    }
-    let search_path =
-        (config.environment.get("PATH").map(Into::into)).or_else(|| std::env::var_os("PATH"));
-    // Following the link leaves a virtual environment, whose startup code a function can write.
-    let interpreter = which::which_in(find_interpreter(config), search_path, &config.directory)
-        .or_else(|_| which::which("python3"))
-        .ok()
-        .and_then(|path| path.canonicalize().ok())
-        .ok_or("this machine has no `python3`")?;
-    let describe_error =
-        |error| format!("cannot run `uv` in {}: {error}", config.directory.display());
-    let cache_directory = tempfile::tempdir().map_err(describe_error)?;
-    let mut file = (tempfile::Builder::new()
-        .suffix(".txt")
-        .tempfile_in(&config.directory))
-    .map_err(describe_error)?;
-    file.write_all(input.join("\n").as_bytes())
-        .map_err(describe_error)?;
-    let run_uv = |minor_version: Option<u32>| {
-        let options = "pip compile --quiet --no-build --generate-hashes --universal --no-header --no-annotate";
-        Command::new("uv")
-            .args(options.split(' '))
-            .args(&arguments)
-            .args(minor_version.map(|minor| format!("--python-version=3.{minor}")))
-            .arg(source.get_settings_option())
-            .arg("--cache-dir")
-            .arg(cache_directory.path())
-            .arg("--python")
-            .args([&interpreter, file.path()])
-            .current_dir(&config.directory)
-            .output()
-            .map_err(describe_error)
-    };
-    let read_error =
-        |output: std::process::Output| String::from_utf8_lossy(&output.stderr).trim().into();
-    for minor_version in PYTHON_MINOR_VERSIONS {
-        let output = run_uv(Some(minor_version))?;
-        match output.status.code() {
-            Some(0) => return Ok((minor_version, output.stdout)),
-            Some(NO_SOLUTION_EXIT_CODE) => {}
-            _ => return Err(read_error(output)),
-        }
-    }
-    // The user knows the error for this machine's Python, and not that for a future one.
-    Err(read_error(run_uv(None)?))
-}
-
-/// Returns the distribution that `line` requires, by its name or as the path of a wheel.
-fn parse_name(line: &str) -> &str {
-    let requirement = remove_marker(line);
-    let name = match requirement
-        .split_once(".whl")
-        .filter(|_| !requirement.contains('@'))
-    {
-        Some((path, _)) => path
-            .rsplit('/')
-            .next()
-            .and_then(|file_name| file_name.split('-').next()),
-        None => requirement
-            .split(|c: char| !c.is_alphanumeric() && !"-_.".contains(c))
-            .next(),
-    };
-    name.unwrap_or_default()
 }
 
 /// Adds the hashes of the wheels that `line` matches in the `--find-links` directories.

@@ -4,14 +4,18 @@ mod environment;
 mod includes;
 mod local_wheels;
 mod lock;
+mod resolution;
 mod search_path;
 mod virtual_environment;
 
 use std::io::{BufRead, BufReader, Read};
 use std::path::{Component, Path};
+use std::sync::LazyLock;
 
+use itertools::Itertools;
 use nearfield_membership::function::FunctionConfig;
 use nearfield_wire::{Sha256Digest, compute_sha256};
+use regex::Regex;
 
 pub use self::environment::Interpreter;
 pub use self::lock::write_lock_file;
@@ -30,6 +34,11 @@ const SHORT_OPTIONS: [(&str, &str); 5] = [
 /// These options refer to files that a version need not pin.
 const FILE_OPTIONS: [&str; 3] = ["--constraint", "--editable", "--requirement"];
 const MAX_SHEBANG_BYTES: u64 = 256;
+/// Matches `NAME==VERSION`, with optional extras.
+static EXACT_REQUIREMENT: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"(?-u)^[\w.-]+ ?(\[[\w., -]*\])? ?\(?===? ?[\w.!+-]+\)?$")
+        .expect("the pattern is valid")
+});
 
 /// A pip requirements file, or the lock file that is current for it.
 #[derive(Clone)]
@@ -86,6 +95,32 @@ impl Requirements {
             .find(|line| !self.is_pinned(line))
     }
 
+    /// Returns a line for which a new version needs a lock file: an unpinned one, or one whose extras
+    /// nothing has resolved.
+    pub fn find_unresolved_line(&self, config: &FunctionConfig) -> Option<String> {
+        let mut lines = self.list_lines().into_iter().map(|(_, line)| line);
+        (self.find_unpinned_line())
+            .or_else(|| lines.find(|line| has_unresolved_extras(line) && !self.is_lock(config)))
+    }
+
+    /// Fails for a line that passes for pinned, but allows several versions.
+    pub(crate) fn check_exact_versions(&self) -> Result<(), PackageError> {
+        let mut lines = self.list_lines().into_iter().map(|(_, line)| line);
+        match lines.find(|line| !is_option(line) && self.is_pinned(line) && !is_exact(line)) {
+            None => Ok(()),
+            Some(line) => Err(PackageError::Invalid(format!(
+                "{}: the requirement {:?} does not name one version; write NAME==VERSION, or a range without `==` and `--hash`",
+                self.path,
+                remove_suffixes(&line)
+            ))),
+        }
+    }
+
+    /// Returns whether uv must refuse every file that lacks a pinned hash.
+    pub fn requires_hashes(&self) -> bool {
+        !self.is_self_contained() && self.find_unpinned_line().is_none()
+    }
+
     /// Returns whether every wheel comes from the function's own files.
     pub fn is_self_contained(&self) -> bool {
         let is_own = |location: &String| is_own_path(location) && !location.ends_with(".html");
@@ -99,7 +134,11 @@ impl Requirements {
         if self.find_unpinned_line().is_none() {
             inputs.files.retain(|path, _| path.ends_with(".whl"));
         }
-        compute_sha256(&[inputs.encode(), self.content.clone()].concat())
+        // uv resolves `--find-links` against this file's directory, which then decides between wheels.
+        let mut wheel_directories = inputs.files.keys().map(|path| Path::new(path).parent());
+        let is_ambiguous = self.is_self_contained() && !wheel_directories.all_equal();
+        let path = if is_ambiguous { &self.path } else { "" };
+        compute_sha256(&[&inputs.encode(), &self.content, path.as_bytes()].concat())
     }
 
     /// Returns the option with which uv reads only the machine's own settings, or none at all.
@@ -151,9 +190,10 @@ impl Requirements {
         locations.collect()
     }
 
+    /// The keys of existing installations depend on this, so a new version has further checks.
     fn is_pinned(&self, line: &str) -> bool {
         let requirement = remove_marker(line);
-        if line.starts_with("--") {
+        if is_option(line) {
             !FILE_OPTIONS.iter().any(|option| line.starts_with(option))
         } else if line.contains("--hash") {
             true
@@ -164,7 +204,9 @@ impl Requirements {
                     .map_or(requirement, |pair| pair.1.trim()),
             )
         } else {
-            is_exact(line) && !requirement.contains('@') && self.is_self_contained()
+            requirement.contains("==")
+                && !requirement.contains(['*', '@'])
+                && self.is_self_contained()
         }
     }
 }
@@ -182,8 +224,22 @@ fn parse_wheel_location(line: &str) -> Option<&str> {
 
 /// Returns whether the requirement in `line` allows one version only.
 fn is_exact(line: &str) -> bool {
-    let requirement = remove_marker(line);
-    (requirement.contains("==") && !requirement.contains('*')) || requirement.contains(".whl")
+    let requirement = remove_suffixes(line);
+    EXACT_REQUIREMENT.is_match(requirement) || requirement.contains(".whl")
+}
+
+/// A line with hashes comes from a resolver, which has also listed what its extras need.
+fn has_unresolved_extras(line: &str) -> bool {
+    !is_option(line) && !line.contains("--hash") && remove_marker(line).contains('[')
+}
+
+fn is_option(line: &str) -> bool {
+    line.starts_with("--")
+}
+
+/// Removes the marker and the hashes.
+fn remove_suffixes(line: &str) -> &str {
+    remove_marker(line.split("--hash").next().unwrap_or_default())
 }
 
 fn remove_marker(line: &str) -> &str {

@@ -33,7 +33,7 @@ fn scan_and_lock(
             requirements.is_stale_lock(&local.config)?
                 || is_new
                     && (local.unpinned_requirement.is_some()
-                        || requirements.may_lack_markers(&local.config)?)
+                        || requirements.is_incomplete_lock(&local.config)?)
         }
         None => false,
     };

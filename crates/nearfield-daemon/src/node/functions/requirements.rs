@@ -230,6 +230,12 @@ fn declare_installer(
     // A build could give each node other bytes, so only wheels are accepted.
     let arguments = "uv pip install --quiet --no-deps --no-build --no-cache --compile-bytecode";
     command.extend(arguments.split(' ').map(String::from));
+    // Otherwise uv ignores the hashes of a line that allows several versions.
+    command.extend(
+        requirements
+            .requires_hashes()
+            .then(|| "--require-hashes".into()),
+    );
     command.extend([
         requirements.get_settings_option(),
         format!("--python={interpreter}"),
