@@ -182,7 +182,7 @@ components:
     params:
       name: params
       in: query
-      description: With `blob`, the function's other parameters as a JSON object
+      description: With `blob`, the function's other parameters as a JSON object. A value with both a raw `+` and a raw `:` is refused.
       schema: { type: string, contentMediaType: application/json }
     input:
       name: Nearfield-Input

@@ -89,10 +89,17 @@ fn insert_digest(params: &[u8], key: &str, hex_digest: &str) -> Result<Vec<u8>, 
         .map_err(|error| refuse_query(format_args!("`blob` is {key:?}, but {error}")))
 }
 
-/// Refuses invalid UTF-8, since a replacement character would give different `params` one identity.
+/// Decodes the query as a form. Refuses what would give different `params` one identity: invalid UTF-8,
+/// and a `+` that may stand for itself. A form encoder, for which it is a space, also escapes `:`.
 pub fn parse_query<T: DeserializeOwned>(uri: &Uri) -> Result<T, Failure> {
     let query = uri.query().unwrap_or_default();
     (percent_decode_str(query).decode_utf8()).map_err(refuse_query)?;
+    if let Some(pair) = (query.split('&')).find(|pair| pair.contains('+') && pair.contains(':')) {
+        let name = pair.split('=').next().unwrap_or_default();
+        return Err(refuse_query(format_args!(
+            "the `+` in {name:?} may be a plus sign or a space; write %2B or %20, as encodeURIComponent does"
+        )));
+    }
     serde_urlencoded::from_str(query).map_err(refuse_query)
 }
 

@@ -74,6 +74,7 @@ fn invalid_requests_are_refused_before_the_body_is_sent() -> Result<()> {
         ("blob=a&params=%7B", &[], "`params`: unexpected end"),
         ("blob=a&params=%7B%22a%22:1%7D", &[], "already has a value"),
         ("blob=a&params=%7B%22%E5%22:1%7D", &[], "invalid utf-8"),
+        ("blob=a&params=%7B%22b%22:%22A+B%22%7D", &[], "write %2B"),
         ("blob=a", &[form], "not a multipart form"),
     ] {
         let stream = send_head(&cluster, &format!("/test/echo-blobs?{query}"), headers, 9)?;
