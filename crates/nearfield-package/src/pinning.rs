@@ -382,7 +382,7 @@ pub fn plan_functions(
     for (index, local) in declarations.iter().enumerate() {
         let is_default =
             (declarations[..index].iter()).all(|other| other.config.name != local.config.name);
-        plan.add_settings_proposals(map, local);
+        plan.add_settings_proposals(map, local, local.config.is_placed_on(node));
         if local.config.is_placed_on(node) {
             plan.add_installed_version(map, local, is_default);
         }
@@ -504,8 +504,14 @@ impl FunctionPlan {
         }
     }
 
-    /// A node votes on a version's settings even if it does not run the version.
-    fn add_settings_proposals(&mut self, map: &ClusterMap, local: &LocalDeclaration) {
+    /// A node votes on a version's settings even if the function is placed on other nodes. It then cannot
+    /// tell the versions that differ only in their files apart, but a shorter retention needs every vote.
+    fn add_settings_proposals(
+        &mut self,
+        map: &ClusterMap,
+        local: &LocalDeclaration,
+        is_placed: bool,
+    ) {
         let function = local.config.name.to_string();
         let config = local.config.without_node_settings();
         for pinned in map
@@ -518,6 +524,7 @@ impl FunctionPlan {
                 && pinned.declaration != config.to_redeclaration(&pinned.declaration)
                 && decode_declaration(pinned)
                     .is_ok_and(|config| config.find_differing_key(&local.config).is_none())
+                && (!is_placed || local.is_installed_as(pinned))
             {
                 let version = local.apply_settings(pinned);
                 self.proposals.push(VersionProposal {

@@ -90,6 +90,15 @@ impl FileScanner {
         searches_archives: bool,
     ) -> Result<(Manifest, Option<PackageError>), PackageError> {
         let mut refusal = check_external_scripts(config, None).err();
+        let mut window = self.search.create_window(false);
+        window.search_bytes(config.to_declaration().as_bytes());
+        if window.has_credential {
+            refusal.get_or_insert(PackageError::Invalid(
+                "`command` or `environment` has a cluster's token or private key, which every node would store; \
+                 pass it in a file that `secrets` names"
+                    .into(),
+            ));
+        }
         let mut manifest = Manifest::default();
         let secrets_directory =
             (self.secrets_directory.as_ref()).and_then(|path| path.canonicalize().ok());

@@ -1,6 +1,7 @@
-//! Files that `command` names, and that appear after their installed version was pinned.
+//! Files that `command` names, and that appear or change after their installed version was pinned.
 
 use std::fs;
+use std::time::Duration;
 
 use nearfield_membership::{ClusterMap, Function, FunctionVersion};
 use nearfield_package::{FunctionPlan, Origin, plan_functions};
@@ -119,4 +120,22 @@ fn no_version_is_proposed_before_its_script_is_installed() {
         fs::write(directory.path().join("main.py"), "pass").unwrap();
         assert_eq!(plan_function(&config, &[]).proposals.len(), 1);
     }
+}
+
+#[test]
+fn an_edit_changes_no_setting_of_the_previous_code() {
+    let directory = create_directory(&["run.sh"]);
+    let mut config = declare_function(directory.path(), &["sh", "run.sh"], None);
+    config.version.clear();
+    let previous = pin_version(&config);
+    fs::write(directory.path().join("run.sh"), "edited").unwrap();
+    let edited = pin_version(&config);
+    config.retention = Some(Duration::from_secs(5));
+    let plan = plan_function(&config, &[previous, edited.clone()]);
+    let digests = Vec::from_iter(
+        plan.proposals
+            .iter()
+            .map(|proposal| proposal.version.digest),
+    );
+    assert_eq!(digests, [edited.digest]);
 }

@@ -219,3 +219,24 @@ fn only_a_new_versions_archives_are_decompressed() {
     fs::write(&path, wrap_content(&text, "xz")).unwrap();
     assert!(finds_key(&versions));
 }
+
+#[test]
+fn a_credential_is_refused_in_the_declaration() {
+    let (credentials, directory) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    (CredentialsDirectory::new(credentials.path()).create(&[], false)).unwrap();
+    for (name, is_refused) in [
+        ("call.token", true),
+        ("token.key", true),
+        ("authority.pem", false),
+    ] {
+        let text = fs::read_to_string(credentials.path().join(name)).unwrap();
+        let in_command =
+            declare_function(directory.path(), &["tool", &format!("--key={text}")], None);
+        let mut in_environment = declare_function(directory.path(), &["tool"], None);
+        in_environment.environment.insert("KEY".into(), text);
+        for config in [in_command, in_environment] {
+            let refusal = scan_declaration(&config).refusal.unwrap_or_default();
+            assert_eq!(refusal.contains("`secrets`"), is_refused, "{name}");
+        }
+    }
+}
