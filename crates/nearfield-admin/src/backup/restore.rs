@@ -18,7 +18,7 @@ use super::local_files::{
     check_replaceable, complete_log, copy_restore_history, rename_credentials,
     restore_cluster_file, restore_revocation_files, write_missing_files,
 };
-use crate::control::{ControllerClient, LogEntry, RestoreLog, create_clients};
+use crate::control::{ControllerClient, LogEntry, PendingDeletion, RestoreLog, create_clients};
 use crate::revocations::{fetch_revocations, send_revocations};
 use crate::sites::{SiteArguments, visit_sites};
 
@@ -37,6 +37,7 @@ struct Restoration<'a> {
     sites: Vec<ClusterConfig>,
     /// The entries of the backup and of the log.
     log_entries: Vec<LogEntry>,
+    pending_deletions: Vec<PendingDeletion>,
     offline_nodes: &'a [String],
 }
 
@@ -63,15 +64,13 @@ pub async fn restore_backup(
     log_entries.extend(RestoreLog::read_entries(&config)?);
     println!("The backup is from {}.", format_time(index.unix_seconds));
     // The backup has an earlier one if it has committed.
-    for pending in RestoreLog::read_pending_deletions(&config)? {
-        if pending.unix_seconds >= index.unix_seconds {
-            println!(
-                "The interrupted `delete` in {} from {} counts as committed.",
-                pending.record.selector.function,
-                format_time(pending.unix_seconds)
-            );
-            log_entries.push(LogEntry::Deletion(pending));
-        }
+    let mut pending_deletions = RestoreLog::read_pending_deletions(&config)?;
+    pending_deletions.retain(|pending| pending.deletion.unix_seconds >= index.unix_seconds);
+    for pending in pending_deletions.extract_if(.., |pending| !pending.is_bounded()) {
+        println!(
+            "{} is not restored, since release 0.7.0 did not record which results preceded it; repeat it.",
+            describe_interruption(&pending)
+        );
     }
     let log_path = RestoreLog::get_path(&config);
     if !log_path.exists() {
@@ -86,6 +85,7 @@ pub async fn restore_backup(
         config,
         sites,
         log_entries,
+        pending_deletions,
         offline_nodes,
     };
     restoration.restore_cluster(has_new_cluster_file).await
@@ -280,7 +280,18 @@ impl Restoration<'_> {
     /// so a site ignores those of the others.
     async fn restore_map(&self, client: &ControllerClient) -> anyhow::Result<()> {
         client.clear_router_caches().await?;
-        let deletions = Vec::from_iter(self.log_entries.iter().filter_map(LogEntry::as_deletion));
+        let mut deletions =
+            Vec::from_iter(self.log_entries.iter().filter_map(LogEntry::as_deletion));
+        let map = client.read_map().await?;
+        for pending in &self.pending_deletions {
+            if pending.deletion.record.history.cluster_id == map.get_cluster_id()
+                && pending.is_newer_than(&map)
+            {
+                let description = describe_interruption(pending);
+                client.print_line(format_args!("{description} counts as committed."));
+                deletions.push(&pending.deletion);
+            }
+        }
         let restored_count = (client.restore_deletions(deletions)).await?;
         client.print_line(format_args!(
             "Restored {restored_count} deletion(s) that the cluster lacked."
@@ -304,6 +315,14 @@ async fn is_any_site_running(clients: &[ControllerClient]) -> bool {
         .iter()
         .map(ControllerClient::has_listening_controller);
     join_all(checks).await.contains(&true)
+}
+
+fn describe_interruption(pending: &PendingDeletion) -> String {
+    format!(
+        "The interrupted `delete` in {} from {}",
+        pending.deletion.record.selector.function,
+        format_time(pending.deletion.unix_seconds)
+    )
 }
 
 fn format_time(unix_seconds: u64) -> impl std::fmt::Display {

@@ -1,7 +1,7 @@
 //! `delete`, which commits a deletion to the map and waits until no node serves the old outcomes.
 
 use std::io::{self, ErrorKind};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use anstream::{eprint, eprintln};
 use anyhow::{Context, bail, ensure};
@@ -10,7 +10,9 @@ use nearfield_daemon::config::ClusterConfig;
 use nearfield_daemon::monitor::search::{
     MAP_VERSION_PATH, SearchKind, TargetArguments, search_node,
 };
-use nearfield_membership::{ClusterMap, DeletionRecord, Incarnation, NodeState, Operation};
+use nearfield_membership::{
+    ClusterMap, DeletionRecord, Incarnation, NodeState, Operation, RolloutPlan,
+};
 use nearfield_wire::binding::get_own_version;
 use nearfield_wire::config::NodeConfig;
 use nearfield_wire::{Role, Selector};
@@ -166,18 +168,9 @@ impl ControllerClient {
     /// Deletes what `selector` selects, and returns once every node has confirmed or is not running.
     pub async fn delete_outcomes(&self, selector: &Selector) -> anyhow::Result<()> {
         let log = RestoreLog::open(&self.config).context("nothing was deleted")?;
-        let map = self.read_map().await?;
-        let intent = DatedDeletion {
-            record: DeletionRecord::new(
-                selector.clone(),
-                map.get_version() + 1,
-                &map.get_history(),
-            ),
-            unix_seconds: UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(),
-            is_time_upper_bound: false,
-        };
-        let pending =
-            PendingDeletion::create_file(&self.config, &intent).context("nothing was deleted")?;
+        let map = self.commit_barrier().await.context("nothing was deleted")?;
+        let intent = PendingDeletion::new(selector.clone(), &map);
+        let pending = (intent.create_file(&self.config)).context("nothing was deleted")?;
         let record = match self.commit_deletion(selector, map.get_version()).await {
             Ok(Ok(record)) => record,
             Ok(Err(refusal)) => return pending.remove_file().and(Err(refusal)),
@@ -185,11 +178,23 @@ impl ControllerClient {
                 return Err(error.context("the deletion may have committed; repeat the command"));
             }
         };
-        let entry = LogEntry::Deletion(DatedDeletion { record, ..intent });
+        let entry = LogEntry::Deletion(DatedDeletion {
+            record,
+            ..intent.deletion
+        });
         (log.append_entries(&[entry]))
             .context("the deletion is committed, but not logged; repeat the command")?;
         pending.remove_file()?;
         self.confirm_deletion(&selector.function.to_string()).await
+    }
+
+    /// Commits an empty rollout, and returns a map that has it. Its version separates the outcomes that
+    /// precede this call from later ones, which an idle cluster would save under one version.
+    async fn commit_barrier(&self) -> anyhow::Result<ClusterMap> {
+        let (command_id, plan) = (rand::random(), RolloutPlan::default());
+        let operation = Operation::StartRollout { command_id, plan };
+        (self.commit_operation(&operation, |map| map.find_rollout(command_id).is_some())).await?;
+        self.read_map().await
     }
 
     /// Returns the record of the map's entry for the deletion, or the leader's refusal. Fails if neither is known.

@@ -21,6 +21,7 @@ use nearfield_transport::create_runtime;
 pub use self::client::ControllerClient;
 use self::functions::FunctionCommand;
 pub use self::functions::{Catalog, PackageDownloader};
+pub use self::pending_deletion::PendingDeletion;
 pub use self::restore_log::{DatedDeletion, LogEntry, RestoreLog};
 use crate::revocations::send_recorded_revocations;
 use crate::sites::{SiteArguments, run_in_sites, visit_sites};

@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 
 use crate::support::*;
 
-fn create_backup(project: &Project, cluster: &LocalCluster) -> Result<String> {
+pub fn create_backup(project: &Project, cluster: &LocalCluster) -> Result<String> {
     let path = project.get_path("backup").to_string_lossy().into_owned();
     cluster.run_command(&["backup", &path])?;
     Ok(path)
@@ -26,7 +26,7 @@ fn list_states(cluster: &LocalCluster) -> Result<Value> {
 }
 
 /// Returns the identifier of the execution that produced the result of request `index`.
-fn get_execution_id(cluster: &LocalCluster, index: u64) -> Result<Value> {
+pub fn get_execution_id(cluster: &LocalCluster, index: u64) -> Result<Value> {
     let params = build_ocr_params(index, 1).to_string();
     Ok(cluster
         .call("edge-0", OCR_FUNCTION, &params)?

@@ -3,6 +3,7 @@
 mod backup;
 mod checkpoints;
 mod deployment;
+mod failed_deletions;
 mod multiplexing;
 mod pinning;
 mod removal;
