@@ -18,8 +18,10 @@ pub(super) type Term = (u64, u64, BranchId);
 /// and routes contain version numbers, so none may be used twice.
 pub(super) const VERSION_GAP: u64 = 1_000_000;
 
-/// The number of latest terms that a map remembers.
-const MAX_BRANCH_COUNT: usize = 256;
+/// The number of latest terms that a map remembers below protocol version 2, and that routers receive.
+const RECENT_BRANCH_COUNT: usize = 256;
+/// The same from protocol version 2 on. `restore` needs the term in which the disks were copied.
+const MAX_BRANCH_COUNT: usize = 65_536;
 
 /// A random number that identifies the map versions of one term of leadership.
 #[derive(
@@ -71,7 +73,7 @@ impl Lineage {
     pub fn covers_position(&self, position: MapPosition) -> bool {
         match self.find_branch(position.version) {
             Some(branch) => branch == position.branch,
-            None => self.0.len() == MAX_BRANCH_COUNT,
+            None => self.0.len() >= RECENT_BRANCH_COUNT,
         }
     }
 
@@ -82,11 +84,14 @@ impl Lineage {
             .map(|(&(first, branch), last)| (first, last, branch))
     }
 
-    pub fn append_version(&mut self, version: u64, branch: BranchId) {
+    pub fn append_version(&mut self, version: u64, branch: BranchId, protocol_version: u32) {
+        let max_count = match protocol_version {
+            2.. => MAX_BRANCH_COUNT,
+            _ => RECENT_BRANCH_COUNT,
+        };
         if self.find_branch(version) != Some(branch) {
             self.0.push((version, branch));
-            self.0
-                .drain(..self.0.len().saturating_sub(MAX_BRANCH_COUNT));
+            self.0.drain(..self.0.len().saturating_sub(max_count));
         }
     }
 }
@@ -102,10 +107,11 @@ impl ClusterMap {
     pub fn create_route_lineage(&self) -> RouteLineage {
         let mut terms = Vec::new();
         for (_, Lineage(branches)) in self.iter_lineages() {
-            if branches.len() == MAX_BRANCH_COUNT {
+            if branches.len() >= RECENT_BRANCH_COUNT {
                 terms.clear();
             }
-            terms.extend(branches.iter().map(|(start, branch)| (*start, branch.0)));
+            let recent = &branches[branches.len().saturating_sub(RECENT_BRANCH_COUNT)..];
+            terms.extend(recent.iter().map(|(start, branch)| (*start, branch.0)));
         }
         terms.into()
     }

@@ -447,7 +447,8 @@ impl ClusterMap {
         self.version = delta.version;
         self.predates_pinning &= !delta.ends_unpinned_outcomes;
         self.holder_change_count += u64::from(delta.changes_shard_holders);
-        self.lineage.append_version(delta.version, delta.branch);
+        self.lineage
+            .append_version(delta.version, delta.branch, self.protocol_version);
         self.protocol_version = delta.protocol_version.unwrap_or(self.protocol_version);
         if let Some(counter) = delta.age {
             self.set_age(counter);

@@ -347,3 +347,17 @@ fn after_a_recovery_a_deletion_covers_outcomes_that_are_newer_than_every_map() {
     model.apply_events(&[Event::Recover, Event::Restore]);
     assert!(model.is_deleted(0, map_version), "the outcome has returned");
 }
+
+#[test]
+fn a_deletion_spares_later_outcomes_after_hundreds_of_terms() {
+    for (terms_before_deletion, terms_before_restore) in [(300, 0), (0, 300), (300, 300)] {
+        let mut model = Model::new();
+        model.commit_version(|draft| draft.raise_protocol_version(2));
+        model.apply_events(&[Event::Elect, Event::CopyDisks]);
+        model.apply_events(&vec![Event::Commit; 400]);
+        model.apply_events(&vec![Event::Elect; terms_before_deletion]);
+        model.apply_events(&[Event::Delete(None), Event::PutBackDisks(1)]);
+        model.apply_events(&vec![Event::Elect; terms_before_restore]);
+        model.apply_event(&Event::Restore);
+    }
+}

@@ -91,7 +91,11 @@ fn convert_lineage(old: released::Lineage) -> Lineage {
     let (version, branch) = old.first().copied().unwrap_or_default();
     let mut lineage = Lineage::starting_at(version, BranchId(branch));
     for (version, branch) in old {
-        lineage.append_version(version, BranchId(branch));
+        lineage.append_version(
+            version,
+            BranchId(branch),
+            super::get_first_protocol_version(),
+        );
     }
     lineage
 }
