@@ -121,6 +121,8 @@ pub(crate) fn rebuild_map(
 /// Known incarnations die by the usual proofs, and those of lost versions by their generation. A fork's
 /// may still be running, so they need a proof too.
 fn evict_all_incarnations(node: &mut Node, forks: &[&ClusterMap]) {
+    // The next registration must show whether its disk has the latest generation.
+    (node.disk_generations).extend(Some(node.generation).filter(|generation| *generation > 0));
     let forked_nodes = forks.iter().filter_map(|fork| fork.get_node(node.id));
     for forked in forked_nodes.filter(|forked| forked.name == node.name) {
         node.generation = node.generation.max(forked.generation);

@@ -5,7 +5,10 @@
 
 use std::collections::BTreeSet;
 
-use super::{ClusterMap, Copyset, Draft, Incarnation, Node, NodeId, NodeState, QUORUM, Recovery};
+use super::{
+    ClusterMap, Copyset, Draft, GENERATION_GAP, Incarnation, Node, NodeId, NodeState, QUORUM,
+    Recovery,
+};
 use crate::Registration;
 use crate::rules::Rule;
 
@@ -36,14 +39,14 @@ impl Node {
         self.lacks_generation(generation) && !self.absent_generations.contains(&generation)
     }
 
-    /// Returns the latest absent generation from before the disk's first use.
+    /// Returns the latest absent generation, except those to which a recovery of the map has advanced
+    /// one of the current disk. No process has had them.
     fn find_replaced_generation(&self) -> Option<u32> {
-        let first_generation =
-            (self.disk_generations.iter().copied()).fold(self.generation, u32::min);
-        self.absent_generations
-            .range(..first_generation)
-            .next_back()
-            .copied()
+        let is_skipped = |absent: u32| {
+            (self.disk_generations.iter())
+                .any(|own| *own < absent && (absent - own).is_multiple_of(GENERATION_GAP))
+        };
+        (self.absent_generations.iter().copied()).rfind(|absent| !is_skipped(*absent))
     }
 
     /// Records the disk of `registration`. It must precede the increment of `generation`.

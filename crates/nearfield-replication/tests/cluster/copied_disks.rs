@@ -85,7 +85,7 @@ fn has_stale_map(cluster: &Cluster) -> bool {
 }
 
 /// Does nothing unless the controller asks for a recovery.
-fn recover_map(cluster: &mut Cluster) {
+pub fn recover_map(cluster: &mut Cluster) {
     cluster.wait_until(5, |cluster| {
         let options = RecoveryOptions::default();
         (cluster.controller.recover_map(cluster.now, &options)).is_ok()

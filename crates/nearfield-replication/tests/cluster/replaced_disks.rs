@@ -3,6 +3,7 @@
 use nearfield_membership::Operation;
 use nearfield_replication::{FailureReason, MemoryStorage};
 
+use crate::copied_disks::recover_map;
 use crate::harness::{Call, Cluster};
 use crate::scenario::Scenario;
 
@@ -134,6 +135,63 @@ fn two_missing_nodes_that_return_with_old_copies_do_not_end_a_doubt() {
     cluster.wait_until_replicated();
     cluster.expect_outcome(Call::Lookup, scenario.survivor, 0);
     assert!(cluster.get_map().describe_shard_waits().is_empty());
+}
+
+/// Release 0.5.0 listed missing disks without their generations.
+#[test]
+fn old_copy_does_not_replace_a_missing_disk_of_an_unknown_generation() {
+    let mut scenario = Scenario::start();
+    let [copied, destroyed] = scenario.lost_nodes;
+    let copy = scenario.cluster.get_engine(copied).get_storage().clone();
+    scenario.cluster.restart_node(copied);
+    scenario.cluster.wait_until_replicated();
+    scenario.cluster.run_for_millis(10_000);
+    scenario.lose_both_copies();
+    let cluster = &mut scenario.cluster;
+    let mut map = serde_json::to_value(cluster.get_map()).unwrap();
+    for node in scenario.lost_nodes {
+        map["nodes"][node]["missing_generations"] = serde_json::json!([]);
+    }
+    cluster.restart_controller(serde_json::from_value(map).unwrap());
+    let original = swap_disk(cluster, copied, copy);
+    cluster.run_for_millis(5000);
+    cluster.force_removal(destroyed);
+    cluster.run_for_millis(20_000);
+    cluster.expect_failure(scenario.survivor, 0, FailureReason::InDoubt);
+
+    cluster.replace_disk(copied, original);
+    cluster.wait_until_replicated();
+    cluster.expect_outcome(Call::Lookup, scenario.survivor, 0);
+}
+
+#[test]
+fn two_old_disks_wait_for_the_previous_ones_after_a_recovery_of_the_map() {
+    let mut cluster = Cluster::start(6);
+    let (stale_map, replicas) = (cluster.get_map().clone(), cluster.get_replicas(0));
+    let holders = [replicas[0], replicas[1]];
+    let copies = holders.map(|node| {
+        let copy = cluster.get_engine(node).get_storage().clone();
+        cluster.restart_node(node);
+        cluster.wait_until_replicated();
+        (node, copy)
+    });
+    cluster.kill_node(replicas[2]);
+    let outcome = cluster.expect_outcome(Call::Claim, holders[0], 0);
+
+    cluster.restart_controller(stale_map);
+    let originals = copies.map(|(node, copy)| (node, swap_disk(&mut cluster, node, copy)));
+    (0..6).for_each(|node| cluster.restart_node(node));
+    cluster.run_for_millis(2000);
+    recover_map(&mut cluster);
+    cluster.run_for_millis(20_000);
+    cluster.expect_failure(holders[0], 0, FailureReason::Unavailable);
+    expect_wait_for_disks(&cluster, holders);
+
+    for (node, original) in originals {
+        cluster.replace_disk(node, original);
+    }
+    cluster.wait_until_replicated();
+    assert_eq!(cluster.expect_outcome(Call::Claim, holders[0], 0), outcome);
 }
 
 /// The lost replicas and three other observers record the survivor's gap. Those three lose their disks.
