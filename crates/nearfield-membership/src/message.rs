@@ -202,6 +202,9 @@ pub enum ControlMessage {
     RolloutReports {
         reporter: Incarnation,
         reports: Vec<RolloutReport>,
+        /// The version of the first map that the reporter has received.
+        #[serde(default)]
+        first_map_version: u64,
     },
 
     // From a controller to a compute node.

@@ -36,6 +36,7 @@ impl Agent {
                     incarnation,
                     disk_label,
                 });
+                self.first_map_version = snapshot.get_version();
                 self.membership = Some((incarnation, snapshot));
                 self.next_heartbeat_at = now;
             }

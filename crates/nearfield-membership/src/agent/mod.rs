@@ -76,6 +76,7 @@ pub struct Agent {
     config: AgentConfig,
     /// Set by the registration.
     membership: Option<(Incarnation, Arc<ClusterMap>)>,
+    first_map_version: u64,
     outcome_position: Option<MapPosition>,
     needs_snapshot: bool,
     map_problem: Option<String>,
@@ -113,6 +114,7 @@ impl Agent {
         let mut agent = Self {
             config,
             membership: None,
+            first_map_version: 0,
             outcome_position: None,
             needs_snapshot: false,
             map_problem: None,
@@ -296,8 +298,11 @@ impl Agent {
         if let Some((reporter, _)) = self.membership
             && !self.rollout_reports.is_empty()
         {
-            let reports = self.rollout_reports.clone();
-            self.send_to_leader(ControlMessage::RolloutReports { reporter, reports });
+            self.send_to_leader(ControlMessage::RolloutReports {
+                reporter,
+                reports: self.rollout_reports.clone(),
+                first_map_version: self.first_map_version,
+            });
         }
     }
 

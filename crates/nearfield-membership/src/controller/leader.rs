@@ -169,8 +169,13 @@ impl Leader {
                     self.schedule_plan(now);
                 }
             }
-            ControlMessage::RolloutReports { reporter, reports } if is_sender(reporter) => {
-                self.readiness.record_reports(now, reporter, reports);
+            ControlMessage::RolloutReports {
+                reporter,
+                reports,
+                first_map_version,
+            } if is_sender(reporter) => {
+                self.readiness
+                    .record_reports(now, reporter, first_map_version, reports);
                 self.schedule_plan(now + REPORT_BATCH_DELAY);
             }
             ControlMessage::Steps { reporter, steps } if is_sender(reporter) => {

@@ -259,3 +259,42 @@ fn a_silent_node_prevents_only_a_shorter_retention_and_only_if_it_may_be_running
         assert_eq!(entry.retention, retention.filter(|_| succeeds).map(seconds));
     }
 }
+
+/// Starts a deployment that shortens a retention, and then restarts the controller and `host_indexes`.
+fn restart_during_deployment(host_indexes: &[usize]) -> (Cluster, RolloutPlan) {
+    let mut cluster = start_cluster();
+    let mut deployment = create_deployment(cluster.get_map(), NAME, "1", 1);
+    deployment.target.retention = Some(seconds(9));
+    let plan = create_plan(&[deployment], &[]);
+    assert!(start_rollout(&mut cluster, 1, plan.clone()));
+    for index in host_indexes {
+        cluster.restart_host(*index);
+    }
+    cluster.restart_controller(Some(Arc::new(cluster.get_map().clone())));
+    cluster.run_until_healthy(seconds(2));
+    (cluster, plan)
+}
+
+#[test]
+fn a_rollout_that_only_disks_remember_is_reverted() {
+    let (mut cluster, _) = restart_during_deployment(&ALL_HOSTS);
+    report_ready_workers(&mut cluster);
+    let entry = cluster.get_map().find_version(NAME, "1").unwrap();
+    assert_eq!(entry.retention, None);
+    assert!(get_failure(&cluster, 1).unwrap().contains("restarted"));
+}
+
+#[test]
+fn a_rollout_continues_while_one_process_remembers_it() {
+    let (mut cluster, _) = restart_during_deployment(&[0, 1, 2]);
+    report_ready_workers(&mut cluster);
+    assert_eq!(get_failure(&cluster, 1), None);
+}
+
+#[test]
+fn a_rollout_continues_if_its_command_is_repeated_after_the_restart() {
+    let (mut cluster, plan) = restart_during_deployment(&ALL_HOSTS);
+    assert!(start_rollout(&mut cluster, 2, plan));
+    report_ready_workers(&mut cluster);
+    assert_eq!(get_failure(&cluster, 2), None);
+}

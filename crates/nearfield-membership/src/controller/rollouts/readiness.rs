@@ -1,6 +1,6 @@
 //! Decides from the compute nodes' reports whether a rollout may take its next step.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use nearfield_wire::Time;
@@ -21,26 +21,61 @@ const MIN_READY_FRACTION: f64 = 0.75;
 /// The leader's soft state for rollouts.
 #[derive(Clone, Debug, Default)]
 pub(in crate::controller) struct ReadinessReports {
-    /// Each node's latest reports, with their sender and time of arrival.
-    reports: BTreeMap<NodeId, (Incarnation, Time, Vec<RolloutReport>)>,
+    reports: BTreeMap<NodeId, NodeReports>,
+    /// The commands whose rollouts were running at this leader's election.
+    inherited_command_ids: Option<BTreeSet<u64>>,
     /// When this leader first saw each phase, by the rollout's identifier and `since_version`.
     phase_starts: BTreeMap<(u64, u64), Time>,
+}
+
+/// A node's latest reports.
+#[derive(Clone, Debug)]
+struct NodeReports {
+    sender: Incarnation,
+    first_map_version: u64,
+    received_at: Time,
+    reports: Vec<RolloutReport>,
 }
 
 /// What the active nodes have reported about one version.
 type NodeReadiness<'a> = [(&'a str, &'a VersionReadiness)];
 
 impl ReadinessReports {
-    pub fn record_reports(&mut self, now: Time, sender: Incarnation, reports: Vec<RolloutReport>) {
-        self.reports.insert(sender.node, (sender, now, reports));
+    pub fn record_reports(
+        &mut self,
+        now: Time,
+        sender: Incarnation,
+        first_map_version: u64,
+        reports: Vec<RolloutReport>,
+    ) {
+        let reports = NodeReports {
+            sender,
+            first_map_version,
+            received_at: now,
+            reports,
+        };
+        self.reports.insert(sender.node, reports);
     }
 
-    pub(super) fn track_rollouts(&mut self, now: Time, map: &ClusterMap) {
-        let phases = (map.iter_running_rollouts()).map(|rollout| {
+    pub(super) fn track_rollouts(&mut self, now: Time, draft: &Draft) {
+        self.inherited_command_ids.get_or_insert_with(|| {
+            let rollouts = draft.get_base().iter_running_rollouts();
+            BTreeSet::from_iter(rollouts.flat_map(|rollout| rollout.command_ids.clone()))
+        });
+        let phases = (draft.iter_running_rollouts()).map(|rollout| {
             let phase = (rollout.get_id(), rollout.since_version);
             (phase, *self.phase_starts.get(&phase).unwrap_or(&now))
         });
         self.phase_starts = phases.collect();
+    }
+
+    /// Returns whether this leader or a reporting process has seen the start of the current phase of
+    /// `rollout`. Otherwise it may come from copies of disks, and an operator may have stopped it since.
+    fn has_seen_start(&self, rollout: &Rollout) -> bool {
+        let is_new =
+            |id| (self.inherited_command_ids.as_ref()).is_some_and(|ids| !ids.contains(id));
+        rollout.command_ids.iter().any(is_new)
+            || (self.reports.values()).any(|node| node.first_map_version <= rollout.since_version)
     }
 
     /// Describes what the current phase of `rollout` waits for, or fails with the reason to end it.
@@ -60,9 +95,10 @@ impl ReadinessReports {
         let (mut active_reports, mut awaited_count, mut silent_names) = (Vec::new(), 0, Vec::new());
         for node in map.iter_compute_nodes() {
             let latest = (self.reports.get(&node.id))
-                .filter(|(sender, ..)| Some(*sender) == node.get_live_incarnation());
-            let silence = now - latest.map_or(started_at, |(_, time, _)| started_at.max(*time));
-            let report = (latest.into_iter().flat_map(|(.., reports)| reports))
+                .filter(|latest| Some(latest.sender) == node.get_live_incarnation());
+            let silence =
+                now - latest.map_or(started_at, |latest| started_at.max(latest.received_at));
+            let report = (latest.into_iter().flat_map(|latest| &latest.reports))
                 .find(|report| (report.rollout_id, report.since_version) == phase)
                 .filter(|_| silence < REPORT_TIMEOUT);
             // A node that is cut off would serve the old bytes beside those of a new run.
@@ -85,6 +121,12 @@ impl ReadinessReports {
         }
         if awaited_count > 0 || active_reports.is_empty() {
             return Ok(vec![format!("waiting for {awaited_count} compute nodes")]);
+        }
+        if !self.has_seen_start(rollout) {
+            return Err(
+                "every compute node has restarted before the command has completed; repeat it"
+                    .into(),
+            );
         }
         let mut waits = Vec::new();
         for (index, (function, version)) in rollout.list_awaited_versions().into_iter().enumerate()
