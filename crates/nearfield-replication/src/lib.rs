@@ -72,8 +72,8 @@ pub use rule::Rule;
 pub use settings::Settings;
 pub use storage::{
     CHUNK_BYTES, Import, ImportError, ImportFiles, ImportSummary, MemoryImporter, MemorySnapshot,
-    MemoryStorage, ResultImporter, ResultSnapshot, ScanVisitor, Storage, StorageError, SyncId,
-    Table,
+    MemoryStorage, ResultImporter, ResultSnapshot, ScanVisitor, ShardDigests, Storage,
+    StorageError, SyncId, Table,
 };
 pub use stored_result::{SliceSummary, StoredResult, Window};
 

@@ -13,12 +13,11 @@ use std::{io, iter};
 use bytes::Bytes;
 use nearfield_membership::NodeId;
 use nearfield_wire::Shard;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Import, ImportError, ImportFiles, ResultImporter, ResultSnapshot, SliceSummary, Storage,
-    StorageError, Window,
+    Import, ImportError, ImportFiles, ResultImporter, ResultSnapshot, ShardDigests, SliceSummary,
+    Storage, StorageError, Window,
 };
 
 #[derive(Debug, thiserror::Error)]
@@ -50,7 +49,8 @@ pub trait ResultSource {
 #[derive(Serialize, Deserialize)]
 enum Request {
     Summarize(Range<Shard>),
-    /// The reply begins with the total length of the slices, and continues with their chunks.
+    /// The reply begins with the total length of the slices and their [`ShardDigests`], and continues with
+    /// their chunks. Release 0.7.0 omits and ignores the digests.
     Export(Range<Shard>, BTreeMap<Window, BTreeMap<Shard, u64>>),
 }
 
@@ -81,7 +81,7 @@ impl<S: Storage> ResultCopy<S> {
     ) -> Result<Import<ImportFiles<S>>, CopyError> {
         let get_progress = || self.progress.upgrade().ok_or(CopyError::Cancelled);
         let digests: Vec<(Window, u64)> =
-            exchange(source, Request::Summarize(self.shards.clone()))?;
+            postcard::from_bytes(&exchange(source, Request::Summarize(self.shards.clone()))?)?;
         source.receive_frame()?;
         let mut windows = BTreeMap::new();
         for (window, digest) in digests {
@@ -97,7 +97,11 @@ impl<S: Storage> ResultCopy<S> {
         }
         // The snapshot would keep the files that merges replace.
         self.snapshot = None;
-        let total_bytes = exchange(source, Request::Export(self.shards, windows))?;
+        let header = exchange(source, Request::Export(self.shards, windows))?;
+        let (total_bytes, expected_digests) = match postcard::take_from_bytes(&header)? {
+            (total_bytes, []) => (total_bytes, ShardDigests::default()),
+            (total_bytes, digests) => (total_bytes, postcard::from_bytes(digests)?),
+        };
         get_progress()?.total_bytes.store(total_bytes, Relaxed);
         while let chunk = source.receive_frame()?
             && !chunk.is_empty()
@@ -105,17 +109,17 @@ impl<S: Storage> ResultCopy<S> {
             self.importer.add_chunk(&chunk)?;
             (get_progress()?.received_bytes).fetch_add(chunk.len() as u64, Relaxed);
         }
-        Ok(self.importer.finish()?)
+        let mut import = self.importer.finish()?;
+        import.summary.incomplete_shards =
+            expected_digests.list_differences(&import.summary.received_digests);
+        Ok(import)
     }
 }
 
-/// Sends `request`, and decodes the first frame of its reply.
-fn exchange<T: DeserializeOwned>(
-    source: &mut impl ResultSource,
-    request: Request,
-) -> Result<T, CopyError> {
+/// Sends `request`, and returns the first frame of its reply.
+fn exchange(source: &mut impl ResultSource, request: Request) -> Result<Bytes, CopyError> {
     source.send_request(&postcard::to_stdvec(&request)?)?;
-    Ok(postcard::from_bytes(&source.receive_frame()?)?)
+    source.receive_frame()
 }
 
 fn list_slices(
@@ -160,19 +164,23 @@ impl<T: ResultSnapshot> ResultExport<T> {
         windows: BTreeMap<Window, BTreeMap<Shard, u64>>,
     ) -> Result<(), CopyError> {
         let (mut ranges, mut total_bytes) = (Vec::new(), 0u64);
+        let mut exported_digests = ShardDigests::default();
         for (window, digests) in windows {
             let is_equal = |slice: &SliceSummary| digests.get(&slice.shard) == Some(&slice.digest);
             for run in list_slices(&self.snapshot, shards, window)?.split(is_equal) {
                 if let Some((first, last)) = run.first().zip(run.last()) {
                     ranges.push((first.shard..last.shard + 1, window));
-                    total_bytes += run.iter().map(|slice| slice.byte_count).sum::<u64>();
+                }
+                for slice in run {
+                    total_bytes += slice.byte_count;
+                    exported_digests.add_digest(slice.shard, slice.digest);
                 }
             }
         }
         let snapshot = self.snapshot.clone();
         let chunks = (ranges.into_iter())
             .flat_map(move |(shards, window)| snapshot.export_chunks(shards, window));
-        let header = postcard::to_stdvec(&total_bytes)?.into();
+        let header = postcard::to_stdvec(&(total_bytes, exported_digests))?.into();
         self.frames = Box::new(iter::once(Ok(header)).chain(chunks));
         Ok(())
     }
@@ -239,11 +247,40 @@ mod tests {
         let copy = create_copy(&mut receiver, Arc::downgrade(&progress));
         let import = copy.run(&mut source).unwrap();
         assert_eq!(import.summary.result_count, 6 * 4 + 1);
+        assert!(import.summary.incomplete_shards.is_empty());
         assert!(progress.total_bytes.load(Relaxed) > 0);
 
         receiver.commit_import(import.files).unwrap();
         let copy = create_copy(&mut receiver, Arc::downgrade(&progress));
         assert_eq!(copy.run(&mut source).unwrap().summary.result_count, 0);
+    }
+
+    /// Omits the chunks of an export after its first.
+    struct TruncatedExport(ResultExport<crate::MemorySnapshot>);
+
+    impl ResultSource for TruncatedExport {
+        fn send_request(&mut self, request: &[u8]) -> Result<(), CopyError> {
+            self.0.send_request(request)?;
+            self.0.frames = Box::new(Vec::from_iter(self.0.frames.by_ref().take(2)).into_iter());
+            Ok(())
+        }
+
+        fn receive_frame(&mut self) -> Result<Bytes, CopyError> {
+            self.0.receive_frame()
+        }
+    }
+
+    #[test]
+    fn a_shard_is_incomplete_if_the_source_lists_results_that_it_does_not_send() {
+        let mut storage = create_storage(|shard, hour| hour == 0 || shard == 4);
+        let mut source = TruncatedExport(ResultExport::new(storage.pin_results()));
+        let progress = Arc::default();
+        let copy = create_copy(&mut MemoryStorage::new(), Arc::downgrade(&progress));
+        let summary = copy.run(&mut source).unwrap().summary;
+        assert_eq!(
+            (summary.result_count, summary.incomplete_shards),
+            (6, vec![4])
+        );
     }
 
     #[test]

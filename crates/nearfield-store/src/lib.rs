@@ -15,6 +15,7 @@ mod deleted_file;
 mod directory;
 mod disk_storage;
 mod error;
+mod file_reads;
 mod format;
 mod key;
 mod log;

@@ -13,7 +13,7 @@ pub struct StoreSettings {
     pub free_space_floor_bytes: u64,
     /// The store also counts as full when the files under its directory reach this total length.
     pub max_bytes: Option<u64>,
-    /// The capacity of the cache of tree blocks and values.
+    /// The capacity of the cache of the blocks of tables.
     pub cache_bytes: u64,
     /// The limit of the in-memory filters of results, which need 1.6 bytes for each.
     pub index_bytes: u64,

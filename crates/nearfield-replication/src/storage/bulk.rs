@@ -1,9 +1,11 @@
 //! Compares and copies [`Table::Results`](super::Table::Results) in bulk, away from the event loop.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use nearfield_wire::Shard;
+use nearfield_wire::{Key, Shard};
+use serde::{Deserialize, Serialize};
 
 use super::StorageError;
 use crate::{ResultFacts, SliceSummary, Window};
@@ -68,6 +70,24 @@ pub struct Import<F> {
     pub summary: ImportSummary,
 }
 
+/// The sum of [`SliceSummary::digest`] for each shard.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ShardDigests(BTreeMap<Shard, u64>);
+
+impl ShardDigests {
+    pub(crate) fn add_digest(&mut self, shard: Shard, digest: u64) {
+        let sum = self.0.entry(shard).or_default();
+        *sum = sum.wrapping_add(digest);
+    }
+
+    /// Returns the shards for which `actual` has another digest, or none.
+    pub(crate) fn list_differences(&self, actual: &Self) -> Vec<Shard> {
+        let differences =
+            (self.0.iter()).filter(|(shard, digest)| actual.0.get(shard) != Some(digest));
+        differences.map(|(shard, _)| *shard).collect()
+    }
+}
+
 /// Describes the results that an import adds.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct ImportSummary {
@@ -75,9 +95,21 @@ pub struct ImportSummary {
     /// The smallest range that contains their shards.
     pub shards: Range<Shard>,
     pub max_map_version: u64,
+    /// The digest of all received results of each shard, including those that the store had.
+    pub received_digests: ShardDigests,
+    /// The shards in which that differs from the source's digest.
+    pub incomplete_shards: Vec<Shard>,
 }
 
 impl ImportSummary {
+    /// Must be called for each received entry, also if the store has it already.
+    pub fn record_receipt(&mut self, key: Key, facts: &ResultFacts) {
+        if !facts.is_repeated {
+            self.received_digests
+                .add_digest(key.get_shard(), facts.compute_digest(key));
+        }
+    }
+
     /// Ignores a repeated entry.
     pub fn add_result(&mut self, shard: Shard, facts: &ResultFacts) {
         if facts.is_repeated {

@@ -93,8 +93,9 @@ impl ResultImporter for MemoryImporter {
         for (key, value) in entries {
             let result = StoredResult::decode_entry(&key, &value)
                 .ok_or_else(|| build_error("a result does not decode"))?;
-            self.summary
-                .add_result(result.key.get_shard(), &ResultFacts::new(&result));
+            let facts = ResultFacts::new(&result);
+            self.summary.record_receipt(result.key, &facts);
+            self.summary.add_result(result.key.get_shard(), &facts);
             self.entries.push((key, value));
         }
         Ok(())

@@ -6,7 +6,9 @@ mod memory_bulk;
 
 use std::ops::{ControlFlow, Range};
 
-pub use bulk::{CHUNK_BYTES, Import, ImportError, ImportSummary, ResultImporter, ResultSnapshot};
+pub use bulk::{
+    CHUNK_BYTES, Import, ImportError, ImportSummary, ResultImporter, ResultSnapshot, ShardDigests,
+};
 use bytes::Bytes;
 pub use memory::MemoryStorage;
 pub use memory_bulk::{MemoryImporter, MemorySnapshot};

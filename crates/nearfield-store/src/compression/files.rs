@@ -9,8 +9,9 @@ use std::path::{Path, PathBuf};
 use nearfield_replication::StorageError;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::directory::{read_with_diagnosis, try_resync_directory};
+use crate::directory::try_resync_directory;
 use crate::error::{PathContext, Result, build_corruption_error, is_out_of_space};
+use crate::file_reads::{ReadMode, read_file_range};
 
 const FILE_PREFIX: &str = "dictionary-";
 const COPY_EXTENSIONS: [&str; 2] = ["a", "b"];
@@ -34,7 +35,7 @@ impl DictionaryFiles {
 
     /// Reports corruption only if both copies are damaged.
     pub fn read_dictionary(&self, id: DictionaryId) -> Result<Vec<u8>> {
-        match self.read_copies(id) {
+        match self.read_copies(id, ReadMode::Cached) {
             [Ok(dictionary), _] | [_, Ok(dictionary)] => Ok(dictionary),
             [Err(StorageError::Corrupt(_)), Err(error)] | [Err(error), _] => Err(error),
         }
@@ -54,9 +55,9 @@ impl DictionaryFiles {
     }
 
     /// Replaces each damaged or missing copy of a dictionary whose other copy is intact.
-    pub fn repair_copies(&self) -> Result<()> {
+    pub fn repair_copies(&self, mode: ReadMode) -> Result<()> {
         for id in self.list_ids().with_path(&self.directory)? {
-            let (index, dictionary) = match self.read_copies(id) {
+            let (index, dictionary) = match self.read_copies(id, mode) {
                 [Err(_), Ok(dictionary)] => (0, dictionary),
                 [Ok(dictionary), Err(_)] => (1, dictionary),
                 _ => continue,
@@ -94,10 +95,11 @@ impl DictionaryFiles {
         Ok(ids)
     }
 
-    fn read_copies(&self, id: DictionaryId) -> [Result<Vec<u8>>; 2] {
+    fn read_copies(&self, id: DictionaryId, mode: ReadMode) -> [Result<Vec<u8>>; 2] {
         COPY_EXTENSIONS.map(|extension| {
             let path = self.get_path(id, extension);
-            match read_with_diagnosis(&path, || fs::read(&path))?.split_first_chunk() {
+            let length = fs::metadata(&path).with_path(&path)?.len();
+            match read_file_range(&path, 0..length, mode)?.split_first_chunk() {
                 Some((checksum, dictionary)) if *checksum == compute_checksum(id, dictionary) => {
                     Ok(dictionary.to_vec())
                 }

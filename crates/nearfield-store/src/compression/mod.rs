@@ -17,6 +17,7 @@ use zstd::zstd_safe::{
 };
 
 use crate::error::{JobError, JobResult, Result, build_corruption_error};
+use crate::file_reads::ReadMode;
 use crate::threads::NO_PANIC;
 
 /// The id of the dictionary that has no content and no file.
@@ -151,6 +152,12 @@ impl Dictionaries {
             ids.insert(content.to_vec(), id);
         }
         Ok(ids[content])
+    }
+
+    /// Replaces the copies that are damaged on the disk. The lock excludes a dictionary that is being added.
+    pub fn repair_copies(&self) -> Result<()> {
+        let _adopted_ids = self.adopted_ids.lock().expect(NO_PANIC);
+        self.files.repair_copies(ReadMode::Direct)
     }
 
     pub fn load_dictionary(&self, id: DictionaryId) -> Result<Arc<Dictionary>> {

@@ -1,4 +1,4 @@
-//! The thread that reads all stored outcomes, so that damage is found while the other copies are intact.
+//! The thread that reads all stored files from the disk itself, so that damage is found while the other copies are intact.
 
 use std::time::{Duration, Instant};
 
@@ -8,6 +8,7 @@ use super::Maintenance;
 use crate::error::Result;
 use crate::key::get_prefix;
 use crate::results::ResultScrub;
+use crate::tree::TreeScrub;
 
 /// A pass over a billion results takes 11 hours.
 const BYTES_PER_SECOND: u64 = 8_000_000;
@@ -24,12 +25,15 @@ pub(super) fn run_scrubs(maintenance: &Maintenance) -> Result<()> {
     while wait_until(maintenance, due_time) {
         let start_time = Instant::now();
         let mut result_scrub = ResultScrub::new(&maintenance.results);
+        let mut tree_scrub = TreeScrub::new(&maintenance.tree)?;
+        maintenance.tree.dictionaries.repair_copies()?;
         let mut next_key = Some(vec![get_prefix(Table::Outcomes)]);
         loop {
             let step_time = Instant::now();
             let lengths = [
                 result_scrub.run_step(&maintenance.results)?,
-                scrub_tree(maintenance, &mut next_key)?,
+                tree_scrub.run_step(&maintenance.tree)?,
+                scrub_outcomes(maintenance, &mut next_key)?,
             ];
             let Some(byte_count) = lengths
                 .into_iter()
@@ -48,9 +52,12 @@ pub(super) fn run_scrubs(maintenance: &Maintenance) -> Result<()> {
     Ok(())
 }
 
-/// Reads the next mutable outcomes or segments of large ones, and returns their cost in bytes.
-fn scrub_tree(maintenance: &Maintenance, next_key: &mut Option<Vec<u8>>) -> Result<Option<u64>> {
-    let (Some(start), end) = (next_key.take(), [get_prefix(Table::Segments) + 1]) else {
+/// Decodes the next mutable outcomes, which needs their dictionaries, and returns their cost in bytes.
+fn scrub_outcomes(
+    maintenance: &Maintenance,
+    next_key: &mut Option<Vec<u8>>,
+) -> Result<Option<u64>> {
+    let (Some(start), end) = (next_key.take(), [get_prefix(Table::Outcomes) + 1]) else {
         return Ok(None);
     };
     let batch = maintenance.tree.read_range(&start, &end, TREE_BATCH_SIZE)?;

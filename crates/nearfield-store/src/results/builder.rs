@@ -147,8 +147,15 @@ impl Builder {
             item.partition_index = *indexes.entry(partition).or_insert(next_index);
         }
         let get_position = |item: &Item| (item.partition_index, item.window, item.prefix);
-        (self.items)
-            .sort_unstable_by_key(|item| (get_position(item), Reverse(item.facts.get_rank())));
+        // Equal records become adjacent. A lookup takes two of them in one file for damage.
+        let get_copy_order = |item: &Item| {
+            let key = decode_record(&self.records, item).key;
+            (key, Reverse(item.facts.get_rank()), item.facts.saved_at)
+        };
+        self.items.sort_unstable_by(|left, right| {
+            (get_position(left).cmp(&get_position(right)))
+                .then_with(|| get_copy_order(left).cmp(&get_copy_order(right)))
+        });
         self.items.dedup_by(|lower, kept| {
             get_position(lower) == get_position(kept)
                 && decode_record(&self.records, lower).key == decode_record(&self.records, kept).key

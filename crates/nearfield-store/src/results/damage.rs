@@ -9,6 +9,7 @@ use itertools::Itertools;
 use nearfield_wire::Shard;
 
 use super::FileId;
+use super::directory::StoredFile;
 use super::file::ResultFile;
 use crate::log::LogPosition;
 use crate::threads::NO_PANIC;
@@ -23,10 +24,10 @@ pub(crate) struct Damage {
 }
 
 impl Damage {
-    pub(super) fn add_shard(&self, file: &ResultFile, shard: Shard) {
+    pub(super) fn add_shard(&self, file: &StoredFile, shard: Shard) {
         let mut entries = self.entries.lock().expect(NO_PANIC);
-        entries.entry((file.get_id(), shard)).or_insert_with(|| {
-            let path = file.stored.path.display();
+        entries.entry((file.id, shard)).or_insert_with(|| {
+            let path = file.path.display();
             tracing::error!(%path, shard, "a result is corrupt; the replica copies it from a peer");
             None
         });

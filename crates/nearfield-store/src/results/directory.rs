@@ -6,7 +6,6 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
@@ -14,20 +13,18 @@ use std::time::Duration;
 
 use nearfield_replication::StorageError;
 use nix::errno::Errno;
-use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use nix::libc;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::RetainedFile;
-use crate::directory::{read_with_diagnosis, try_resync_directory};
+use crate::directory::try_resync_directory;
 use crate::error::{JobError, JobResult, PathContext, Result, build_corruption_error};
+use crate::file_reads::{ReadMode, STEP_BYTES, read_file_range};
 use crate::threads::NO_PANIC;
 
 pub(crate) const DIRECTORY_NAME: &str = "results";
-/// The length of each write, and of each sequential read. Log syncs queue behind at most this much.
-pub(super) const STEP_BYTES: usize = 256 << 10;
 /// A bad sector makes this much of a file unreadable.
 const PAGE_BYTES: u64 = 4096;
 const STEP_PAUSE: Duration = Duration::from_micros(300);
@@ -60,6 +57,7 @@ pub(super) struct StoredFile {
     length: AtomicU64,
     /// Prevents the deletion. It is set while the catalog on the disk may name the file.
     pub is_cataloged: AtomicBool,
+    read_mode: ReadMode,
 }
 
 impl StoredFile {
@@ -71,14 +69,18 @@ impl StoredFile {
         if range.start > range.end || range.end > self.get_length() {
             return Err(build_corruption_error(&self.path, "the file is truncated"));
         }
-        let mut bytes = vec![0; (range.end - range.start) as usize];
-        read_with_diagnosis(&self.path, || {
-            let file = File::open(&self.path)?;
-            // Readahead would turn a step into a read of megabytes, behind which log syncs wait.
-            posix_fadvise(&file, 0, 0, PosixFadviseAdvice::POSIX_FADV_RANDOM)?;
-            file.read_exact_at(&mut bytes, range.start)
-        })?;
-        Ok(bytes)
+        read_file_range(&self.path, range, self.read_mode)
+    }
+
+    /// Returns a handle that reads from the disk itself. It does not prevent the file's deletion.
+    pub fn bypass_page_cache(&self) -> Self {
+        Self {
+            path: self.path.clone(),
+            length: self.get_length().into(),
+            is_cataloged: false.into(),
+            read_mode: ReadMode::Direct,
+            ..*self
+        }
     }
 
     /// Like [`Self::read_bytes`], but a bad sector gives zeros, which no checksum accepts.
@@ -141,6 +143,7 @@ impl Directory {
                 length: fs::metadata(&path).with_path(&path)?.len().into(),
                 path,
                 is_cataloged: false.into(),
+                read_mode: ReadMode::Cached,
             }));
         }
         let directory = Self {
@@ -162,6 +165,7 @@ impl Directory {
             path,
             length: 0.into(),
             is_cataloged: false.into(),
+            read_mode: ReadMode::Cached,
         });
         self.files.lock().expect(NO_PANIC).push(file.clone());
         Ok(FileWriter {

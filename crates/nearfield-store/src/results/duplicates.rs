@@ -10,7 +10,7 @@ use nearfield_replication::StoredResult;
 use nearfield_wire::{Key, Shard};
 
 use super::index::{IndexEntry, Prefix, Run, compute_prefix, get_first_prefix, get_shard};
-use super::lookup::ReadError;
+use super::lookup::{EntryReader, ReadError};
 use super::view::View;
 use super::{FileId, Results};
 
@@ -50,13 +50,14 @@ impl<'a> DuplicateSearch<'a> {
         if self.runs.is_empty() {
             return Ok(duplicates);
         }
+        let mut reader = EntryReader::new(self.results, self.view);
         for prefix in self.find_shared_prefixes(shards, keys)? {
             for (run, selected_slots) in &self.runs {
                 if !run.may_contain(prefix) {
                     continue;
                 }
                 for entry in iter_selected_entries(run, selected_slots, prefix..prefix + 1) {
-                    let found = self.results.read_entry(self.view, (run, entry?))?;
+                    let found = reader.read_entry((run, entry?))?;
                     duplicates.extend(found.map(|(result, _)| result));
                 }
             }

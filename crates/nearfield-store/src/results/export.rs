@@ -13,12 +13,13 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::Results;
 use super::description::{GroupIndexes, describe_result};
-use super::directory::STEP_BYTES;
 use super::file::ResultFile;
+use super::reader::SliceReader;
 use super::slices::Slice;
 use super::view::View;
 use crate::compression::DictionaryId;
 use crate::error::Result;
+use crate::file_reads::STEP_BYTES;
 
 /// An export completes this many shards before the next, which bounds what an importer must remember.
 const SHARDS_PER_BLOCK: Shard = 64;
@@ -34,8 +35,8 @@ pub(super) struct ChunkHeader {
     pub group_names: Vec<[Bytes; 2]>,
 }
 
-/// A file, and a range of its records.
-pub(super) type Extent = (Arc<ResultFile>, Range<u64>);
+/// A file that has records of a block, with their reader once that has started.
+type Extent = (Arc<ResultFile>, Option<SliceReader>);
 
 /// The [`ResultSnapshot`] of a [`DiskStorage`](crate::DiskStorage). Its first use waits for a flush.
 #[derive(Clone)]
@@ -112,7 +113,7 @@ impl ResultSnapshot for DiskSnapshot {
 }
 
 /// Returns each block of `shards` that has records in `window`, with their extents.
-pub(super) fn list_extents(
+fn list_extents(
     view: &View,
     shards: &Range<Shard>,
     window: Window,
@@ -121,12 +122,8 @@ pub(super) fn list_extents(
     let mut blocks = BTreeMap::<_, Vec<_>>::new();
     for file in view.files.values() {
         let slices = file.read_slices(shards, &(window..window.saturating_add(1)))?;
-        for block in slices.chunk_by(|left, right| get_block(left) == get_block(right)) {
-            let range = block[0].offset..block[block.len() - 1].get_range().end;
-            blocks
-                .entry(get_block(&block[0]))
-                .or_default()
-                .push((file.clone(), range));
+        for start in slices.iter().map(get_block).dedup() {
+            blocks.entry(start).or_default().push((file.clone(), None));
         }
     }
     let limit_block =
@@ -148,19 +145,23 @@ fn read_chunk(
     let (mut records, mut dictionary_ids) = (Vec::new(), BTreeSet::new());
     let (mut group_names, mut group_indexes) = (Vec::new(), GroupIndexes::default());
     while records.len() < CHUNK_BYTES - STEP_BYTES * 5 / 4
-        && let Some((file, range)) = extents.last_mut()
+        && let Some((file, reader)) = extents.pop()
     {
-        file.visit_next_records(&results.damage, range, |record| {
+        let mut reader = match reader {
+            Some(reader) => reader,
+            None => {
+                SliceReader::new(&file.read_slices(&shards, &(window..window.saturating_add(1)))?)
+            }
+        };
+        reader.visit_next_records(results, &file.stored, |record, result| {
             dictionary_ids.insert(record.dictionary_id);
             record.encode(&mut records);
-            let (result, _) = results.decode_record(record)?;
             let (name, description) = describe_result(&result);
             let add_group = || group_names.push(name.map(Bytes::copy_from_slice));
             let group_index = group_indexes.find_index(name, add_group);
             postcard::to_io(&(group_index, description), &mut records).expect("a vector grows");
-            Ok(())
         })?;
-        extents.pop_if(|(_, range)| range.is_empty());
+        extents.extend((!reader.is_finished()).then_some((file, Some(reader))));
     }
     let read_dictionary = |id| {
         Ok((

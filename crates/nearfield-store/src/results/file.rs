@@ -9,16 +9,14 @@ use nearfield_wire::Shard;
 use nearfield_wire::limits::SHARD_COUNT;
 use serde::{Deserialize, Serialize};
 
-use super::damage::Damage;
-use super::directory::{FileId, STEP_BYTES, StoredFile};
+use super::directory::{FileId, StoredFile};
 use super::index::{Run, RunLayout};
-use super::record::{MAX_RECORD_BYTES, Record, iter_intact_records, read_stored_length};
+use super::record::{MAX_RECORD_BYTES, Record, read_stored_length};
 use super::slices::{Slice, read_slices};
 use crate::error::Result;
 
 /// The first read of a record. Most are shorter.
 const SPECULATIVE_READ_BYTES: u64 = 1024;
-const _: () = assert!(MAX_RECORD_BYTES <= STEP_BYTES);
 
 /// All that a store keeps in memory of a file.
 #[derive(Serialize, Deserialize)]
@@ -88,11 +86,10 @@ impl ResultFile {
         read_slices(&self.stored, self.footer.slices.clone(), shards, windows)
     }
 
-    /// Returns `None` if the record is damaged, and then adds its `shard` to `damage`.
+    /// Returns `None` if no intact record starts at `offset`.
     pub(super) fn read_record<T>(
         &self,
-        damage: &Damage,
-        (shard, offset): (Shard, u64),
+        offset: u64,
         convert: impl FnOnce(Record) -> Result<T>,
     ) -> Result<Option<T>> {
         let read_bytes = |length: u64| {
@@ -104,52 +101,6 @@ impl ResultFile {
             bytes = read_bytes(length.min(MAX_RECORD_BYTES) as u64)?;
         }
         let record = Record::decode_with_checksum(self.get_id(), &mut &bytes[..]);
-        if record.is_none() {
-            damage.add_shard(self, shard);
-        }
         record.map(convert).transpose()
-    }
-
-    /// Visits the first intact records in `range`, as many as one read covers, and removes them from it.
-    /// `range` must end with a slice. The shards of damaged records are added to `damage`.
-    pub(super) fn visit_next_records(
-        &self,
-        damage: &Damage,
-        range: &mut Range<u64>,
-        mut visit: impl FnMut(Record) -> Result<()>,
-    ) -> Result<()> {
-        let (start, end) = (range.start, range.end.min(range.start + STEP_BYTES as u64));
-        let bytes = self.stored.read_damaged_bytes(start..end)?;
-        let mut remainder = &bytes[..];
-        while let Some(record) = Record::decode_with_checksum(self.get_id(), &mut remainder) {
-            range.start += record.get_stored_length() as u64;
-            visit(record)?;
-        }
-        if range.start > start {
-            return Ok(());
-        }
-        let slices = self.read_slices(&(0..Shard::MAX), &(0..Window::MAX))?;
-        let slice = &slices[slices.partition_point(|slice| slice.get_range().end <= start)];
-        damage.add_shard(self, slice.summary.shard);
-        // The call ends after the next intact record, which keeps its work bounded.
-        let end = slice.get_range().end;
-        let bytes = self.stored.read_damaged_bytes(start..end)?;
-        let next_record = iter_intact_records(self.get_id(), &bytes).next();
-        range.start = next_record.map_or(end, |record| {
-            start + (record.frame.as_ptr_range().end.addr() - bytes.as_ptr().addr()) as u64
-        });
-        next_record.map_or(Ok(()), visit)
-    }
-
-    pub(super) fn visit_records(
-        &self,
-        damage: &Damage,
-        mut range: Range<u64>,
-        mut visit: impl FnMut(Record) -> Result<()>,
-    ) -> Result<()> {
-        while !range.is_empty() {
-            self.visit_next_records(damage, &mut range, &mut visit)?;
-        }
-        Ok(())
     }
 }

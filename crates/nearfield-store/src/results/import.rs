@@ -11,7 +11,7 @@ use nearfield_wire::Shard;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::description::{Description, GroupName};
-use super::export::{ChunkHeader, list_extents};
+use super::export::ChunkHeader;
 use super::index::{Prefix, compute_prefix};
 use super::partition::FULL_FILE_BYTES;
 use super::record::{MAX_RECORD_BYTES, Record};
@@ -85,15 +85,13 @@ impl DiskImporter {
             return Ok(());
         }
         self.redundant_records.clear();
-        let blocks = list_extents(&self.results.get_view(), &shards, window)?;
-        for (file, range) in blocks.into_iter().flat_map(|(_, extents)| extents) {
-            file.visit_records(&self.results.damage, range, |record| {
-                let (result, _) = self.results.decode_record(record)?;
+        for file in self.results.get_view().files.values() {
+            let slices = file.read_slices(&shards, &(window..window.saturating_add(1)))?;
+            self.results.visit_slices(file, &slices, |_, result| {
                 let (prefix, digest) = (compute_prefix(&result.key.0), result.compute_digest());
                 let ids = &mut self.redundant_records;
                 ids.insert((prefix, digest, result.is_repeated));
                 ids.extend(result.is_committed().then_some((prefix, digest, true)));
-                Ok(())
             })?;
         }
         self.block = Some((window, shards));
@@ -142,6 +140,7 @@ impl ResultImporter for DiskImporter {
             }
             let (prefix, facts) = (compute_prefix(&record.key.0), description.facts);
             let id = (prefix, facts.compute_digest(record.key), facts.is_repeated);
+            self.summary.record_receipt(record.key, &facts);
             if !self.redundant_records.contains(&id) {
                 self.add_record(record, [function, version], description)?;
             }

@@ -8,11 +8,13 @@ use bytes::Bytes;
 use itertools::Itertools;
 use nearfield_replication::{StorageError, StoredResult, Table};
 use nearfield_wire::Key;
+use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64;
 
-use super::Results;
 use super::index::{IndexEntry, Prefix, Run, compute_prefix, get_lower_bound, get_shard};
 use super::record::Record;
 use super::view::View;
+use super::{FileId, Results};
 use crate::error::{Result, build_corruption_error};
 use crate::key::get_prefix;
 use crate::tree::{Batch, MAX_BATCH_BYTES};
@@ -34,8 +36,9 @@ impl Results {
         self.read_view(|view| {
             let mut results = Vec::new();
             for run in view.runs.iter().filter(|run| run.may_contain(prefix)) {
+                let mut reader = EntryReader::new(self, view);
                 for entry in iter_entries(run, prefix..prefix + 1) {
-                    let result = self.read_entry(view, entry?)?.map(|(result, _)| result);
+                    let result = reader.read_entry(entry?)?.map(|(result, _)| result);
                     results.extend(result.filter(|result| result.key == key));
                 }
             }
@@ -56,7 +59,7 @@ impl Results {
                 .iter()
                 .map(|run| iter_entries(run, prefixes.clone()));
             let (mut entries, mut byte_count, mut last_prefix) = (BTreeMap::new(), 0, None);
-            let mut batch_end = end.to_vec();
+            let (mut batch_end, mut reader) = (end.to_vec(), EntryReader::new(self, view));
             for entry in sources.kmerge_by(|left, right| get_order(left) < get_order(right)) {
                 let entry = entry?;
                 let prefix = entry.1.prefix;
@@ -67,7 +70,7 @@ impl Results {
                         batch_end.min([&table_prefix[..], &get_lower_bound(prefix)].concat());
                     break;
                 }
-                if let Some((result, value)) = self.read_entry(view, entry)?
+                if let Some((result, value)) = reader.read_entry(entry)?
                     && let key = [&table_prefix[..], &result.encode_entry_key()].concat()
                     && (start..end).contains(&&key[..])
                 {
@@ -106,19 +109,59 @@ impl Results {
             }
         }
     }
+}
 
-    /// Returns `None` if the entry's file has been deleted, or its record is damaged.
-    pub(super) fn read_entry(
-        &self,
-        view: &View,
+/// Reads the records of index entries, in the order of their prefixes.
+///
+/// A record's checksum does not cover its offset. But if each entry of a prefix leads to a different record
+/// of its file with that prefix, none is missing.
+pub(super) struct EntryReader<'a> {
+    results: &'a Results,
+    view: &'a View,
+    prefix: Prefix,
+    /// The file, the key, the flag and the value's hash of each record that has been read for `prefix`.
+    records: SmallVec<[(FileId, Key, bool, u64); 2]>,
+}
+
+impl<'a> EntryReader<'a> {
+    pub fn new(results: &'a Results, view: &'a View) -> Self {
+        Self {
+            results,
+            view,
+            prefix: 0,
+            records: SmallVec::new(),
+        }
+    }
+
+    /// Returns `None` if the entry's file has been deleted, or its record is damaged or misplaced.
+    pub fn read_entry(
+        &mut self,
         (run, entry): (&Run, IndexEntry),
     ) -> std::result::Result<Option<(StoredResult, Vec<u8>)>, ReadError> {
-        let Some(file) = view.find_file(run, entry) else {
+        let Some(file) = self.view.find_file(run, entry) else {
             return Ok(None);
         };
-        let location = (get_shard(entry.prefix), entry.offset.into());
-        (file.read_record(&self.damage, location, |record| self.decode_record(record)))
-            .map_err(|error| (error, None))
+        if std::mem::replace(&mut self.prefix, entry.prefix) != entry.prefix {
+            self.records.clear();
+        }
+        let found = file.read_record(entry.offset.into(), |record| {
+            self.results.decode_record(record)
+        });
+        if let Some((result, value)) = found.map_err(|error| (error, None))?
+            && compute_prefix(&result.key.0) == entry.prefix
+            && let record = (
+                file.get_id(),
+                result.key,
+                result.is_repeated,
+                xxh3_64(&value),
+            )
+            && !self.records.contains(&record)
+        {
+            self.records.push(record);
+            return Ok(Some((result, value)));
+        }
+        (self.results.damage).add_shard(&file.stored, get_shard(entry.prefix));
+        Ok(None)
     }
 }
 

@@ -166,18 +166,12 @@ impl<'a> Merger<'a> {
     fn merge_files(&self, inputs: &[Arc<ResultFile>]) -> JobResult<()> {
         let mut builder = Builder::for_background(sum_lengths(inputs));
         for file in inputs {
-            file.visit_records(
-                &self.results.damage,
-                0..file.footer.record_bytes,
-                |record| {
-                    let (result, _) = self.results.decode_record(record)?;
-                    match self.rules.is_discarded(&result) {
-                        true => self.record_discard(result.get_counter()),
-                        false => builder.add_result(&result, record.dictionary_id, record.frame),
-                    }
-                    Ok(())
-                },
-            )?;
+            self.results.visit_file(file, |record, result| {
+                match self.rules.is_discarded(&result) {
+                    true => self.record_discard(result.get_counter()),
+                    false => builder.add_result(&result, record.dictionary_id, record.frame),
+                }
+            })?;
         }
         let has_unreleased_damage = |file: &Arc<_>| {
             self.results.damage.check_file(file, self.synced_position) == Some(false)

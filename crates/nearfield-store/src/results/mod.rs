@@ -17,6 +17,7 @@ mod lookup;
 mod merging;
 mod params_filter;
 mod partition;
+mod reader;
 mod record;
 mod salvage;
 mod scrub;

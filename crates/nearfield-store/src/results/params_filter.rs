@@ -62,7 +62,12 @@ pub(super) fn may_contain(
 }
 
 pub(super) fn verify_filter(file: &StoredFile, filter: &Range<u64>) -> Result<()> {
-    (0..count_blocks(filter)).try_for_each(|index| may_contain(file, filter, index).map(drop))
+    let (bytes, length) = (
+        file.read_bytes(filter.clone())?,
+        STORED_BLOCK_BYTES as usize,
+    );
+    (filter.clone().step_by(length).zip(bytes.chunks(length)))
+        .try_for_each(|(offset, block)| file.decode_block::<Bytes>(offset, block).map(drop))
 }
 
 fn count_blocks(filter: &Range<u64>) -> u64 {

@@ -163,13 +163,10 @@ impl ResultSearch {
     ) -> Result<()> {
         let slices = self.read_slices(file, shards)?;
         for run in slices.chunk_by(|left, right| left.get_range().end == right.offset) {
-            let range = run[0].offset..run[run.len() - 1].get_range().end;
-            file.visit_records(&self.results.damage, range, |record| {
-                let (result, _) = self.results.decode_record(record)?;
+            self.results.visit_slices(file, run, |_, result| {
                 if self.query.matches(&result) {
                     visit(&result);
                 }
-                Ok(())
             })?;
         }
         Ok(())

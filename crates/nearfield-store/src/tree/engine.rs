@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use lsm_tree::config::PinningPolicy;
 use lsm_tree::{
@@ -12,16 +12,21 @@ use lsm_tree::{
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::job_control::{CompactionHooks, JobControl};
+use super::snapshot::{BlockIndexes, Snapshot};
+use super::verification::verify_file;
 use crate::StoreSettings;
 use crate::directory::read_with_diagnosis;
 use crate::error::{
     JobError, JobResult, Result, build_corruption_error, convert_engine_error, is_out_of_space,
 };
+use crate::threads::NO_PANIC;
 
 pub(super) const TABLE_DIRECTORY_NAME: &str = "tables";
 pub(super) const VALUE_DIRECTORY_NAME: &str = "blobs";
 /// Values of this length or more go to value files, which compaction rewrites only to reclaim space.
 pub(super) const SEPARATED_VALUE_LENGTH: u32 = 64;
+/// A compaction may rewrite a value file once this share of it is stale.
+pub(super) const MIN_STALE_SHARE: f32 = 0.25;
 /// The store's descriptors must not grow with its size. A file outside this cache costs an `open`.
 const MAX_CACHED_DESCRIPTORS: usize = 32;
 
@@ -30,6 +35,8 @@ pub(super) struct Engine {
     pub sequence: SequenceNumberCounter,
     /// The share of the partly stale value files that one compaction rewrites.
     pub rewritten_share: f32,
+    /// All reads use it instead of `tree`.
+    snapshot: Mutex<Arc<Snapshot>>,
 }
 
 impl Engine {
@@ -42,6 +49,7 @@ impl Engine {
         settings: &StoreSettings,
         control: &Arc<JobControl>,
         rewritten_share: Option<f32>,
+        block_indexes: &BlockIndexes,
     ) -> JobResult<Self> {
         if path.exists() {
             verify_manifest(path)?;
@@ -71,10 +79,31 @@ impl Engine {
         let tree = result.map_err(|error| JobError::from_engine(error, path))?;
         sequence.set(tree.get_highest_persisted_seqno().unwrap_or(0) + 1);
         Ok(Self {
+            snapshot: Mutex::new(Arc::new(Snapshot::new(&tree, block_indexes))),
             tree,
             sequence,
             rewritten_share,
         })
+    }
+
+    pub fn get_snapshot(&self) -> Arc<Snapshot> {
+        self.snapshot.lock().expect(NO_PANIC).clone()
+    }
+
+    /// Lets reads use the output of a job, which must still have the commit lock. If it `verifies_inputs`, it
+    /// first verifies the tables that the job has replaced: their damage would not show in the output.
+    pub fn publish_files(&self, verifies_inputs: bool) -> Result<()> {
+        let previous = self.get_snapshot();
+        let snapshot = Snapshot::new(&self.tree, &previous.get_block_indexes());
+        let current_indexes = snapshot.get_block_indexes();
+        for reader in previous.iter_tables().filter(|_| verifies_inputs) {
+            let checksum = reader.table.checksum();
+            if !current_indexes.contains_key(&checksum.into_u128()) {
+                verify_file(&reader.table.path, checksum)?;
+            }
+        }
+        *self.snapshot.lock().expect(NO_PANIC) = Arc::new(snapshot);
+        Ok(())
     }
 }
 
@@ -84,12 +113,13 @@ pub(super) fn build_config(
     sequence: SequenceNumberCounter,
     rewritten_share: f32,
 ) -> Config {
-    // Below level 0, filters and indexes are paged through the cache, so memory stays bounded.
+    // Reads use only the filters of level 0, so nothing else stays in memory.
     let only_level_0 = || PinningPolicy::new([true, false]);
     let below_level_0 = || PinningPolicy::new([false, true]);
     // No checksum covers a value's decompressed length, so compression could hide corruption.
     let separation = KvSeparationOptions::default()
         .compression(CompressionType::None)
+        .staleness_threshold(MIN_STALE_SHARE)
         .age_cutoff(rewritten_share)
         .separation_threshold(SEPARATED_VALUE_LENGTH);
     Config::new(path, sequence, SequenceNumberCounter::default())

@@ -9,10 +9,14 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Condvar, Mutex};
 use std::thread::{self, ThreadId};
 
+use lsm_tree::Checksum;
 use lsm_tree::compaction::filter::{CompactionFilter, Context, Factory, ItemAccessor, Verdict};
+use nearfield_replication::StorageError;
 
 use super::CHECKPOINT_KEY;
+use super::verification::verify_file;
 use super::writeback::Writeback;
+use crate::error::{JobError, JobResult};
 use crate::threads::NO_PANIC;
 
 /// About what an outcome's key and address, or a change log entry, take in a table.
@@ -34,6 +38,8 @@ pub(crate) struct JobControl {
     /// The holder of the commit lock. A guard could not be passed through the engine.
     committer: Mutex<Option<(ThreadId, JobKind)>>,
     commit_finished: Condvar,
+    /// The tables of the running major compaction, until they are verified.
+    unverified_inputs: Mutex<Vec<(PathBuf, Checksum)>>,
 }
 
 impl JobControl {
@@ -46,7 +52,7 @@ impl JobControl {
         self.is_urgent.load(Ordering::Relaxed)
     }
 
-    /// Makes jobs fail with [`ErrorKind::Interrupted`] until a matching `resume`.
+    /// Makes jobs fail with [`JobError::Interrupted`] until a matching `resume`.
     pub fn interrupt(&self) {
         self.interruption_count.fetch_add(1, Ordering::Relaxed);
     }
@@ -60,8 +66,8 @@ impl JobControl {
     pub(super) fn run_job<T>(
         &self,
         kind: JobKind,
-        job: impl FnOnce() -> lsm_tree::Result<T>,
-    ) -> lsm_tree::Result<T> {
+        job: impl FnOnce() -> JobResult<T>,
+    ) -> JobResult<T> {
         self.lock_commits(kind);
         let result = self.check_interruption().and_then(|()| job());
         self.has_failed_job
@@ -70,11 +76,29 @@ impl JobControl {
         result
     }
 
-    fn check_interruption(&self) -> lsm_tree::Result<()> {
+    pub(super) fn set_unverified_inputs(&self, inputs: Vec<(PathBuf, Checksum)>) {
+        *self.unverified_inputs.lock().expect(NO_PANIC) = inputs;
+    }
+
+    /// The damage of an input would not show in the output.
+    pub(super) fn verify_inputs(&self) -> io::Result<()> {
+        let inputs = std::mem::take(&mut *self.unverified_inputs.lock().expect(NO_PANIC));
+        for (path, checksum) in inputs {
+            self.check_interruption()
+                .map_err(|_| ErrorKind::Interrupted)?;
+            verify_file(&path, checksum).map_err(|error| match error {
+                StorageError::Corrupt(message) => io::Error::new(ErrorKind::InvalidData, message),
+                error => io::Error::other(error),
+            })?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn check_interruption(&self) -> JobResult<()> {
         if self.interruption_count.load(Ordering::Relaxed) > 0
             || self.has_failed_job.load(Ordering::Relaxed)
         {
-            return Err(io::Error::from(ErrorKind::Interrupted).into());
+            return Err(JobError::Interrupted);
         }
         Ok(())
     }
@@ -135,9 +159,11 @@ struct RunningCompaction {
 impl CompactionFilter for RunningCompaction {
     fn filter_item(&mut self, item: ItemAccessor<'_>, _: &Context) -> lsm_tree::Result<Verdict> {
         if item.key() == &CHECKPOINT_KEY {
+            // Flushes would wait if the commit verified the whole tree.
+            self.control.verify_inputs()?;
             self.control.lock_commits(JobKind::MajorCompaction);
         }
-        self.control.check_interruption()?;
+        (self.control.check_interruption()).map_err(|_| io::Error::from(ErrorKind::Interrupted))?;
         if !self.control.is_urgent() {
             self.writeback.record_write(TABLE_ENTRY_BYTES);
         }

@@ -6,32 +6,39 @@ mod filter;
 mod flush;
 mod job_control;
 mod salvage;
+mod scrub;
+mod snapshot;
+mod table_reader;
 mod value_file;
 mod values;
+mod verification;
 mod writeback;
 
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, RwLock, RwLockWriteGuard};
+use std::sync::{Arc, Mutex, RwLock, RwLockWriteGuard};
 
 use bytes::Bytes;
-use engine::{Engine, TABLE_DIRECTORY_NAME, VALUE_DIRECTORY_NAME};
+use engine::{Engine, MIN_STALE_SHARE, TABLE_DIRECTORY_NAME, VALUE_DIRECTORY_NAME};
 pub(crate) use filter::FilterBuild;
 use filter::OutcomeFilter;
 pub(crate) use flush::TreeWriter;
+use hashbrown::HashSet;
 use job_control::{JobControl, JobKind};
 use lsm_tree::compaction::Leveled;
-use lsm_tree::{AbstractTree, AnyTree, Guard, SeqNo, Slice};
+use lsm_tree::{AbstractTree, SeqNo, Slice};
 pub(crate) use salvage::DamagedTree;
+pub(crate) use scrub::TreeScrub;
+use snapshot::{BlockIndexes, Snapshot};
 pub(crate) use value_file::iter_intact_records;
 use values::decode_value;
+use verification::verify_file;
 
 use crate::StoreSettings;
 use crate::checkpoint::Checkpoint;
 use crate::compression::{Dictionaries, DictionaryFiles};
-use crate::directory::{
-    DirectorySize, read_with_diagnosis, resync_directory, try_resync_directory,
-};
-use crate::error::{JobError, JobResult, Result, build_corruption_error, convert_engine_error};
+use crate::directory::{DirectorySize, resync_directory, try_resync_directory};
+use crate::error::{JobError, JobResult, Result, build_corruption_error};
+use crate::file_reads::ReadMode;
 use crate::threads::NO_PANIC;
 
 pub(crate) const DIRECTORY_NAME: &str = "tree";
@@ -100,7 +107,7 @@ pub(crate) struct TreeStatistics {
 pub(crate) struct Tree {
     path: PathBuf,
     settings: StoreSettings,
-    /// Locked for writing only by a [`ClosedTree`], and `None` only if that has failed. No iterator
+    /// Locked for writing only by a [`ClosedTree`], and `None` only if that has failed. No snapshot
     /// may outlive its read lock: it could delete a file whose number the new engine has reused.
     engine: RwLock<Option<Engine>>,
     pub control: Arc<JobControl>,
@@ -108,11 +115,14 @@ pub(crate) struct Tree {
     pub dictionaries: Arc<Dictionaries>,
     table_files: DirectorySize,
     value_files: DirectorySize,
+    /// The checksums of the stale value files that this process has verified.
+    verified_value_files: Mutex<HashSet<u128>>,
 }
 
 pub(crate) struct ClosedTree<'a> {
     tree: &'a Tree,
     engine: RwLockWriteGuard<'a, Option<Engine>>,
+    block_indexes: BlockIndexes,
 }
 
 impl ClosedTree<'_> {
@@ -125,7 +135,13 @@ impl ClosedTree<'_> {
             control,
             ..
         } = self.tree;
-        *self.engine = Some(Engine::open(path, settings, control, rewritten_share)?);
+        *self.engine = Some(Engine::open(
+            path,
+            settings,
+            control,
+            rewritten_share,
+            &self.block_indexes,
+        )?);
         self.tree.invalidate_sizes();
         Ok(())
     }
@@ -138,12 +154,19 @@ impl Tree {
         if path.exists() {
             resync_directory(&path)?;
         }
-        DictionaryFiles::new(directory).repair_copies()?;
+        DictionaryFiles::new(directory).repair_copies(ReadMode::Cached)?;
         let control = Arc::new(JobControl::default());
         Ok(Self {
-            engine: RwLock::new(Some(Engine::open(&path, settings, &control, None)?)),
+            engine: RwLock::new(Some(Engine::open(
+                &path,
+                settings,
+                &control,
+                None,
+                &BlockIndexes::new(),
+            )?)),
             table_files: DirectorySize::new(path.join(TABLE_DIRECTORY_NAME)),
             value_files: DirectorySize::new(path.join(VALUE_DIRECTORY_NAME)),
+            verified_value_files: Mutex::default(),
             path,
             settings: settings.clone(),
             control,
@@ -160,8 +183,14 @@ impl Tree {
         let result = try_resync_directory(&self.path);
         self.control.resume(result.is_ok());
         result.map_err(|error| JobError::from_engine(error, &self.path))?;
-        *engine = None;
-        Ok(ClosedTree { tree: self, engine })
+        let block_indexes = engine
+            .take()
+            .map(|engine| engine.get_snapshot().get_block_indexes());
+        Ok(ClosedTree {
+            tree: self,
+            engine,
+            block_indexes: block_indexes.unwrap_or_default(),
+        })
     }
 
     /// Returns the share of the partly stale value files that one compaction rewrites.
@@ -176,7 +205,10 @@ impl Tree {
     }
 
     pub fn read_value(&self, key: &[u8]) -> Result<Option<Bytes>> {
-        let value = self.read_engine(|tree| tree.get(key, NEWEST))?;
+        let value = self.with_snapshot(|snapshot| {
+            let entry = snapshot.read_entry(key)?;
+            (entry.map(|entry| snapshot.read_value(&self.path, &entry))).transpose()
+        })?;
         value
             .map(|value| decode_value(&self.dictionaries, key, value))
             .transpose()
@@ -184,15 +216,16 @@ impl Tree {
 
     /// Reads up to `limit` entries with `start <= key < end`.
     pub fn read_range(&self, start: &[u8], end: &[u8], limit: usize) -> Result<Batch> {
-        let (entries, batch_end) = self.read_engine(|tree| {
+        let (entries, batch_end) = self.with_snapshot(|snapshot| {
             let (mut entries, mut byte_count) = (Vec::new(), 0);
-            for entry in tree.range(start..end, NEWEST, None) {
+            for entry in snapshot.iter_entries(start, end) {
+                let entry = entry?;
                 if entries.len() == limit || byte_count >= MAX_BATCH_BYTES {
-                    return Ok((entries, entry.key()?.to_vec()));
+                    return Ok((entries, entry.key.user_key.to_vec()));
                 }
-                let (key, value) = entry.into_inner()?;
+                let value = snapshot.read_value(&self.path, &entry)?;
                 byte_count += value.len();
-                entries.push((key, value));
+                entries.push((entry.key.user_key, value));
             }
             Ok((entries, end.to_vec()))
         })?;
@@ -206,8 +239,7 @@ impl Tree {
         Ok(Batch::new(entries, batch_end))
     }
 
-    /// Visits up to `limit` keys with `start <= key < end`, some possibly twice, and reads no
-    /// value. Returns the next key.
+    /// Visits up to `limit` keys with `start <= key < end`, and reads no value. Returns the next key.
     pub fn visit_keys(
         &self,
         start: &[u8],
@@ -215,8 +247,9 @@ impl Tree {
         limit: usize,
         mut visit: impl FnMut(&[u8]),
     ) -> Result<Option<Vec<u8>>> {
-        self.read_engine(|tree| {
-            let mut keys = tree.range(start..end, NEWEST, None).map(Guard::key);
+        self.with_snapshot(|snapshot| {
+            let mut keys = (snapshot.iter_entries(start, end))
+                .map(|entry| entry.map(|entry| entry.key.user_key));
             for key in keys.by_ref().take(limit) {
                 visit(&key?);
             }
@@ -229,6 +262,7 @@ impl Tree {
         let strategy = Leveled::default()
             .with_l0_threshold(level_0_run_count)
             .with_table_target_size(LEVEL_1_BYTES / u64::from(level_0_run_count));
+        self.verify_compaction_inputs()?;
         self.run_job(JobKind::Short, |engine| {
             // The engine draws a sequence number for each new version.
             let sequence = engine.sequence.get();
@@ -241,8 +275,19 @@ impl Tree {
     /// value files.
     pub fn run_major_compaction(&self, level_0_run_count: u8) -> JobResult<()> {
         let table_bytes = LEVEL_1_BYTES / u64::from(level_0_run_count);
+        self.verify_compaction_inputs()?;
         self.run_job(JobKind::MajorCompaction, |engine| {
-            engine.tree.major_compact(table_bytes, NEWEST)
+            let snapshot = engine.get_snapshot();
+            let tables = snapshot.iter_tables().map(|reader| &reader.table);
+            let inputs = tables.map(|table| (table.path.to_path_buf(), table.checksum()));
+            self.control.set_unverified_inputs(inputs.collect());
+            let result = engine.tree.major_compact(table_bytes, NEWEST);
+            if result.is_err() {
+                self.control.set_unverified_inputs(Vec::new());
+            }
+            // Damage may have hidden the last key, at which the compaction verifies them.
+            self.control.verify_inputs()?;
+            result
         })
     }
 
@@ -268,22 +313,52 @@ impl Tree {
         self.value_files.invalidate();
     }
 
+    /// The engine panics on some damage. After that, a process finds the damage here.
+    fn verify_compaction_inputs(&self) -> JobResult<()> {
+        let verify_files = |engine: &Engine| {
+            let snapshot = engine.get_snapshot();
+            for reader in snapshot.iter_tables() {
+                self.control.check_interruption()?;
+                reader.verify_once()?;
+            }
+            if engine.rewritten_share == 0.0 {
+                return Ok(());
+            }
+            let mut verified_files = self.verified_value_files.lock().expect(NO_PANIC);
+            let files = snapshot.list_stale_value_files(MIN_STALE_SHARE)?;
+            let mut checksums = HashSet::new();
+            for file in files {
+                if !verified_files.contains(&file.checksum().into_u128()) {
+                    self.control.check_interruption()?;
+                    verify_file(file.path(), file.checksum())?;
+                }
+                checksums.insert(file.checksum().into_u128());
+            }
+            *verified_files = checksums;
+            Ok(())
+        };
+        self.with_engine(|engine| Ok(verify_files(engine)))?
+    }
+
     fn run_job<T>(
         &self,
         kind: JobKind,
         job: impl FnOnce(&Engine) -> lsm_tree::Result<T>,
     ) -> JobResult<T> {
-        let output = self.with_engine(|engine| Ok(self.control.run_job(kind, || job(engine))))?;
+        let output = self.with_engine(|engine| {
+            Ok(self.control.run_job(kind, || {
+                let output =
+                    job(engine).map_err(|error| JobError::from_engine(error, &self.path))?;
+                engine.publish_files(kind == JobKind::Short)?;
+                Ok(output)
+            }))
+        })?;
         self.invalidate_sizes();
-        output.map_err(|error| JobError::from_engine(error, &self.path))
+        output
     }
 
-    fn read_engine<T>(&self, mut read: impl FnMut(&AnyTree) -> lsm_tree::Result<T>) -> Result<T> {
-        self.with_engine(|engine| {
-            read_with_diagnosis(&self.path, || {
-                read(&engine.tree).map_err(convert_engine_error)
-            })
-        })
+    fn with_snapshot<T>(&self, read: impl FnOnce(&Snapshot) -> Result<T>) -> Result<T> {
+        self.with_engine(|engine| read(&engine.get_snapshot()))
     }
 
     fn with_engine<T>(&self, call: impl FnOnce(&Engine) -> Result<T>) -> Result<T> {

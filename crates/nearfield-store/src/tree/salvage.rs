@@ -20,6 +20,7 @@ use super::engine::{
     SEPARATED_VALUE_LENGTH, TABLE_DIRECTORY_NAME, VALUE_DIRECTORY_NAME, build_config,
     verify_manifest,
 };
+use super::value_file::ValueAddress;
 use super::values::decode_value;
 use super::{CHECKPOINT_KEY, DIRECTORY_NAME, NEWEST};
 use crate::StoreSettings;
@@ -77,11 +78,19 @@ impl DamagedTree {
         let Some(engine) = &self.engine else {
             return false;
         };
-        match engine.get(key, NEWEST) {
-            Ok(current_value) => current_value.as_deref() != Some(value),
-            Err(_) => {
-                (engine.size_of(key, NEWEST)).is_ok_and(|length| length != Some(value.len() as u32))
-            }
+        let entry = match engine.get_internal_entry(key, NEWEST) {
+            Ok(Some(entry)) => entry,
+            entry => return entry.is_ok(),
+        };
+        let address = (entry.key.value_type == ValueType::Indirection)
+            .then(|| ValueAddress::decode(&entry.value));
+        let Some(address) = address.flatten() else {
+            return entry.value != value;
+        };
+        let path = (self.path.join(VALUE_DIRECTORY_NAME)).join(address.file_id.to_string());
+        match address.read_value(&path, key, entry.key.seqno) {
+            Ok(current_value) => current_value != value,
+            Err(_) => address.length as usize != value.len(),
         }
     }
 
@@ -115,7 +124,10 @@ impl DamagedTree {
                 {
                     visit(&key, &value)?;
                 }
-                (start, skip_length) = (key, 1);
+                // A misplaced block has keys of any range.
+                if key > start && key[0] == table_prefix {
+                    (start, skip_length) = (key, 1);
+                }
             }
             if !has_failed {
                 break;

@@ -1,11 +1,63 @@
-//! Parses a damaged value file. Each record has a magic number, a checksum and its key.
+//! Reads value files. Each record has a magic number, a checksum, a sequence number and its key.
 
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use lsm_tree::{SeqNo, Slice};
 use memchr::memmem;
 use xxhash_rust::xxh3::xxh3_128;
 
+use crate::directory::read_with_diagnosis;
+use crate::error::{Result, build_corruption_error};
+
 pub(super) const RECORD_MAGIC: &[u8] = b"BLOB";
+const HEADER_BYTES: usize = 38;
 /// Exceeds every outcome and segment. A damaged record with a greater length is not skipped whole.
 const MAX_SKIPPED_BYTES: usize = 256 << 10;
+
+/// What a table stores in place of a long value.
+#[derive(Clone, Copy)]
+pub(super) struct ValueAddress {
+    pub file_id: u64,
+    offset: u64,
+    pub length: u32,
+}
+
+impl ValueAddress {
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        // The engine's variable-length integers are those of postcard.
+        let (offset, file_id, length) = postcard::from_bytes(bytes).ok()?;
+        Some(Self {
+            file_id,
+            offset,
+            length,
+        })
+    }
+
+    /// Reads the value of `key` that has `sequence` from the file in `path`. The engine's own reader would
+    /// accept an intact record of any key.
+    pub fn read_value(self, path: &Path, key: &[u8], sequence: SeqNo) -> Result<Slice> {
+        let mut bytes = vec![0; HEADER_BYTES + key.len() + self.length as usize];
+        read_with_diagnosis(path, || {
+            File::open(path)?.read_exact_at(&mut bytes, self.offset)
+        })?;
+        match (decode_header(&bytes), decode_record(&bytes)) {
+            (Some((header, _)), Some((stored_key, value, [])))
+                if (stored_key, header.sequence) == (key, sequence) =>
+            {
+                Ok(value.into())
+            }
+            _ => {
+                let reason = format!(
+                    "the record at offset {} is damaged or belongs elsewhere",
+                    self.offset
+                );
+                Err(build_corruption_error(path, &reason))
+            }
+        }
+    }
+}
 
 /// Iterates over the key and value of each intact record in `contents`, a value file.
 pub(crate) fn iter_intact_records(mut contents: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
@@ -42,6 +94,7 @@ fn decode_record(bytes: &[u8]) -> Option<(&[u8], &[u8], &[u8])> {
 struct RecordHeader {
     /// Covers the key and the value.
     checksum: u128,
+    sequence: SeqNo,
     key_length: usize,
     /// The header has two equal copies of it.
     value_length: usize,
@@ -49,12 +102,13 @@ struct RecordHeader {
 
 fn decode_header(bytes: &[u8]) -> Option<(RecordHeader, &[u8])> {
     let (checksum, bytes) = bytes.strip_prefix(RECORD_MAGIC)?.split_first_chunk()?;
-    let (_sequence_number, bytes) = bytes.split_first_chunk::<8>()?;
+    let (sequence, bytes) = bytes.split_first_chunk()?;
     let (key_length, bytes) = bytes.split_first_chunk()?;
     let (value_length, bytes) = bytes.split_first_chunk()?;
     let (stored_length, bytes) = bytes.split_first_chunk()?;
     let header = RecordHeader {
         checksum: u128::from_le_bytes(*checksum),
+        sequence: u64::from_le_bytes(*sequence),
         key_length: u16::from_le_bytes(*key_length).into(),
         value_length: u32::from_le_bytes(*value_length) as usize,
     };

@@ -58,3 +58,29 @@ fn a_bad_sector_in_a_result_file_costs_only_the_results_of_its_page() {
     let lost_shards = lost_results.iter().map(|result| result.key.get_shard());
     assert!(BTreeSet::from_iter(lost_shards).is_subset(&damaged_shards));
 }
+
+#[test]
+fn the_scrub_finds_a_bad_sector_that_the_page_cache_hides() {
+    for directory in ["results", "tree/blobs", "tree/tables"] {
+        let disk = Disk::new(0);
+        let mut store = TestStore::open(disk.get_path()).unwrap();
+        (store.storage.put(Table::Segments, b"key", &[7; 600])).unwrap();
+        store.put_results(&[build_result(0, 0, 0, 1000)]);
+        store.flush_results();
+        drop(store);
+        let paths = fs::read_dir(disk.get_path().join(directory)).unwrap();
+        let path = paths.map(|entry| entry.unwrap().path()).max().unwrap();
+        disk.add_cached_bad_sector(path, 10);
+        let error = match TestStore::open(disk.get_path()) {
+            Ok(mut store) if directory == "results" => {
+                store.wait_until("the scrub finds the damage", |store| {
+                    !store.storage.list_damaged_shards().is_empty()
+                });
+                continue;
+            }
+            Ok(mut store) => store.wait_for_failure(),
+            Err(error) => error,
+        };
+        assert!(matches!(error, StorageError::Corrupt(_)), "{error}");
+    }
+}

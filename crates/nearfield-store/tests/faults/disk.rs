@@ -5,7 +5,7 @@
 use std::collections::HashSet;
 use std::fs::{self, Metadata};
 use std::ops::Range;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -25,7 +25,11 @@ pub enum Call<'a> {
         /// Whether the descriptor has `O_DSYNC`.
         is_synced: bool,
     },
-    Read(Range<usize>),
+    Read {
+        range: Range<usize>,
+        /// Whether the descriptor has `O_DIRECT`.
+        is_direct: bool,
+    },
     Sync,
     /// Allocates the file up to this length.
     Allocate(usize),
@@ -61,6 +65,8 @@ struct State {
     later_failures: Range<i64>,
     /// A file, and the offset of a byte in it that cannot be read.
     bad_sector: Option<(PathBuf, usize)>,
+    /// Whether the page cache still has that byte.
+    is_bad_sector_cached: bool,
     /// While this is set, each call first adds the image of a power loss.
     images: Option<Vec<Image>>,
 }
@@ -152,10 +158,11 @@ pub fn intercept_call(path: &Path, link: &Path, call: Call, perform: impl FnOnce
         return perform();
     };
     let error = match (&call, &state.bad_sector) {
-        (Call::Read(range), Some((bad_path, offset))) => {
-            (path == bad_path && range.contains(offset)).then_some(Errno::EIO)
-        }
-        (Call::Read(_), None) => None,
+        (Call::Read { range, is_direct }, Some((bad_path, offset))) => (path == bad_path
+            && range.contains(offset)
+            && (*is_direct || !state.is_bad_sector_cached))
+            .then_some(Errno::EIO),
+        (Call::Read { .. }, None) => None,
         _ => state.apply_call(link, &call),
     };
     let has_crashed = error.is_some() && state.fault == Some(Fault::Crash);
@@ -202,6 +209,7 @@ impl Disk {
             remaining_call_count: 0,
             later_failures: 0..0,
             bad_sector: None,
+            is_bad_sector_cached: false,
             images: None,
         }));
         DISKS.lock().unwrap().push((root.clone(), state.clone()));
@@ -244,6 +252,16 @@ impl Disk {
     /// Makes each positioned read of the byte at `offset` of `path` fail.
     pub fn add_bad_sector(&self, path: PathBuf, offset: usize) {
         self.lock_state().bad_sector = Some((path, offset));
+    }
+
+    /// Like [`Self::add_bad_sector`], but only for reads with `O_DIRECT`, which tmpfs has since Linux 6.6.
+    pub fn add_cached_bad_sector(&self, path: PathBuf, offset: usize) {
+        let file = (std::fs::File::options()
+            .read(true)
+            .custom_flags(nix::libc::O_DIRECT))
+        .open(&path);
+        self.lock_state().is_bad_sector_cached = file.is_ok();
+        self.add_bad_sector(path, offset);
     }
 
     /// Returns what a power loss now would leave, if no unsynced write survived it.

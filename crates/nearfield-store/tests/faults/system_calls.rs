@@ -70,7 +70,11 @@ unsafe extern "C" fn pread64(
     length: usize,
     offset: i64,
 ) -> isize {
-    let call = Call::Read(offset as usize..offset as usize + length);
+    let call = Call::Read {
+        range: offset as usize..offset as usize + length,
+        // SAFETY: the call takes no pointer.
+        is_direct: unsafe { libc::fcntl(descriptor, libc::F_GETFL) } & libc::O_DIRECT != 0,
+    };
     // SAFETY: the caller passes the arguments of `pread64`.
     let perform = || unsafe { syscall(libc::SYS_pread64, descriptor, buffer, length, offset) };
     intercept_descriptor(descriptor, call, perform) as isize

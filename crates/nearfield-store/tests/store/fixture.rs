@@ -92,6 +92,15 @@ impl TestStore {
         }
     }
 
+    /// Waits until one of the store's threads fails.
+    pub fn wait_for_failure(&mut self) -> StorageError {
+        loop {
+            if let Err(error) = self.completions.recv_timeout(TIMEOUT).unwrap() {
+                return error;
+            }
+        }
+    }
+
     /// Returns the newest completed sync, without waiting.
     pub fn poll_completed_sync(&mut self) -> SyncId {
         let ids = self.completions.try_iter().map(Result::unwrap);

@@ -5,6 +5,7 @@ mod damage;
 mod discards;
 mod fixture;
 mod limits;
+mod misplaced_blocks;
 mod model;
 mod ocr_outcome;
 mod reads;

@@ -9,7 +9,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::bloom::BloomFilter;
 use crate::error::{JobResult, Result, build_corruption_error};
-use crate::results::directory::{FileId, FileWriter, STEP_BYTES, StoredFile};
+use crate::file_reads::STEP_BYTES;
+use crate::results::directory::{FileId, FileWriter, StoredFile};
 
 const PAGE_BYTES: usize = 4096;
 const CHECKSUM_BYTES: usize = 8;

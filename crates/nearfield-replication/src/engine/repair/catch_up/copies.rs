@@ -148,6 +148,11 @@ impl Repair {
         match result {
             Ok(import) => {
                 context.shared.counters.outcomes_copied += import.summary.result_count;
+                // These get no cursor, as if the source had reported their damage.
+                if let Some((start, _)) = &mut scan.start {
+                    let shards = import.summary.incomplete_shards.iter();
+                    (start.damaged_shards).extend(shards.map(|shard| *shard..*shard + 1));
+                }
                 scan.phase =
                     Phase::Confirming(context.replica.commit_import(&scan.shards, import)?);
                 scanner.scans[index] = Some(scan);
