@@ -1,6 +1,6 @@
 import array
 import json
-from collections import OrderedDict
+from collections import OrderedDict, UserDict
 from decimal import Decimal
 from types import MappingProxyType
 from typing import Any
@@ -45,6 +45,16 @@ def test_dict_subclass_that_keeps_its_entries_elsewhere_is_refused() -> None:
     with pytest.raises(CallError, match=r"params\['v'\].*outside its dict"):
         canonicalize({"v": View()})
     assert canonicalize(OrderedDict(v=7)) == canonicalize({"v": 7})
+
+
+@pytest.mark.parametrize("method_name", ["multi_items", "allitems"])
+def test_mapping_with_repeated_keys_is_refused(method_name: str) -> None:
+    def create_query(*entries: tuple[str, str]) -> Any:
+        return type("Query", (UserDict,), {method_name: lambda _: list(entries)})(entries)
+
+    with pytest.raises(CallError, match="duplicate"):
+        canonicalize(create_query(("container", "C"), ("container", "D")))
+    assert canonicalize(create_query(("container", "D"))) == canonicalize({"container": "D"})
 
 
 def test_different_types_have_different_identities() -> None:

@@ -20,8 +20,9 @@ for group in @DEVICE_GROUPS@; do
 done
 install -d -m 750 -o nearfield -g nearfield @DATA_DIRECTORY@
 
+# The sandbox may kill the running functions when a key is replaced, so an unchanged file stays.
 (cd etc && find . -type f) | while read -r file; do
-    install -D -m 640 -g nearfield "etc/$file" "/etc/nearfield/$file"
+    install -C -D -m 640 -g nearfield "etc/$file" "/etc/nearfield/$file"
 done
 
 # Links are idle between images. Restarting slow start would cost each image two round trips per link.

@@ -4,6 +4,7 @@ use std::io::{self, Read};
 use std::net::TcpListener;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use nearfield_client::{Client, ClientConfig, ErrorCode, Request};
 
 /// Other clients keep its thread alive.
@@ -41,6 +42,23 @@ fn calls_fail_once_the_callers_runtime_has_shut_down() -> anyhow::Result<()> {
         let failure = create_runtime()?.block_on(query).unwrap_err();
         assert_eq!(failure.code, ErrorCode::Unavailable);
         assert!(failure.message.contains("runtime"), "{failure}");
+    }
+    Ok(())
+}
+
+/// Another executor's `block_on` polls like this, without yielding to tokio.
+#[tokio::test]
+async fn a_reply_is_ready_in_a_tokio_task_that_never_yields() -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?;
+    let listener = TcpListener::bind("127.0.0.1:0")?;
+    let config = ClientConfig::from_addresses([listener.local_addr()?.to_string()]);
+    let client = Client::new_on_runtime(config, runtime.handle())?;
+    runtime.shutdown_background();
+    for index in 0..1000 {
+        let reply = client.call(Request::new("/port/f", "{}")?).now_or_never();
+        assert!(reply.is_some(), "call {index} is pending");
     }
     Ok(())
 }

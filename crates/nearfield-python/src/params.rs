@@ -146,6 +146,20 @@ impl From<PyErr> for EncodeError {
     }
 }
 
+/// The `items()` of some mappings with repeated keys, such as a URL's query, has one value for each key.
+fn list_entries<'py>(
+    mapping: &Bound<'py, PyMapping>,
+) -> PyResult<Vec<(Bound<'py, PyAny>, Bound<'py, PyAny>)>> {
+    for name in ["multi_items", "allitems"] {
+        // An attribute of the instance may be one of its entries.
+        if mapping.get_type().hasattr(name)? {
+            let entries = mapping.call_method0(name)?.try_iter()?;
+            return entries.map(|entry| entry?.extract()).collect();
+        }
+    }
+    mapping.items()?.extract()
+}
+
 impl Encoder {
     fn write_value(&mut self, value: &Bound<'_, PyAny>, depth: usize) -> Result<(), EncodeError> {
         self.check_size(0)?;
@@ -181,7 +195,7 @@ impl Encoder {
         } else if let Ok(bytes) = value.extract::<PyBackedBytes>() {
             self.write_string(BYTES, &bytes)?;
         } else if let Ok(mapping) = value.cast::<PyMapping>() {
-            self.write_map(mapping.items()?.extract()?, depth)?;
+            self.write_map(list_entries(mapping)?, depth)?;
         } else if value.is_instance(DECIMAL_TYPE.import(value.py(), "decimal", "Decimal")?)? {
             self.write_json_number(value.str()?.to_str()?)?;
         } else if value.is_exact_instance(ARRAY_TYPE.import(value.py(), "array", "array")?)

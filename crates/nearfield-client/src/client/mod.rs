@@ -11,7 +11,7 @@ mod threads;
 use std::future::poll_fn;
 use std::hash::{BuildHasher, RandomState};
 use std::io;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll};
@@ -21,6 +21,7 @@ use nearfield_wire::config::{NodeConfig, split_address};
 use nearfield_wire::{ErrorCode, Failure, Method, Reference, Role};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
+use tokio::task::coop::unconstrained;
 
 use self::driver::{DriverHandle, Waiter};
 pub use self::operation::Operation;
@@ -246,7 +247,7 @@ pub enum Update<Reply = CallResult> {
 impl Call {
     /// Returns the next update. It must not be called again after [`Update::Reply`].
     pub fn poll_update(&mut self, context: &mut Context<'_>) -> Poll<Update> {
-        if let Poll::Ready(Some(progress)) = self.progress.poll_recv(context) {
+        if let Poll::Ready(Some(progress)) = poll_unconstrained(self.progress.recv(), context) {
             return Poll::Ready(Update::Progress(progress));
         }
         self.poll_reply(context).map(|reply| {
@@ -258,7 +259,7 @@ impl Call {
     }
 
     fn poll_reply(&mut self, context: &mut Context<'_>) -> Poll<Result<VersionedStatus, Failure>> {
-        Pin::new(&mut self.reply).poll(context).map(|reply| {
+        poll_unconstrained(&mut self.reply, context).map(|reply| {
             reply.unwrap_or_else(|_| {
                 Err(Failure::new(
                     ErrorCode::Unavailable,
@@ -267,6 +268,12 @@ impl Call {
             })
         })
     }
+}
+
+/// tokio's channels otherwise stop at the budget of the calling thread's task, which another executor's
+/// `block_on` inside that task never renews.
+fn poll_unconstrained<F: Future>(future: F, context: &mut Context<'_>) -> Poll<F::Output> {
+    pin!(unconstrained(future)).poll(context)
 }
 
 /// A pending lookup or cancellation.

@@ -273,6 +273,47 @@ fn only_a_host_with_gpus_gets_access_to_devices() -> Result<()> {
 }
 
 #[test]
+fn the_install_script_replaces_only_changed_files() -> Result<()> {
+    let (directory, root) = (tempfile::tempdir()?, tempfile::tempdir()?);
+    fs::write(
+        directory.path().join("hosts"),
+        "a a controller zone-router edge compute*2\n",
+    )?;
+    run_command(directory.path(), &["init", "hosts"])?;
+    let bundle = directory.path().join("nearfield-cluster/hosts/a");
+    fs::write(bundle.join("nearfield"), "")?;
+    let mut script = (fs::read_to_string(bundle.join("install.sh"))?)
+        .replace(" -o nearfield", "")
+        .replace(" -g nearfield", "");
+    for path in ["/etc/", "/usr/local/bin/", "/var/lib/"] {
+        script = script.replace(path, &format!("{}{path}", root.path().display()));
+    }
+    for path in ["etc/systemd/system", "usr/local/bin"] {
+        fs::create_dir_all(root.path().join(path))?;
+    }
+    let stubs = ["id", "sysctl", "systemctl", "sleep"].map(|name| format!("{name}() {{ :; }}\n"));
+    fs::write(bundle.join("install.sh"), stubs.concat() + &script)?;
+    let path = root.path().join("etc/nearfield/cluster.toml");
+    // The open file keeps its inode number from being reused.
+    let install = || -> Result<(fs::File, u64)> {
+        let status = std::process::Command::new("sh")
+            .arg(bundle.join("install.sh"))
+            .status()?;
+        assert!(status.success());
+        Ok((
+            fs::File::open(&path)?,
+            std::os::unix::fs::MetadataExt::ino(&path.metadata()?),
+        ))
+    };
+    let (_file, inode) = install()?;
+    assert_eq!(install()?.1, inode);
+    fs::write(bundle.join("etc/cluster.toml"), "changed")?;
+    install()?;
+    assert_eq!(fs::read_to_string(&path)?, "changed");
+    Ok(())
+}
+
+#[test]
 fn a_controller_that_moves_to_another_host_gets_a_new_certificate() -> Result<()> {
     let directory = tempfile::tempdir()?;
     let issue_certificates =
