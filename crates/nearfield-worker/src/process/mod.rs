@@ -37,6 +37,7 @@ mod secrets;
 mod sentinel;
 mod shared_memory;
 mod successor;
+mod tree_memory;
 mod watchdog;
 mod worker;
 mod worker_state;

@@ -4,9 +4,10 @@ use std::fs;
 use std::time::Duration;
 
 use nix::unistd::getsid;
-use procfs::process::{MMPermissions, Process, Stat, StatFlags};
+use procfs::process::{Stat, StatFlags};
 
 use super::process_table::{ProcessTable, read_stat};
+use super::tree_memory::{get_resident_bytes, measure_tree_memory};
 
 /// What a reaper's descendants use.
 #[derive(Default)]
@@ -51,32 +52,12 @@ fn sample_tree(reaper_pid: i32, pids: &[i32], max_bytes: Option<u64>) -> Option<
     // The exact figure needs a walk of the page tables, and is never the higher one.
     let excess_memory_bytes = max_bytes
         .filter(|max_bytes| resident_bytes > *max_bytes)
-        .and_then(|max_bytes| {
-            Some(stats.iter().map(measure_writable_memory).sum()).filter(|bytes| *bytes > max_bytes)
-        });
+        .and_then(|max_bytes| Some(measure_tree_memory(&stats)).filter(|bytes| *bytes > max_bytes));
     Some(Sample {
         cpu_time: Duration::from_millis(tick_count * 1000 / procfs::ticks_per_second()),
         resident_bytes,
         excess_memory_bytes,
     })
-}
-
-fn get_resident_bytes(stat: &Stat) -> u64 {
-    stat.rss * procfs::page_size()
-}
-
-/// Divides each page among the processes that share it. It leaves out read-only mappings of files, such
-/// as libraries, which the kernel can evict, and the node's blobs.
-fn measure_writable_memory(stat: &Stat) -> u64 {
-    match Process::new(stat.pid).and_then(|process| process.smaps()) {
-        Ok(mappings) => (mappings.iter())
-            .filter(|mapping| mapping.perms.contains(MMPermissions::WRITE) || mapping.inode == 0)
-            .filter_map(|mapping| mapping.extension.map.get("Pss"))
-            .sum(),
-        // The process has made itself non-dumpable.
-        Err(procfs::ProcError::PermissionDenied(_)) => get_resident_bytes(stat),
-        Err(_) => 0,
-    }
 }
 
 /// With `sched_autogroup_enabled`, each session gets an equal share of the CPU, whatever the nice values

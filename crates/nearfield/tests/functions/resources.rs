@@ -133,6 +133,37 @@ while not os.path.exists("continue"):
     assert_eq!(runner.runner.get_counters(0).resident_bytes, 0);
 }
 
+#[test]
+fn a_child_counts_nothing_between_vfork_and_exec() {
+    // The child of `posix_spawn` opens the pipe before its `exec`, and so waits for a writer.
+    let script = r#"mkfifo pipe; python3 -c '
+import os
+data = b"x" * (60 << 20)
+os.posix_spawnp("true", ["true"], {}, file_actions=[(os.POSIX_SPAWN_OPEN, 0, "pipe", os.O_RDONLY, 0)])'"#;
+    let mut runner = TestRunner::new(Program, script, set_memory_limit);
+    let id = runner.start_execution("{}", Vec::new());
+    runner.wait_until(|runner| {
+        runner.runner.get_counters(0).resident_bytes > 120 << 20 || !runner.results.is_empty()
+    });
+    runner.run_for(Duration::from_millis(500));
+    assert!(runner.results.is_empty(), "{:?}", runner.results);
+    fs::write(runner.get_path("pipe"), "").unwrap();
+    assert_eq!(runner.wait_for_result(id).as_deref(), Ok(""));
+}
+
+#[test]
+fn the_limit_applies_beside_a_mapped_file_whose_name_is_not_utf_8() {
+    let script = r#"python3 -c '
+import mmap, time
+with open(b"mod\xe8le", "w+b") as file:
+    file.truncate(4096)
+    model = mmap.mmap(file.fileno(), 0)
+data = b"x" * (120 << 20)
+time.sleep(120)'"#;
+    let mut runner = TestRunner::new(Program, script, set_memory_limit);
+    assert_error_contains(runner.run_execution("{}"), "exceeds its memory_bytes");
+}
+
 const SPIN_COMMAND: &str = "python3 -c 'import time\nwhile time.process_time() < 0.2: pass'";
 
 #[test]
