@@ -1023,6 +1023,8 @@ class _Connection:
         self._reply_count = 0
         self._shared_reply_count = memoryview(mmap.mmap(-1, 8)).cast("Q")
         self._next_step_report_time = 0.0
+        # When the event loop last read from the socket.
+        self.read_time = 0.0
         # The log then has a handler's last lines even if it crashes.
         if reconfigure := getattr(sys.stdout, "reconfigure", None):
             reconfigure(line_buffering=True)
@@ -1145,6 +1147,7 @@ class _Connection:
             return
         except OSError as error:
             return stream.set_exception(error)
+        self.read_time = time.monotonic()
         if content:
             stream.feed_data(content)
         else:
@@ -1266,10 +1269,11 @@ class _Execution:
     __slots__ = ("blocked_time", "is_stopping", "start_time", "task")
     task: asyncio.Task[None]
 
-    def __init__(self, blocked_time: float) -> None:
-        self.start_time = time.monotonic()
+    def __init__(self, read_time: float, blocked_time: float) -> None:
+        # The node counts from the read, and the loop may have been blocked since.
+        self.start_time = read_time
         # The event loop's total at the start.
-        self.blocked_time = blocked_time
+        self.blocked_time = blocked_time - (time.monotonic() - read_time)
         self.is_stopping = False
 
 
@@ -1299,7 +1303,8 @@ class _AsyncServer:
     def _start_request(self, message: _RequestMessage) -> None:
         if self._check_time is None:
             self._schedule_check()
-        execution = self._executions[message.request_id] = _Execution(self._measure_blocked_time())
+        execution = _Execution(self._connection.read_time, self._measure_blocked_time())
+        self._executions[message.request_id] = execution
         execution.task = self._loop.create_task(self._run_request(message, execution))
 
     def _stop_request(self, request_id: int) -> None:

@@ -50,6 +50,8 @@ struct Request {
     /// Where it begins in the bytes sent to the worker, once its write has started.
     stream_offset: Option<u64>,
     /// `None` until the first tick, of which the request has seen only a part.
+    age: Option<Duration>,
+    /// `None` until the first tick after the worker has begun to read the request.
     runtime: Option<Duration>,
     stop: Option<Stop>,
 }
@@ -122,6 +124,7 @@ impl<'a, S: RequestSource> InFlightRequests<'a, S> {
         let request = Request {
             run,
             stream_offset: None,
+            age: None,
             runtime: None,
             stop: None,
         };
@@ -196,6 +199,10 @@ impl<'a, S: RequestSource> InFlightRequests<'a, S> {
                 stop.reply = Some(match reply.execution_result {
                     ExecutionResult::Error(_) if stop.is_timeout => {
                         ExecutionResult::Error(describe_timeout(self.config.max_runtime))
+                    }
+                    // The fault may be another request's. A second attempt runs alone.
+                    ExecutionResult::Transient(message) if stop.is_timeout => {
+                        ExecutionResult::Crashed(message)
                     }
                     execution_result => execution_result,
                 });
@@ -279,16 +286,18 @@ impl<S: RequestSource> PendingRequests for InFlightRequests<'_, S> {
 
 impl<S: RequestSource> Assignment for InFlightRequests<'_, S> {
     fn handle_live_process(&self, elapsed: Duration) {
+        let read_bytes = self.writer.count_read_bytes();
+        let advance = |time: Option<Duration>| time.map_or(Duration::ZERO, |time| time + elapsed);
         for (id, request) in self.requests.borrow_mut().iter_mut() {
             if let Some(stop) = &mut request.stop {
                 stop.elapsed += elapsed;
             }
-            let is_first_tick = request.runtime.is_none();
-            let runtime = request
-                .runtime
-                .map_or(Duration::ZERO, |time| time + elapsed);
-            request.runtime = Some(runtime);
-            let is_timeout = runtime >= self.config.max_runtime;
+            let is_first_tick = request.age.is_none();
+            request.age = Some(advance(request.age));
+            if (request.stream_offset).is_some_and(|offset| offset < read_bytes) {
+                request.runtime = Some(advance(request.runtime));
+            }
+            let is_timeout = request.runtime >= Some(self.config.max_runtime);
             if request.stop.is_none() && (is_timeout || request.run.is_cancelled()) {
                 request.stop = Some(Stop {
                     is_timeout,
@@ -308,9 +317,8 @@ impl<S: RequestSource> Assignment for InFlightRequests<'_, S> {
                 request.run.report_progress(None);
             }
         }
-        let read_bytes = self.writer.count_read_bytes();
         let is_stalled = self.requests.borrow().values().any(|request| {
-            request.stream_offset >= Some(read_bytes) && request.runtime >= Some(STALL_TIMEOUT)
+            request.stream_offset >= Some(read_bytes) && request.age >= Some(STALL_TIMEOUT)
         });
         self.source.set_stalled(is_stalled);
     }
@@ -321,13 +329,18 @@ impl<S: RequestSource> Assignment for InFlightRequests<'_, S> {
     }
 
     /// The worker must die if it has only stopped requests that have a reply or are overdue. It also
-    /// must if it reads nothing after a timeout, since its other requests cannot advance then.
+    /// must if it reads nothing after a timeout or for as long, since no request can advance then.
     fn is_cancelled(&self) -> bool {
         let requests = self.requests.borrow();
         let is_awaiting_exit = |request: &Request| {
             request.has_withheld_reply() || request.find_overdue_stop().is_some()
         };
+        let is_never_read = |request: &Request| {
+            request.age >= Some(self.config.max_runtime + STOP_TIMEOUT)
+                && !self.has_read(request.stream_offset)
+        };
         (!requests.is_empty() && requests.values().all(is_awaiting_exit))
+            || requests.values().any(is_never_read)
             || (requests.values().filter_map(Request::find_overdue_stop))
                 .any(|stop| stop.is_timeout && !self.has_read(stop.stream_offset))
     }

@@ -122,6 +122,16 @@ fn a_request_that_crashes_its_worker_twice_exhausts_only_itself() -> Result<()> 
 }
 
 #[test]
+fn a_request_that_blocks_its_own_event_loop_gets_a_saved_timeout_after_two_runs() -> Result<()> {
+    let deployment = Deployment::start("max_requests_in_flight = 100\nmax_runtime = '3s'")?;
+    let reply = deployment.call_function(&json!({"n": 0, "action": "block_repeatedly"}))?;
+    assert_eq!(reply.get_error_code().as_deref(), Some("function-error"));
+    assert!(reply.get_text().contains("exceeded its max_runtime"));
+    assert!(deployment.list_runs()["0"].len() <= 2);
+    Ok(())
+}
+
+#[test]
 fn cancelling_a_running_request_spares_its_neighbours() -> Result<()> {
     for is_drain_slow in [false, true] {
         let deployment = Deployment::start("max_requests_in_flight = 100")?;

@@ -51,6 +51,14 @@ async def handle_request(request: worker.Request) -> object:
         case "block_until_released":
             while not (DIRECTORY / "released").exists():
                 time.sleep(0.02)
+        case "block_after_reply":
+            asyncio.get_running_loop().call_soon((DIRECTORY / "blocked").touch)
+            asyncio.get_running_loop().call_soon(time.sleep, 3600)
+            return os.getpid()
+        case "block_repeatedly":
+            while True:
+                time.sleep(0.2)
+                await asyncio.sleep(0)
         case "ignore_cancellation":
             while True:
                 with contextlib.suppress(asyncio.CancelledError):

@@ -172,11 +172,35 @@ fn a_blocked_event_loop_saves_no_timeout_and_uses_no_attempt_of_unread_requests(
 
     let neighbour_id = start_request(&mut runner, json!({"action": "hang"}));
     start_request(&mut runner, json!({"action": "block", "seconds": 1}));
-    assert_error_contains(runner.wait_for_result(neighbour_id), "transient");
+    assert_error_contains(
+        runner.wait_for_result(neighbour_id),
+        "crashed: TransientError: the request exceeded max_runtime, but some handler blocked",
+    );
 
     runner.wait_until(|runner| runner.results.len() == 5);
     let result = runner.run_execution(r#"{"action":"block"}"#);
     assert_error_contains(result, TIMEOUT_MESSAGE);
+}
+
+#[test]
+fn a_request_spends_no_max_runtime_in_the_socket_of_a_blocked_worker() {
+    let mut runner = start_workers(|function| function.max_runtime = Duration::from_secs(12));
+    start_request(&mut runner, json!({"action": "block_until_released"}));
+    wait_for_runs(&mut runner, 1);
+    let id = start_request(&mut runner, json!({"n": 1, "file": "finished"}));
+    runner.run_for(Duration::from_secs(7));
+    release_requests(&runner);
+    runner.run_for(Duration::from_secs(7));
+    fs::write(runner.get_path("finished"), "").unwrap();
+    assert_eq!(runner.wait_for_result(id).as_deref(), Ok("1"));
+}
+
+#[test]
+fn a_worker_that_reads_no_request_for_max_runtime_is_replaced() {
+    let mut runner = start_workers(|function| function.max_runtime = Duration::from_secs(2));
+    let pid = (runner.run_execution(r#"{"action":"block_after_reply"}"#)).unwrap();
+    runner.wait_until(|runner| runner.get_path("blocked").exists());
+    assert_ne!(get_worker_pid(&mut runner), pid);
 }
 
 #[test]
