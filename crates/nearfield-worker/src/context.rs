@@ -59,6 +59,8 @@ pub(crate) struct FunctionContext {
     pub status: RefCell<WorkerStatus>,
     pub counters: Cell<FunctionCounters>,
     pub secrets: SecretsStatus,
+    /// The node has killed one of its processes for exceeding `memory_bytes`.
+    pub has_exceeded_memory: Cell<bool>,
 }
 
 impl FunctionContext {

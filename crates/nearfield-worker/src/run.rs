@@ -35,6 +35,8 @@ pub(crate) struct Run {
     pub checkpoint: Option<Bytes>,
     /// The worker has reported that its own state may have caused the run's transient error.
     pub has_local_fault: bool,
+    /// It is a last attempt, which the memory that earlier requests have left must not end.
+    pub needs_new_worker: bool,
     context: Rc<RunnerContext>,
     fraction: Cell<Option<f32>>,
     /// How much longer the function's last report counts as progress.
@@ -57,6 +59,7 @@ impl Run {
             traceparent,
             checkpoint: None,
             has_local_fault: false,
+            needs_new_worker: false,
             context,
             fraction: Cell::new(None),
             remaining_heartbeat: Cell::default(),
@@ -65,6 +68,12 @@ impl Run {
 
     pub fn is_cancelled(&self) -> bool {
         self.context.is_cancelled_by_id.borrow()[&self.id]
+    }
+
+    pub async fn wait_for_cancellation(&self) {
+        while !self.is_cancelled() {
+            tokio::time::sleep(REPORT_INTERVAL).await;
+        }
     }
 
     /// Reports progress. Without a finite `fraction`, it repeats the previous one.

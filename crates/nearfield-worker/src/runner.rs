@@ -116,6 +116,7 @@ impl Runner {
             status: RefCell::default(),
             counters: Cell::default(),
             secrets: Default::default(),
+            has_exceeded_memory: Cell::new(false),
         });
         let create_stand_in = |plan_execution, cpu_share| {
             let options = &self.context.options;
@@ -248,6 +249,7 @@ impl Runner {
         };
         let mut run = Run::new(execution, self.context.clone());
         run.checkpoint = checkpoint;
+        run.needs_new_worker = function.context.has_exceeded_memory.get();
         match function.rerun_pool.clone() {
             Some(pool) => spawn_task(pool.run_execution(run)),
             None => pool.submit_batch(vec![run]),

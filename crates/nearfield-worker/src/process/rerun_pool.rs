@@ -79,7 +79,7 @@ impl RerunPool {
             tokio::select! {
                 biased;
                 outcome = self.acquire_worker() => outcome,
-                () = wait_for_cancellation(&run) => Err("the request was cancelled".into()),
+                () = run.wait_for_cancellation() => Err("the request was cancelled".into()),
             }
         };
         let (mut worker, index) = match run.report_during(acquisition).await {
@@ -96,8 +96,12 @@ impl RerunPool {
         let on_reply = |run: Run, execution_result| run.end(execution_result);
         let (runs, execution_result) = match worker.run_batch(batch, &slot, false, on_reply).await {
             BatchEnd::Answered(run, execution_result) => {
-                let request_limit = self.function.config.max_requests_per_worker;
-                if run.has_local_fault || request_limit == Some(worker.request_count) {
+                let config = &self.function.config;
+                // The memory that this request has left would count against the next one's limit.
+                if run.has_local_fault
+                    || config.memory_bytes.is_some()
+                    || config.max_requests_per_worker == Some(worker.request_count)
+                {
                     run.end(execution_result);
                     return worker.retire().await;
                 }
@@ -152,11 +156,5 @@ impl RerunPool {
         {
             sleep(REPORT_INTERVAL).await;
         }
-    }
-}
-
-async fn wait_for_cancellation(run: &Run) {
-    while !run.is_cancelled() {
-        sleep(REPORT_INTERVAL).await;
     }
 }

@@ -78,6 +78,7 @@ impl TreeUsage {
             let reason = format!(
                 "its processes used {used_bytes} bytes, which exceeds its memory_bytes of {max_bytes}"
             );
+            self.function.has_exceeded_memory.set(true);
             // A second excess comes from a process that the stop request has spared.
             if self.kill_reason.borrow().is_some() {
                 return self.kill_tree(reason);

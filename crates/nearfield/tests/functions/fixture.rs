@@ -136,6 +136,12 @@ impl TestRunner {
         self.execution_count
     }
 
+    pub fn run_last_attempt(&mut self, params: &str) -> Result<String, String> {
+        let execution = self.create_execution(params, Vec::new());
+        (self.runtime).block_on(async { self.runner.start_rerun(0, execution, None) });
+        self.wait_for_result(self.execution_count)
+    }
+
     pub fn start_after(
         &mut self,
         predecessor_id: u64,

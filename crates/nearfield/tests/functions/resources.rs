@@ -99,6 +99,28 @@ fn worker_that_exceeds_the_limit_is_replaced() {
 }
 
 #[test]
+fn a_last_attempt_gets_a_new_worker_once_the_limit_has_been_exceeded() {
+    let handler = format!(
+        "case $request in *leak*) for _ in 1 2 3; do {START_ALLOCATOR}; done; sleep 120;; esac; send_result $id"
+    );
+    for max_requests_in_flight in [None, Some(10)] {
+        let script = build_worker_script("", &handler);
+        let script = script.replace(r#""protocol":1"#, r#""protocol":1,"multiplex":true"#);
+        let mut runner = TestRunner::new(Worker, &script, |function| {
+            set_memory_limit(function);
+            function.max_requests_in_flight = max_requests_in_flight;
+        });
+        assert_error_contains(runner.run_execution(r#"{"leak":1}"#), "memory_bytes");
+        // Each result is the number of requests that its process has had.
+        assert_eq!(runner.run_execution("{}").as_deref(), Ok("1"));
+        assert_eq!(runner.run_execution("{}").as_deref(), Ok("2"));
+        for _ in 0..3 {
+            assert_eq!(runner.run_last_attempt("{}").as_deref(), Ok("1"));
+        }
+    }
+}
+
+#[test]
 fn worker_that_exceeds_the_limit_while_it_loads_names_the_key() {
     let startup = format!("for _ in 1 2 3; do {START_ALLOCATOR}; done; sleep 120");
     let mut runner = TestRunner::new(

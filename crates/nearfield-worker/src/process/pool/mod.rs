@@ -209,9 +209,14 @@ impl WorkerPool {
         let gpus = GpuAssignment::acquire(&self.function);
         let idle_workers = &self.function.runner.idle_workers;
         let mut is_first_worker = true;
+        // A run for which the last worker has made way.
+        let mut reserved_run = None;
         loop {
-            idle_workers.wait_for_memory().await;
-            let error = match self.start_worker(index, &gpus).await {
+            let startup = async {
+                idle_workers.wait_for_memory().await;
+                self.start_worker(index, &gpus).await
+            };
+            let error = match hold_run_during(&mut reserved_run, startup).await {
                 Ok((mut worker, startup_duration)) => {
                     let is_quick = startup_duration <= QUICK_STARTUP_DURATION;
                     let mut request_limit = self.function.config.max_requests_per_worker;
@@ -232,7 +237,7 @@ impl WorkerPool {
                             let service = MultiplexedService::new(self, dispatcher, index);
                             service.serve(&mut worker, is_quick).await
                         }
-                        None => self.serve(index, &mut worker, is_quick).await,
+                        None => (self.serve(index, &mut worker, is_quick, &mut reserved_run)).await,
                     };
                     if reason.as_deref() != Some(UNHEALTHY_REASON) {
                         self.health.borrow_mut().clear_history(index);
@@ -252,6 +257,8 @@ impl WorkerPool {
                 }
                 Err(error) => error,
             };
+            let message = format!("no worker for a rerun became ready: {error}");
+            end_unstarted_runs(Vec::from_iter(reserved_run.take()), &message);
             // The node cannot measure a GPU's memory, so only a failed start shows that it is full.
             let is_first_failure = *restart_delay == MIN_RESTART_DELAY;
             if is_first_failure && self.uses_gpus() && idle_workers.release_gpu_memory().await {
@@ -297,12 +304,14 @@ impl WorkerPool {
         startup.await
     }
 
-    /// Runs batches on `worker` until it is dead. Returns the reason, unless the pool has stopped it.
+    /// Runs `reserved_run` and further batches on `worker` until it is dead. Returns the reason, unless
+    /// the pool has stopped it. A run that needs a new worker is left in `reserved_run`.
     async fn serve(
         &self,
         index: usize,
         worker: &mut Worker,
         is_quick_to_start: bool,
+        reserved_run: &mut Option<Run>,
     ) -> Option<String> {
         let leave_service = || self.leave_service(index, is_quick_to_start);
         let record_result = |run: &Run, execution_result: &ExecutionResult| {
@@ -311,16 +320,21 @@ impl WorkerPool {
                 .record_result(index, execution_result, run.has_local_fault)
         };
         self.accepts_batches.set(worker.accepts_batches);
-        self.set_state(index, WorkerState::Idle);
+        match reserved_run {
+            Some(_) => self.set_state(index, WorkerState::Busy),
+            None => self.set_state(index, WorkerState::Idle),
+        }
         let slot = &self.successor_slots[index];
         let mut is_unhealthy = false;
         loop {
-            let batch = if let Some(successor) = self.take_successor(index) {
+            let batch = if let Some(run) = reserved_run.take() {
+                worker.encode_batch(vec![run]).await
+            } else if let Some(successor) = self.take_successor(index) {
                 worker.encode_successor(successor).await
             } else {
                 worker.update_arena(&self.shared_memory);
                 let accepts_batches = worker.accepts_batches;
-                let runs = tokio::select! {
+                let mut runs = tokio::select! {
                     biased;
                     () = self.wait_for_resize(index, WorkerState::Idle) => {
                         worker.retire().await;
@@ -338,6 +352,14 @@ impl WorkerPool {
                     self.resubmit_unread_batch(runs, LookupFiles::REPLACEMENT_REASON);
                     worker.retire().await;
                     break Some(LookupFiles::REPLACEMENT_REASON.into());
+                }
+                if worker.request_count > 0
+                    && let Some(run) = runs.pop_if(|run| run.needs_new_worker)
+                {
+                    leave_service();
+                    run.report_during(worker.retire()).await;
+                    *reserved_run = Some(run);
+                    break Some("a last attempt needs all of its memory_bytes".into());
                 }
                 self.states.borrow_mut()[index] = WorkerState::Busy;
                 worker.encode_batch(runs).await
@@ -515,6 +537,21 @@ impl WorkerPool {
             ..summarize_states(&self.states.borrow())
         }
     }
+}
+
+/// Reports the progress of the run in `slot` until `future` completes, and ends it if it is cancelled.
+async fn hold_run_during<T>(slot: &mut Option<Run>, future: impl Future<Output = T>) -> T {
+    let mut future = pin!(future);
+    if let Some(run) = slot {
+        tokio::select! {
+            output = run.report_during(&mut future) => return output,
+            () = run.wait_for_cancellation() => {}
+        }
+    }
+    if let Some(run) = slot.take() {
+        run.end(ExecutionResult::Cancelled);
+    }
+    future.await
 }
 
 fn end_unstarted_runs(runs: Vec<Run>, message: &str) {
