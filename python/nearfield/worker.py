@@ -40,12 +40,14 @@ import traceback
 import weakref
 from base64 import b64decode, b64encode
 from collections import Counter, OrderedDict, deque
-from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Container, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
+from contextvars import Context, ContextVar
 from dataclasses import dataclass, field
 from decimal import Decimal
 from functools import cache, partial
 from itertools import chain, islice
+from types import CodeType
 from typing import TYPE_CHECKING, Any, Generic, NoReturn, TypeVar, cast
 
 # Functions import it when they need it, since it adds to the startup and memory of every worker.
@@ -65,6 +67,10 @@ _STEP_REPORT_INTERVAL = 0.1
 _LOOP_CHECK_INTERVAL = 0.1
 # A request's timeout is not saved if the event loop was blocked for this share of its duration.
 _MAX_BLOCKED_SHARE = 0.25
+# After a failure, other threads and tasks get this many intervals to become idle.
+_IDLE_CHECK_COUNT = 25
+_IDLE_CHECK_INTERVAL = 0.01
+_GIL_RELEASE_DURATION = 0.0002
 # A longer request line is decoded with progress reports.
 _MAX_SHORT_LINE_LENGTH = 64 << 10
 _FRACTIONS_PER_REPORT = 10_000
@@ -113,6 +119,8 @@ _PICKLE_PREFIX = "nearfield-pickle:"
 _IS_ON_NODE = "NEARFIELD_FUNCTION" in os.environ
 
 _Result = TypeVar("_Result")
+# The tasks that a handler creates inherit it.
+_REQUEST_ID: ContextVar[int] = ContextVar("request_id")
 
 
 class TransientError(Exception):
@@ -285,7 +293,7 @@ def _run_alone(
         outcome = error
     # The result may be a view of a blob, which must be gone by the time of the reply.
     outcome = _encode_outcome(outcome)
-    connection.send_replies({message.request_id: outcome})
+    connection.send_handler_replies({message.request_id: outcome})
 
 
 def _run_batch(
@@ -300,7 +308,7 @@ def _run_batch(
         else:
             print(f"running each request alone after {error!r:.200}", file=sys.stderr)
             outcomes = {}
-    connection.send_replies(outcomes)
+    connection.send_handler_replies(outcomes)
     for message in batch:
         if message.request_id not in outcomes:
             connection.send_progress(message.request_id)
@@ -518,6 +526,10 @@ def _is_local_fault(error: BaseException) -> bool:
     return isinstance(error, OSError) and error.errno in _HOST_FAULT_ERRNOS
 
 
+def _has_corrupt_cause(error: BaseException) -> bool:
+    return any(map(_is_process_corrupt, _list_causes(error)))
+
+
 def _is_process_corrupt(error: BaseException) -> bool:
     """Whether `error` shows that this process would fail all later requests."""
     futures = sys.modules.get("concurrent.futures")
@@ -567,20 +579,24 @@ def _parse_combined_errors(error: BaseException) -> list[OSError]:
     return []
 
 
-def _encode_outcome(outcome: object) -> bytes | Exception:
+def _encode_outcome(outcome: object, is_shared: bool = False) -> bytes | Exception:
+    """`is_shared` means that the process is running other requests too."""
     if not isinstance(outcome, Exception):
         try:
             return _encode_result(outcome)
         except Exception as error:
             outcome = error
     traceback.print_exception(outcome)
-    # A crash can end in a saved error, which a transient error must not.
-    if any(map(_is_process_corrupt, _list_causes(outcome))) and not _is_transient(outcome):
+    # A crash can end in a saved error, which a handler's own `TransientError` must not. But each of
+    # its retries would fail the requests that share the process, and a crash separates them.
+    causes = _list_causes(outcome)
+    is_declared_transient = any(isinstance(cause, TransientError) for cause in causes)
+    if _has_corrupt_cause(outcome) and (is_shared or not is_declared_transient):
         # As after any crash, the node replaces the worker and runs the request once more.
         sys.stdout.flush()
         _exit_process("exiting, because later requests would fail too")
     # A traceback retains the handler's variables, which would count as buffers that it reuses.
-    for cause in _list_causes(outcome):
+    for cause in causes:
         BaseException.with_traceback(cause, None)
     return outcome
 
@@ -1000,6 +1016,94 @@ class _SendLock:
             self._thread_ids.discard(threading.get_ident())
 
 
+_Stack = list[tuple[CodeType, int]]
+
+
+class _ActivityMonitor:
+    """Finds whatever could continue a request after its handler has failed.
+
+    A handler can pass work to any thread, task or process in ways that no hook sees. So each counts
+    as active unless it waits in a thread pool, or where it waited before the first request.
+    """
+
+    def __init__(self, tasks: Iterable[asyncio.Task[Any]] = ()) -> None:
+        self._idle_stacks = _read_thread_stacks() | {task: _read_task_stack(task) for task in tasks}
+        self._child_usage = resource.getrusage(resource.RUSAGE_CHILDREN)
+
+    def may_have_descendants(self) -> bool:
+        """A child that has exited, such as a shell, may have left children of its own."""
+        with suppress(ChildProcessError):
+            os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+            return True
+        return resource.getrusage(resource.RUSAGE_CHILDREN) != self._child_usage
+
+    def find_active_threads(self) -> set[object]:
+        thread_ids = self._sample_threads()
+        # A thread that has just been given work looks idle while it waits for the GIL.
+        time.sleep(_GIL_RELEASE_DURATION)
+        return thread_ids | self._sample_threads()
+
+    def _sample_threads(self) -> set[object]:
+        runnable_ids = {thread.ident for thread in threading.enumerate() if _is_runnable(thread)}
+        pool_loop = getattr(sys.modules.get("concurrent.futures.thread"), "_worker", None)
+        return {
+            thread_id
+            for thread_id, stack in _read_thread_stacks().items()
+            if thread_id in runnable_ids
+            or not (
+                stack == self._idle_stacks.get(thread_id)
+                or stack[0][0] is getattr(pool_loop, "__code__", None)
+            )
+        }
+
+    def is_task_idle(self, task: asyncio.Task[Any]) -> bool:
+        return task in self._idle_stacks and self._idle_stacks[task] == _read_task_stack(task)
+
+    def wait_until_idle(self) -> bool:
+        """Returns whether each other thread has been idle, and no descendant process can exist."""
+        thread_ids: set[object] = set(_read_thread_stacks())
+        for _ in range(_IDLE_CHECK_COUNT):
+            if thread_ids:
+                time.sleep(_IDLE_CHECK_INTERVAL)
+                thread_ids &= self.find_active_threads()
+        return not thread_ids and not self.may_have_descendants()
+
+
+def _is_runnable(thread: threading.Thread) -> bool:
+    try:
+        with open(f"/proc/self/task/{thread.native_id}/stat", "rb") as file:
+            return file.read().rpartition(b") ")[2].startswith(b"R")
+    except OSError:
+        return False
+
+
+def _read_thread_stacks() -> dict[object, _Stack]:
+    """Returns the position of each other thread, innermost first."""
+    stacks: dict[object, _Stack] = {}
+    for thread_id, top_frame in sys._current_frames().items():
+        if top_frame.f_code is not _read_thread_stacks.__code__:
+            frames = traceback.walk_stack(top_frame)
+            stacks[thread_id] = [(frame.f_code, frame.f_lasti) for frame, _ in frames]
+    # A reference to this frame would be a cycle, which retains the callers' variables.
+    del top_frame
+    return stacks
+
+
+def _read_task_stack(task: asyncio.Task[Any]) -> _Stack:
+    stack: _Stack = []
+    coroutine: Any = task.get_coro()
+    while frame := getattr(coroutine, "cr_frame", None):
+        stack.append((frame.f_code, frame.f_lasti))
+        coroutine = coroutine.cr_await
+    return stack
+
+
+def _find_request_id(task: asyncio.Task[Any]) -> int | None:
+    """Returns the request whose handler has created `task`. `get_context` needs Python 3.12."""
+    contexts = (value for value in gc.get_referents(task) if isinstance(value, Context))
+    return next(contexts, Context()).get(_REQUEST_ID)
+
+
 class _Connection:
     """The worker's side of the protocol."""
 
@@ -1023,6 +1127,8 @@ class _Connection:
         self._reply_count = 0
         self._shared_reply_count = memoryview(mmap.mmap(-1, 8)).cast("Q")
         self._next_step_report_time = 0.0
+        self._monitor: _ActivityMonitor | None = None
+        self._has_unfinished_work = False
         # When the event loop last read from the socket.
         self.read_time = 0.0
         # The log then has a handler's last lines even if it crashes.
@@ -1080,9 +1186,13 @@ class _Connection:
 
     def receive_batch(self) -> list[_RequestMessage]:
         """Returns no request at end of file."""
+        if self._has_unfinished_work:
+            # The node is about to kill this process, which must not begin the next request.
+            _exit_process("exiting, because the work of a failed request may continue")
         batch: list[_RequestMessage] = []
         batch_size = 1
         self._wait_for_request()
+        self._monitor = self._monitor or _ActivityMonitor()
         while len(batch) < batch_size:
             if (line := self._read_line()) is None:
                 return []
@@ -1216,8 +1326,23 @@ class _Connection:
         """Drops the references to the parameters of a handler that has returned."""
         self._requests = dict.fromkeys(self._requests, Request({}))
 
-    def send_replies(self, outcomes: Mapping[int, bytes | Exception]) -> None:
-        """Answers the requests with these IDs in one write."""
+    def send_handler_replies(self, outcomes: Mapping[int, bytes | Exception]) -> None:
+        """Answers the requests of a handler that is not `async def`, and has returned."""
+        assert self._monitor is not None
+        transient_errors = {
+            request_id: outcome
+            for request_id, outcome in outcomes.items()
+            if isinstance(outcome, Exception) and _is_transient(outcome)
+        }
+        if transient_errors and not self._has_unfinished_work:
+            is_corrupt = any(map(_has_corrupt_cause, transient_errors.values()))
+            self._has_unfinished_work = is_corrupt or not self._monitor.wait_until_idle()
+        self.send_replies(outcomes, transient_errors if self._has_unfinished_work else ())
+
+    def send_replies(
+        self, outcomes: Mapping[int, bytes | Exception], unfinished_ids: Container[int]
+    ) -> None:
+        """Answers these requests in one write. Those in `unfinished_ids` end with this process."""
         if os.getpid() != self._pid:
             _exit_process("ending a forked child that has left the handler")
         # A request that nothing else refers to then needs no copy of its blobs.
@@ -1234,7 +1359,8 @@ class _Connection:
                 fields = (request_id, len(outcome), b',"retained":true' if is_retained else b"")
                 parts += (b'{"type":"result","id":%d,"length":%d%b}\n' % fields, outcome)
             else:
-                parts.append(_encode_error(request_id, outcome, is_retained))
+                flags = {"retained": is_retained, "unfinished_work": request_id in unfinished_ids}
+                parts.append(_encode_error(request_id, outcome, flags))
         sys.stdout.flush()
         with self._send_lock.acquire():
             self._reply_count += 1
@@ -1296,11 +1422,19 @@ class _AsyncServer:
         self._blocked_time = 0.0
         # When `_check_loop` is due, if it is scheduled.
         self._check_time: float | None = None
+        self._server_task = asyncio.current_task()
+        self._monitor: _ActivityMonitor | None = None
+        self._activity: tuple[set[object], set[int]] = (set(), set())
+        self._activity_time = 0.0
 
     async def serve(self) -> None:
         await self._connection.receive_messages(self._start_request, self._stop_request)
 
     def _start_request(self, message: _RequestMessage) -> None:
+        if self._monitor is None:
+            import asyncio
+
+            self._monitor = _ActivityMonitor(asyncio.all_tasks())
         if self._check_time is None:
             self._schedule_check()
         execution = _Execution(self._connection.read_time, self._measure_blocked_time())
@@ -1316,6 +1450,7 @@ class _AsyncServer:
     async def _run_request(self, message: _RequestMessage, execution: _Execution) -> None:
         import asyncio
 
+        _REQUEST_ID.set(message.request_id)
         outcome: object
         try:
             outcome = await self._handler(self._connection.create_request(message))
@@ -1331,10 +1466,60 @@ class _AsyncServer:
         if execution.is_stopping:
             outcome = self._create_stop_error(execution)
         else:
-            outcome = _encode_outcome(outcome)
+            outcome = _encode_outcome(outcome, is_shared=len(self._executions) > 1)
+        unfinished_ids = []
+        if isinstance(outcome, Exception) and not execution.is_stopping:
+            unfinished_ids.append(message.request_id)
+            with suppress(asyncio.CancelledError):
+                if await self._wait_for_end(message.request_id, outcome):
+                    unfinished_ids.clear()
         del self._executions[message.request_id]
         with suppress(ConnectionError):
-            self._connection.send_replies({message.request_id: outcome})
+            self._connection.send_replies({message.request_id: outcome}, unfinished_ids)
+
+    async def _wait_for_end(self, request_id: int, error: Exception) -> bool:
+        """Returns whether a failed request's work has ended, and this process is still usable.
+
+        After a saved error, only the request's own tasks count. Otherwise a bad input would replace
+        each worker that has a busy thread.
+        """
+        import asyncio
+
+        assert self._monitor is not None
+        if _has_corrupt_cause(error):
+            return False
+        is_transient = _is_transient(error)
+        remaining: set[object] | None = None
+        for _ in range(_IDLE_CHECK_COUNT):
+            await asyncio.sleep(_IDLE_CHECK_INTERVAL)
+            unattributed, active_request_ids = self._find_activity()
+            if request_id in active_request_ids:
+                continue
+            if not is_transient:
+                return True
+            remaining = unattributed if remaining is None else remaining & unattributed
+            if not remaining:
+                return not self._monitor.may_have_descendants()
+        return False
+
+    def _find_activity(self) -> tuple[set[object], set[int]]:
+        """Returns the threads and tasks that may work for any request, and the requests with tasks.
+
+        During an outage, many requests share one search.
+        """
+        import asyncio
+
+        assert self._monitor is not None
+        if time.monotonic() - self._activity_time >= _IDLE_CHECK_INTERVAL / 2:
+            self._activity_time = time.monotonic()
+            unattributed, request_ids = self._activity = self._monitor.find_active_threads(), set()
+            handler_tasks = {execution.task for execution in self._executions.values()}
+            for task in asyncio.all_tasks() - handler_tasks - {self._server_task}:
+                if (request_id := _find_request_id(task)) in self._executions:
+                    request_ids.add(request_id)
+                elif not self._monitor.is_task_idle(task):
+                    unattributed.add(task)
+        return self._activity
 
     def _create_stop_error(self, execution: _Execution) -> Exception:
         blocked_time = self._measure_blocked_time() - execution.blocked_time
@@ -1360,15 +1545,13 @@ class _AsyncServer:
             self._schedule_check()
 
 
-def _encode_error(request_id: int, error: Exception, is_retained: bool) -> bytes:
+def _encode_error(request_id: int, error: Exception, flags: dict[str, bool]) -> bytes:
     # A message may quote a file name with lone surrogates, which the node's parser refuses.
     text = f"{type(error).__name__}: {error}"[:_MAX_MESSAGE_LENGTH]
     message = {"type": "error", "id": request_id, "message": text.encode(errors="replace").decode()}
-    if any(_is_local_fault(cause) or _is_process_corrupt(cause) for cause in _list_causes(error)):
-        message["local_fault"] = True
-    if is_retained:
-        message["retained"] = True
-    return _encode_line(message | {"transient": True} if _is_transient(error) else message)
+    has_local_fault = any(map(_is_local_fault, _list_causes(error))) or _has_corrupt_cause(error)
+    flags = flags | {"local_fault": has_local_fault, "transient": _is_transient(error)}
+    return _encode_line(message | {name: True for name, is_set in flags.items() if is_set})
 
 
 def _encode_line(message: Mapping[str, object]) -> bytes:

@@ -136,6 +136,7 @@ class Node:
         if message["type"] == "error":
             prefix = "transient " if message.get("transient") else ""
             prefix += "local " if message.get("local_fault") else ""
+            prefix += "unfinished " if message.get("unfinished_work") else ""
             return message["id"], prefix + str(message["message"])
         return message["id"], self._reader.read(message["length"])
 
@@ -384,40 +385,17 @@ def handle_request(request):
 
 handle_request.serve()
 """
-    with start_worker(script) as node:
-        reply = node.run_request(crashes=True)
-        assert reply == "transient local TransientError: the decoder has crashed"
+    with start_worker(script, exit_code=1) as node:
         assert node.run_request(crashes=False) == b"1"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the worker keeps its broken pool")
-def test_a_request_that_breaks_a_kept_process_pool_fails_no_other() -> None:
-    script = """
-import os
-from concurrent.futures import BrokenExecutor, ProcessPoolExecutor
-from nearfield import worker
-
-POOL = ProcessPoolExecutor(1)
-
-@worker.function
-def handle_request(request):
-    try:
-        return POOL.submit(os._exit if request.params["crashes"] else str, 1).result()
-    except BrokenExecutor as error:
-        raise worker.TransientError("the decoder has crashed") from error
-
-handle_request.serve()
-"""
-    with start_worker(script) as node:
-        node.run_request(crashes=True)
-        reply = node.run_request(crashes=False)
-    assert reply == b"1"
+        reply = node.run_request(crashes=True)
+        assert reply == "transient local unfinished TransientError: the decoder has crashed"
 
 
 @pytest.mark.parametrize(
     "statement",
     [
         "ProcessPoolExecutor(1).submit(os._exit, 1).result()",
+        "raise BrokenExecutor from ConnectionResetError()",
         "raise RuntimeError('CUDA error: device-side assert triggered')",
     ],
 )
@@ -426,7 +404,7 @@ def test_a_worker_exits_after_an_exception_that_every_later_request_would_get(
 ) -> None:
     script = f"""
 import os
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import BrokenExecutor, ProcessPoolExecutor
 from nearfield import worker
 
 @worker.function

@@ -18,6 +18,8 @@ use crate::run::Run;
 /// The unanswered requests of a batch, with their ids in the protocol.
 pub(super) struct PendingBatch {
     pub runs: RefCell<Vec<(u64, Run)>>,
+    /// The errors with unfinished work, which end their runs only once the worker is dead.
+    pub withheld_replies: RefCell<Vec<(Run, ExecutionResult)>>,
     pub writer: Arc<RequestWriter>,
     pub progress_mode: ProgressMode,
     pub has_batch_mates: bool,
@@ -36,6 +38,13 @@ impl PendingBatch {
         for (_, run) in self.runs.borrow().iter() {
             run.report_progress(None);
         }
+        self.report_withheld_progress();
+    }
+
+    fn report_withheld_progress(&self) {
+        for (run, _) in self.withheld_replies.borrow().iter() {
+            run.report_progress(None);
+        }
     }
 
     fn find_run(&self, id: u64) -> Result<usize, ProtocolError> {
@@ -48,21 +57,28 @@ impl PendingBatch {
         })
     }
 
-    /// Passes each reply but the last to `on_reply`, and returns the last.
+    /// Passes each reply but the last to `on_reply`, and returns the last, unless it has withheld any.
     pub async fn read_replies(
         &self,
         reader: &mut MessageReader,
         extents: &LentExtents,
         on_reply: impl Fn(Run, ExecutionResult),
-    ) -> Result<(Run, ExecutionResult), ProtocolError> {
+    ) -> Result<Option<(Run, ExecutionResult)>, ProtocolError> {
         loop {
             let reply = read_reply(reader, extents, self).await?;
             let (mut run, execution_result) = (self.take_run(reply.id)?, reply.execution_result);
             run.has_local_fault = reply.has_local_fault;
-            if self.runs.borrow().is_empty() {
-                return Ok((run, execution_result));
+            let is_last = self.runs.borrow().is_empty();
+            if reply.has_unfinished_work {
+                (self.withheld_replies.borrow_mut()).push((run, execution_result));
+            } else if is_last && self.withheld_replies.borrow().is_empty() {
+                return Ok(Some((run, execution_result)));
+            } else {
+                on_reply(run, execution_result);
             }
-            on_reply(run, execution_result);
+            if is_last {
+                return Ok(None);
+            }
             // Replies that arrive together need no reports between them.
             if !reader.has_buffered_input() {
                 self.report_progress();
@@ -85,6 +101,7 @@ impl PendingRequests for PendingBatch {
             }
             run.report_progress(fraction.filter(|_| is_subject(*request_id)));
         }
+        self.report_withheld_progress();
     }
 
     fn handle_checkpoint(&self, id: Option<u64>, checkpoint: Bytes) {

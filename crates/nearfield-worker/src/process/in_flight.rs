@@ -1,8 +1,8 @@
 //! The requests that one multiplexed worker runs at once. Each has its own progress and timeout.
 //!
-//! A request ends only with the worker's reply or death. One that the node has stopped ends only with
-//! its death, since a thread may continue the work after the reply. The node sends a `cancel` line and no
-//! new request, and kills the worker after its other requests have ended.
+//! A request ends only with the worker's reply or death. One that the node has stopped, or that has
+//! failed with unfinished work, ends only with its death, since a thread may continue the work after the
+//! reply. The node sends no new request, and kills the worker after its other requests have ended.
 //! See `journal/multiplexed-workers.md`.
 
 use std::cell::{Cell, RefCell};
@@ -26,7 +26,9 @@ use crate::ExecutionResult;
 use crate::run::Run;
 
 /// Why the node replaces a worker after it has stopped one of its requests.
-pub(super) const STOP_REASON: &str = "one of its requests was cancelled or exceeded max_runtime";
+const STOP_REASON: &str = "one of its requests was cancelled or exceeded max_runtime";
+
+const UNFINISHED_WORK_REASON: &str = "a request has failed, and its work may continue";
 
 /// How long a worker has to reply to a `cancel` line.
 const STOP_TIMEOUT: Duration = Duration::from_secs(1);
@@ -56,7 +58,8 @@ struct Request {
     stop: Option<Stop>,
 }
 
-/// The node has decided to stop a request.
+/// The node has decided to stop a request, or the work that it has left.
+#[derive(Default)]
 struct Stop {
     is_timeout: bool,
     /// Where its `cancel` line begins.
@@ -195,6 +198,10 @@ impl<'a, S: RequestSource> InFlightRequests<'a, S> {
             let mut requests = self.requests.borrow_mut();
             let request = (requests.get_mut(&reply.id)).expect("the request is in flight");
             request.run.has_local_fault = reply.has_local_fault;
+            if reply.has_unfinished_work {
+                request.stop.get_or_insert_default();
+                self.source.retire_worker(UNFINISHED_WORK_REASON);
+            }
             if let Some(stop) = &mut request.stop {
                 stop.reply = Some(match reply.execution_result {
                     ExecutionResult::Error(_) if stop.is_timeout => {
@@ -224,6 +231,22 @@ impl<'a, S: RequestSource> InFlightRequests<'a, S> {
 
     fn has_read(&self, stream_offset: Option<u64>) -> bool {
         stream_offset.is_some_and(|offset| offset < self.writer.count_read_bytes())
+    }
+
+    /// Returns why the node kills the worker once [`Assignment::is_cancelled`] holds.
+    pub fn describe_stop(&self) -> &'static str {
+        let is_stopped = |request: &Request| {
+            (request.stop.as_ref())
+                .is_some_and(|stop| stop.is_timeout || request.run.is_cancelled())
+        };
+        let requests = self.requests.borrow();
+        if requests.values().any(is_stopped) {
+            STOP_REASON
+        } else if requests.values().any(Request::has_withheld_reply) {
+            UNFINISHED_WORK_REASON
+        } else {
+            "it has read no request for its max_runtime"
+        }
     }
 
     /// Decides how the requests of a dead worker end. `reason` describes its death.
@@ -301,9 +324,7 @@ impl<S: RequestSource> Assignment for InFlightRequests<'_, S> {
             if request.stop.is_none() && (is_timeout || request.run.is_cancelled()) {
                 request.stop = Some(Stop {
                     is_timeout,
-                    stream_offset: None,
-                    elapsed: Duration::ZERO,
-                    reply: None,
+                    ..Stop::default()
                 });
                 self.source.retire_worker(STOP_REASON);
                 self.unsent_stops.borrow_mut().push_back(*id);

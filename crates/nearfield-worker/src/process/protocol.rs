@@ -50,6 +50,8 @@ pub(super) enum WorkerMessage {
         #[serde(default)]
         local_fault: bool,
         #[serde(default)]
+        unfinished_work: bool,
+        #[serde(default)]
         retained: bool,
     },
     /// The worker no longer reads the shared memory of a request whose reply had `retained`.

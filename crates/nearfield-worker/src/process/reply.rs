@@ -26,6 +26,8 @@ pub(super) struct Reply {
     pub id: u64,
     pub execution_result: ExecutionResult,
     pub has_local_fault: bool,
+    /// A thread, task or process may continue the request, so it ends only with the worker's death.
+    pub has_unfinished_work: bool,
 }
 
 /// Handles progress until a reply arrives.
@@ -35,7 +37,7 @@ pub(super) async fn read_reply(
     requests: &impl PendingRequests,
 ) -> Result<Reply, ProtocolError> {
     loop {
-        let (id, execution_result, has_local_fault, is_retained) =
+        let (id, execution_result, has_local_fault, has_unfinished_work, is_retained) =
             match reader.read_message().await? {
                 WorkerMessage::Progress(progress) => {
                     let heartbeat = Duration::from_millis(progress.heartbeat_ms.unwrap_or(0));
@@ -60,13 +62,14 @@ pub(super) async fn read_reply(
                     } else {
                         ExecutionResult::Result(reader.read_result(length).await?)
                     };
-                    (id, execution_result, false, retained)
+                    (id, execution_result, false, false, retained)
                 }
                 WorkerMessage::Error {
                     id,
                     mut message,
                     transient,
                     local_fault,
+                    unfinished_work,
                     retained,
                 } => {
                     requests.check_reply_id(id)?;
@@ -75,7 +78,7 @@ pub(super) async fn read_reply(
                         true => ExecutionResult::Transient(message),
                         false => ExecutionResult::Error(message),
                     };
-                    (id, execution_result, local_fault, retained)
+                    (id, execution_result, local_fault, unfinished_work, retained)
                 }
                 WorkerMessage::Release { id } => {
                     extents.release_extent(id);
@@ -92,6 +95,7 @@ pub(super) async fn read_reply(
             id,
             execution_result,
             has_local_fault,
+            has_unfinished_work,
         });
     }
 }

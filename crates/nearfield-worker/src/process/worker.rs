@@ -19,7 +19,7 @@ use super::arena::Arena;
 use super::batch::PendingBatch;
 use super::calls::open_endpoint;
 use super::diagnostics::Diagnostics;
-use super::in_flight::{InFlightRequests, Interruption, RequestSource, STOP_REASON};
+use super::in_flight::{InFlightRequests, Interruption, RequestSource};
 use super::launch::{ProcessTree, describe_spawn_error};
 use super::protocol::{
     MessageReader, PROTOCOL_VERSION, ProtocolError, WorkerMessage, create_connection,
@@ -74,7 +74,7 @@ pub(super) struct EncodedBatch {
 pub(super) enum BatchEnd {
     /// The last reply. The worker is idle.
     Answered(Run, ExecutionResult),
-    /// The worker is dead, and these requests have no reply.
+    /// The worker is dead, and these requests have no reply, or have waited for that.
     Interrupted(Vec<Run>, ExecutionResult),
     /// The worker is dead for this reason, and never read the batch.
     Unread(Vec<Run>, String),
@@ -250,6 +250,7 @@ impl Worker {
         let (config, arena) = (&self.function.config, self.arena.as_ref());
         let batch = PendingBatch {
             runs: RefCell::new((first_id..).zip(runs).collect()),
+            withheld_replies: RefCell::default(),
             writer: self.writer.borrow().clone(),
             progress_mode: config.progress,
             has_batch_mates: batch_size > 1,
@@ -271,7 +272,7 @@ impl Worker {
             }
             tokio::select! {
                 biased;
-                outcome = batch.read_replies(&mut self.reader, &self.extents, on_reply) => outcome,
+                outcome = batch.read_replies(&mut self.reader, &self.extents, &on_reply) => outcome,
                 never = slot.serve_successors(&batch.writer, early_request_id, arena) => match never {},
             }
         };
@@ -280,21 +281,25 @@ impl Worker {
             outcome = exchange => Ok(outcome),
             execution_result = watch_process(config, self.process.reaper_pid, &batch) => Err(execution_result),
         };
-        if !matches!(outcome, Ok(Ok(_))) {
+        if !matches!(outcome, Ok(Ok(Some(_)))) {
             slot.withdraw_successor(&batch.writer);
         }
-        let execution_result = match outcome {
-            Ok(Ok((run, execution_result))) => {
+        let failure = match outcome {
+            Ok(Ok(Some((run, execution_result)))) => {
                 slot.predecessor_id.take();
                 return BatchEnd::Answered(run, lookup_files.classify_result(execution_result));
             }
-            Ok(Err(error @ ProtocolError::OversizedResult(_))) => {
-                ExecutionResult::Error(self.stop_after_error(error).await)
+            Ok(Ok(None)) => {
+                self.kill_and_wait().await;
+                None
             }
-            Ok(Err(error)) => ExecutionResult::Crashed(self.stop_after_error(error).await),
+            Ok(Err(error @ ProtocolError::OversizedResult(_))) => {
+                Some(ExecutionResult::Error(self.stop_after_error(error).await))
+            }
+            Ok(Err(error)) => Some(ExecutionResult::Crashed(self.stop_after_error(error).await)),
             Err(execution_result) => {
                 self.kill_and_wait().await;
-                execution_result
+                Some(execution_result)
             }
         };
         slot.predecessor_id.take();
@@ -305,6 +310,18 @@ impl Worker {
                 "the worker was killed for an earlier request".into(),
             ));
         }
+        let mut withheld_replies = batch.withheld_replies.take();
+        let last_reply = withheld_replies.pop_if(|_| failure.is_none());
+        for (run, execution_result) in withheld_replies {
+            on_reply(run, execution_result);
+        }
+        let Some(execution_result) = failure else {
+            let (run, execution_result) = last_reply.expect("the batch has withheld a reply");
+            return BatchEnd::Interrupted(
+                vec![run],
+                lookup_files.classify_result(execution_result),
+            );
+        };
         let runs = Vec::from_iter(batch.runs.take().into_iter().map(|(_, run)| run));
         match execution_result {
             execution_result if runs.len() == batch_size && batch.writer.is_unread() => {
@@ -354,7 +371,7 @@ impl Worker {
             Err(error) = requests.read_replies(&mut self.reader) => Some(error),
             execution_result = watch_process(&function.config, self.process.reaper_pid, &requests) => {
                 Some(ProtocolError::Violation(match execution_result {
-                    ExecutionResult::Cancelled => STOP_REASON.into(),
+                    ExecutionResult::Cancelled => requests.describe_stop().into(),
                     execution_result => describe_execution_result(execution_result),
                 }))
             }

@@ -68,6 +68,9 @@ async def handle_request(request: worker.Request) -> object:
         case "use_thread_pool":
             with record_cancellation():
                 await asyncio.wrap_future(THREAD_POOL.submit(time.sleep, 3600))
+        case "fail_beside_thread":
+            THREAD_POOL.submit(time.sleep, 3600)
+            raise TimeoutError
         case "leave_task":
             await asyncio.shield(asyncio.sleep(3600))
         case "leave_process":

@@ -132,6 +132,44 @@ fn a_stopped_request_with_work_in_an_existing_thread_ends_only_after_its_worker_
 }
 
 #[test]
+fn a_request_that_fails_while_its_thread_continues_ends_only_after_its_worker_is_dead() {
+    let mut runner = start_workers(|_| {});
+    let neighbour_id = start_request(&mut runner, json!({"n": 1, "file": "released"}));
+    let id = start_request(&mut runner, json!({"action": "fail_beside_thread"}));
+    let pid = wait_for_runs(&mut runner, 2).remove(0);
+    runner.wait_until(|runner| runner.status.ready == 0 || !runner.results.is_empty());
+    runner.run_for(Duration::from_millis(500));
+    assert!(runner.results.is_empty(), "{:?}", runner.results);
+
+    release_requests(&runner);
+    assert_eq!(runner.wait_for_result(neighbour_id).as_deref(), Ok("1"));
+    assert_error_contains(runner.wait_for_result(id), "transient: TimeoutError");
+    assert!(!fs::exists(format!("/proc/{pid}")).unwrap());
+    assert_ne!(get_worker_pid(&mut runner), pid);
+}
+
+#[test]
+fn an_error_with_unfinished_work_in_a_batch_ends_after_the_others_and_their_worker() {
+    let script = r#"
+        echo '{"type":"ready","protocol":1,"batch":true}' >&0
+        echo $$ > worker.pid
+        read -r _; read -r _; read -r _
+        for id in 1 2; do
+            echo '{"type":"error","id":'$id',"message":"late","transient":true,"unfinished_work":true}' >&0
+        done
+        echo '{"type":"result","id":3,"length":0}' >&0
+        sleep 120"#;
+    let mut runner = TestRunner::new(Worker, script, |function| function.max_batch_size = 3);
+    let pid = runner.wait_for_pid("worker.pid");
+    let ids = runner.start_batch(["{}"; 3]);
+    for id in &ids[..2] {
+        assert_eq!(runner.wait_for_result(*id), Err("transient: late".into()));
+        assert!(!fs::exists(format!("/proc/{pid}")).unwrap());
+    }
+    assert_eq!(runner.results[&ids[2]].as_deref(), Ok(""));
+}
+
+#[test]
 fn a_cancelled_request_ends_only_with_its_worker_and_after_its_neighbours() {
     for action in [
         "hang",
