@@ -61,8 +61,7 @@ digest of its code, and cannot collide. So `deploy` now refuses only an explicit
 silent. The proposal covered `scope = "site"`, but a function with a home had the same hole: its previous home keeps its retired versions' names.
 The cost is that an operator omits `version` to deploy during a cut.
 
-Two commands that run at the same time can still give one version different code, since a staged version reserves no name and sites share no lock.
-The results stay apart, since the site is in their identities, and `function activate` reports it. That remains a known issue.
+Two commands that ran at the same time could still give one version different code, until [the first site's log decided](one-version-two-codes.md).
 
 The first version also read a line without a site, among lines with one, as a host of `main`. A forgotten prefix thus made a site of one host.
 Now only a cluster that already has `main` accepts such lines.

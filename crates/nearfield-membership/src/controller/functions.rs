@@ -47,6 +47,14 @@ impl FunctionChange {
         })
     }
 
+    /// Returns a change that gives the name of `new` to its code without running it, only while the entry
+    /// of that name is `expected`.
+    pub fn reserve_version(expected: Option<&FunctionVersion>, new: &FunctionVersion) -> Self {
+        let mut retired = new.clone();
+        retire_version(&mut retired, true);
+        Self::replace_version(expected, &retired)
+    }
+
     pub fn with_precondition(self, precondition: Precondition) -> Self {
         Self::Conditional {
             precondition,
@@ -105,7 +113,8 @@ impl FunctionChange {
                 function
                     .canary
                     .take_if(|canary| is_active || canary.version == *version);
-                retire_version(edit_version(&mut function, name, version)?);
+                let keeps_scope = map.get_protocol_version() >= 2;
+                retire_version(edit_version(&mut function, name, version)?, keeps_scope);
             }
             Self::Activate { version } => {
                 map.require_published(name, version)?;
@@ -191,9 +200,9 @@ fn deploy_version(
 }
 
 /// Keeps only what reserves the version's name, since the map holds it for ever.
-fn retire_version(version: &mut FunctionVersion) {
+fn retire_version(version: &mut FunctionVersion, keeps_scope: bool) {
     version.state = VersionState::Retired;
-    version.discard_declaration();
+    version.discard_declaration(keeps_scope);
     if let CodeSource::Installed { file_digests } = &mut version.source {
         file_digests.clear();
     }

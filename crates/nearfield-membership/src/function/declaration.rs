@@ -11,7 +11,7 @@ use nearfield_wire::{Sha256Digest, compute_sha256};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::{FunctionConfig, FunctionKind};
+use super::{FunctionConfig, FunctionKind, FunctionScope};
 use crate::FunctionVersion;
 
 /// The content of [`FunctionVersion::declaration`]: the keys of `config`, followed by those that no
@@ -34,6 +34,8 @@ struct Declaration<C> {
 struct RetiredConfig {
     #[serde(skip_serializing_if = "Option::is_none")]
     directory: Option<PathBuf>,
+    #[serde(default, skip_serializing_if = "FunctionScope::is_home")]
+    scope: FunctionScope,
 }
 
 impl<C: Serialize> Declaration<C> {
@@ -56,6 +58,12 @@ impl FunctionVersion {
     /// Returns [`FunctionConfig::directory`]. A retired version has it only if its declaration named it.
     pub fn find_directory(&self) -> Option<PathBuf> {
         decode_common_keys(&self.declaration).config.directory
+    }
+
+    /// Returns whether the version has `scope = "site"`. One that was retired before protocol version 2
+    /// has lost that key.
+    pub fn is_site_scoped(&self) -> bool {
+        decode_common_keys(&self.declaration).config.scope == FunctionScope::Site
     }
 
     /// Marks the settings of a published version as ones that a failing command may still revert. A
@@ -100,9 +108,12 @@ impl FunctionVersion {
     }
 
     /// Keeps only the relocation rule and the relocated directory, which affect results but are not in
-    /// the digest.
-    pub(crate) fn discard_declaration(&mut self) {
+    /// the digest. With `keeps_scope` it also keeps `scope`, since other sites may still run the version.
+    pub(crate) fn discard_declaration(&mut self, keeps_scope: bool) {
         let mut retired = decode_common_keys(&self.declaration);
+        if !keeps_scope {
+            retired.config.scope = FunctionScope::default();
+        }
         if let Ok(config) = FunctionConfig::from_declaration(&self.declaration) {
             (retired.config.directory)
                 .take_if(|path| !self.is_package() || !config.has_path_in(path));

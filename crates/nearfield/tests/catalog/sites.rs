@@ -68,17 +68,21 @@ fn deploy_model(
 
 /// Deploys version 1 in `site-0`, and while its workers start, other code as version 1 in `site-1`.
 /// Returns the outcome of each deployment.
-fn deploy_concurrently(cluster: &LocalCluster) -> Result<[Result<String>; 2]> {
+fn deploy_concurrently(
+    cluster: &LocalCluster,
+    first_keys: &str,
+    second_keys: &str,
+) -> Result<[Result<String>; 2]> {
     let blocker = tempfile::NamedTempFile::new()?;
     let blocker_path = blocker.path().display();
-    let keys = format!("{SITE_SCOPE}\nenvironment = {{ BLOCKER_PATH = '{blocker_path}' }}");
+    let keys = format!("{first_keys}\nenvironment = {{ BLOCKER_PATH = '{blocker_path}' }}");
     std::thread::scope(|scope| {
         let first = scope.spawn(|| deploy_version(cluster, "1", &keys, &["--site=site-0"]));
         wait_until("site-0 has staged the version", TIMEOUT, || {
             let list = cluster.run_command(&["function", "list", "--site=site-0"])?;
             Ok(list.contains(FUNCTION))
         })?;
-        let second = deploy_version(cluster, "1", SITE_SCOPE, &["--site=site-1"]);
+        let second = deploy_version(cluster, "1", second_keys, &["--site=site-1"]);
         blocker.close()?;
         Ok([first.join().unwrap(), second])
     })
@@ -245,13 +249,106 @@ fn a_new_home_gives_no_version_of_the_previous_home_other_code() -> Result<()> {
 }
 
 #[test]
-fn sites_do_not_give_one_version_to_different_code_unnoticed() -> Result<()> {
-    let cluster = start_sites(&[])?;
-    for deployment in deploy_concurrently(&cluster)? {
-        deployment?;
+fn concurrent_deployments_give_no_version_other_code() -> Result<()> {
+    for (first_keys, second_keys) in [(SITE_SCOPE, SITE_SCOPE), ("", "home = 'site-1'")] {
+        let cluster = start_sites(&[])?;
+        let [first, second] = deploy_concurrently(&cluster, first_keys, second_keys)?;
+        first?;
+        assert_fails_with(second, "another command has given version 1");
+        let list = cluster.run_command(&["function", "list", "--site=site-1"])?;
+        assert!(!list.contains(FUNCTION), "{list}");
     }
-    let activation = cluster.run_command(&["function", "activate", FUNCTION, "1"]);
-    assert_fails_with(activation, "different code as version 1");
+    Ok(())
+}
+
+#[test]
+fn a_trial_in_one_site_reserves_its_version_only_if_its_workers_start() -> Result<()> {
+    let cluster = start_sites(&[])?;
+    let project = Project::new(&format!("{WORKER_KEYS}version = '1'\n{SITE_SCOPE}\n"))?;
+    project.write_file("worker.sh", "exit 1")?;
+    let path = project.get_path("functions.toml");
+    let arguments = [
+        "function",
+        "deploy",
+        &*path.to_string_lossy(),
+        "--site=site-1",
+    ];
+    assert_fails_with(
+        cluster.run_command(&arguments),
+        "missed these sites: site-1",
+    );
+
+    deploy_version(&cluster, "1", SITE_SCOPE, &["--site=site-1"])?;
+    let list = cluster.run_command(&["function", "list", "--site=site-0"])?;
+    let row = list.lines().find(|line| line.contains(FUNCTION));
+    assert!(row.is_some_and(|row| row.contains("retired")), "{list}");
+    deploy_version(&cluster, "1", SITE_SCOPE, &[])?;
+    assert_eq!(describe_results(&cluster)?, "1 in site-0, 1 in site-1");
+    Ok(())
+}
+
+#[test]
+fn a_return_to_the_home_names_a_site_that_may_keep_its_own_version() -> Result<()> {
+    let cluster = start_sites(&[])?;
+    let home = "home = 'site-1'";
+    deploy_version(&cluster, "1", home, &[])?;
+    deploy_model(&cluster, "2", SITE_SCOPE, &["--activate", "--site=site-0"])?;
+    assert_eq!(describe_results(&cluster)?, "2 in site-0, 1 in site-1");
+    let rollback = || cluster.run_command(&["function", "activate", FUNCTION, "1"]);
+    assert_fails_with(rollback(), "--force --site site-0");
+
+    apply_to_site(&cluster, FaultAction::Kill, "site-0")?;
+    assert_fails_with(rollback(), "missed these sites: site-0;");
+    Ok(())
+}
+
+#[test]
+fn a_deployment_in_a_new_home_names_a_silent_site_with_its_own_version() -> Result<()> {
+    let cluster = start_sites(&[])?;
+    let home = "home = 'site-1'";
+    deploy_version(&cluster, "1", SITE_SCOPE, &["--site=site-0"])?;
+    deploy_version(&cluster, "2", home, &[])?;
+    apply_to_site(&cluster, FaultAction::Kill, "site-0")?;
+    let deployment = deploy_model(&cluster, "3", home, &["--activate"]);
+    assert_fails_with(deployment, "missed these sites: site-0;");
+    Ok(())
+}
+
+#[test]
+fn a_site_takes_no_function_over_from_a_silent_home() -> Result<()> {
+    let cluster = start_sites(&[])?;
+    deploy_version(&cluster, "1", "", &[])?;
+    apply_to_site(&cluster, FaultAction::Kill, "site-0")?;
+    let deployment = deploy_model(&cluster, "2", SITE_SCOPE, &[]);
+    assert_fails_with(deployment, "site site-0 may be the home");
+    let list = cluster.run_command(&["function", "list", "--site=site-1"])?;
+    assert!(!list.contains(FUNCTION), "{list}");
+    Ok(())
+}
+
+#[test]
+fn a_repeated_retirement_covers_the_site_that_it_has_missed() -> Result<()> {
+    let cluster = start_sites(&[])?;
+    deploy_version(&cluster, "1", SITE_SCOPE, &[])?;
+    let retire = ["function", "retire", FUNCTION, "1", "--force"];
+    cluster.run_command(&[&retire[..], &["--site=site-0"]].concat())?;
+    let output = cluster.run_command(&retire)?;
+    assert_eq!(output.matches("is retired").count(), 2, "{output}");
+    deploy_version(&cluster, "1", SITE_SCOPE, &[])?;
+    assert_eq!(describe_results(&cluster)?, "1 in site-0, 1 in site-1");
+    Ok(())
+}
+
+#[test]
+fn a_callee_stays_in_every_site_of_its_caller() -> Result<()> {
+    let cluster = start_sites(&[])?;
+    deploy_version(&cluster, "1", SITE_SCOPE, &[])?;
+    let caller = Project::new("")?;
+    let table = format!("[[function]]\nname = '/test/caller'\ncalls = ['{FUNCTION}']\n");
+    caller.write_file("functions.toml", table + WORKER_KEYS + SITE_SCOPE)?;
+    caller.deploy(&cluster)?;
+    let deployment = deploy_version(&cluster, "2", "", &["--activate"]);
+    assert_fails_with(deployment, "would not run in its site site-1");
     Ok(())
 }
 
@@ -493,19 +590,4 @@ fn node_commands_and_the_dashboard_reach_the_second_site() -> Result<()> {
     }
     assert_eq!(send_get(&address, "/v1/overview?site=east")?.status, 404);
     Ok(())
-}
-
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "version 1 has different code in two sites")]
-    fn concurrent_deployments_give_no_version_other_code() {
-        let cluster = start_sites(&[]).unwrap();
-        let deployments = deploy_concurrently(&cluster).unwrap();
-        assert!(
-            deployments.iter().any(Result::is_err),
-            "version 1 has different code in two sites"
-        );
-    }
 }

@@ -1,5 +1,6 @@
 //! `function deploy`: uploads the packages, commits a rollout, and waits until the nodes follow it.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -23,9 +24,10 @@ const SWITCH_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A deployment, with the files on this machine.
 pub(super) struct LocalPackage {
-    deployment: Deployment,
+    pub deployment: Deployment,
     manifest: Manifest,
     chunks: Vec<ChunkLocation>,
+    is_uploaded: Cell<bool>,
 }
 
 impl LocalPackage {
@@ -53,6 +55,7 @@ impl LocalPackage {
             },
             chunks: manifest.locate_chunks(&local.config.directory),
             manifest,
+            is_uploaded: Cell::new(false),
         })
     }
 
@@ -100,7 +103,7 @@ impl ControllerClient {
                 });
             }
             if !package.is_installed() {
-                (self.upload_package(map, &package.manifest, &package.chunks)).await?;
+                self.upload_once(map, package).await?;
                 plan.deployments.push(package.deployment.clone());
             }
         }
@@ -112,6 +115,31 @@ impl ControllerClient {
         let summary = Vec::from_iter(states.chain(retention_lines)).join("\n");
         (self.confirm_rollout(&plan, &names).await).with_context(|| summary.clone())?;
         Ok(summary)
+    }
+
+    /// Starts the workers of `packages` and waits until they are ready, but leaves the versions staged.
+    pub(super) async fn stage_packages(
+        &self,
+        map: &ClusterMap,
+        packages: &[&LocalPackage],
+    ) -> anyhow::Result<()> {
+        let mut plan = RolloutPlan::default();
+        for package in packages {
+            self.upload_once(map, package).await?;
+            plan.deployments.push(Deployment {
+                target: package.deployment.create_staged_entry(),
+                is_default: false,
+                ..package.deployment.clone()
+            });
+        }
+        self.run_rollout(plan).await.map(drop)
+    }
+
+    async fn upload_once(&self, map: &ClusterMap, package: &LocalPackage) -> anyhow::Result<()> {
+        if !package.is_uploaded.replace(true) {
+            (self.upload_package(map, &package.manifest, &package.chunks)).await?;
+        }
+        Ok(())
     }
 
     /// Deploys a version from a backup, and moves no traffic. It does not wait for the routers.

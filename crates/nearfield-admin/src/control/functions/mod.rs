@@ -7,7 +7,9 @@ mod development;
 mod download;
 mod list;
 pub(super) mod pending_jobs;
+mod placement;
 mod propagation;
+mod reservation;
 mod restore_history;
 mod retire;
 mod rollout;
@@ -157,7 +159,7 @@ impl FunctionCommand {
             } => run_to_exit_code(async {
                 let clients = cluster.create_clients()?;
                 let home = find_home(&clients, &name.to_string(), &version).await;
-                let clients = home.map_or(&clients[..], |(client, _)| slice::from_ref(client));
+                let clients = home.map_or(&clients[..], slice::from_ref);
                 run_in_sites(clients, async |client| {
                     (client.retire_function(&name, &version, force, !force)).await?;
                     Ok(format!("version {version} of {name} is retired"))

@@ -1,27 +1,40 @@
 //! Finds the sites that a `function` command applies to, and keeps a function in one home.
 //!
-//! A version is only in the maps of the sites that run it.
+//! A version runs only in the sites whose maps have published it.
 
 use std::path::Path;
-use std::{ptr, slice};
+use std::ptr;
+use std::time::Duration;
 
 use anyhow::{anyhow, bail, ensure};
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use nearfield_daemon::config::{ClusterConfig, load_functions_file};
-use nearfield_membership::function::{FunctionConfig, FunctionScope};
+use nearfield_membership::function::FunctionConfig;
 use nearfield_membership::{Activation, ClusterMap, FULL_SHARE_PPM, FunctionVersion, VersionState};
 use nearfield_package::FileScanner;
+use tokio::time::timeout;
 
 use super::deploy::LocalPackage;
+use super::placement::check_functions;
+use super::reservation::reserve_versions;
 use super::{ControllerClient, format_share};
 use crate::sites::{AbsentError, label_error, run_in_sites, visit_sites};
 
+/// How long a command waits for the map of a site that, according to the home, has no version of its own.
+const FOLLOWER_TIMEOUT: Duration = Duration::from_secs(3);
+
 /// A site, and its map unless the controllers have not answered.
-struct SiteMap<'a> {
-    client: &'a ControllerClient,
-    map: anyhow::Result<ClusterMap>,
+pub(super) struct SiteMap<'a> {
+    pub client: &'a ControllerClient,
+    pub map: anyhow::Result<ClusterMap>,
+    /// Whether the command deploys in this site.
+    pub is_selected: bool,
+    /// The versions of the functions file that run in this site.
+    pub packages: Vec<LocalPackage>,
+    /// Why the workers of its new versions have not become ready.
+    pub staging_error: Option<anyhow::Error>,
 }
 
 impl AsRef<ClusterConfig> for SiteMap<'_> {
@@ -31,33 +44,54 @@ impl AsRef<ClusterConfig> for SiteMap<'_> {
 }
 
 impl SiteMap<'_> {
-    fn runs_function(&self, function: &FunctionConfig) -> bool {
-        let config = &self.client.config;
-        function.runs_at_site(config.get_site(), config.list_sites()[0])
+    pub fn get_name(&self) -> &str {
+        self.client.config.get_site()
+    }
+
+    pub fn runs_function(&self, function: &FunctionConfig) -> bool {
+        function.runs_at_site(self.get_name(), self.client.config.list_sites()[0])
+    }
+
+    pub fn iter_deployable_packages(&self) -> impl Iterator<Item = &LocalPackage> {
+        (self.packages.iter()).filter(|_| self.is_selected && self.staging_error.is_none())
+    }
+
+    fn require_map(&self) -> anyhow::Result<&ClusterMap> {
+        match (&self.map, &self.staging_error) {
+            (Err(error), _) | (_, Some(error)) => Err(anyhow!("{error:#}")),
+            (Ok(map), None) => Ok(map),
+        }
     }
 }
 
-/// Returns the `scope` and the `home` of `version`.
-fn get_placement(version: &FunctionVersion) -> (FunctionScope, Option<String>) {
-    (FunctionConfig::from_declaration(&version.declaration))
-        .map_or_else(|_| Default::default(), |config| (config.scope, config.home))
+/// It is false for a retired version, which runs nowhere.
+pub(super) fn has_home(version: &FunctionVersion) -> bool {
+    version.state != VersionState::Retired && !version.is_site_scoped()
 }
 
-fn has_home(version: &FunctionVersion) -> bool {
-    get_placement(version).0 == FunctionScope::Home
-}
-
-fn list_versions<'a>(map: &'a ClusterMap, name: &str) -> &'a [FunctionVersion] {
+pub(super) fn list_versions<'a>(map: &'a ClusterMap, name: &str) -> &'a [FunctionVersion] {
     (map.get_functions().get(name)).map_or(&[], |function| &function.versions)
 }
 
-/// Returns the one of several sites that is the home of `version`, with its map. It waits for no other
-/// site, once any map has the version.
+/// Returns whether the site of `map` is the home of the function `name`.
+pub(super) fn is_home_site(map: &ClusterMap, name: &str) -> bool {
+    (list_versions(map, name).iter())
+        .any(|version| version.state == VersionState::Published && has_home(version))
+}
+
+/// For the map of the function's home, returns whether another site may serve a version of its own.
+pub(super) fn has_site_scope(map: &ClusterMap, name: &str) -> bool {
+    (list_versions(map, name).iter())
+        .any(|version| version.state != VersionState::Staged && version.is_site_scoped())
+}
+
+/// Returns the one of several sites that is the home of `version`. It waits for no other site, once any
+/// map has the version.
 pub(super) async fn find_home<'a>(
     clients: &'a [ControllerClient],
     name: &str,
     version: &str,
-) -> Option<(&'a ControllerClient, ClusterMap)> {
+) -> Option<&'a ControllerClient> {
     if clients.len() == 1 {
         return None;
     }
@@ -67,7 +101,7 @@ pub(super) async fn find_home<'a>(
         if let Some((client, map)) = read
             && let Some(found) = map.find_version(name, version)
         {
-            return has_home(found).then_some((client, map));
+            return has_home(found).then_some(client);
         }
     }
     None
@@ -80,19 +114,9 @@ pub(super) async fn activate_in_sites(
 ) -> anyhow::Result<()> {
     let (name, version) = (&activation.function, &activation.version);
     let home = find_home(clients, name, version).await;
-    let clients = match &home {
-        // Only after a version with `scope = "site"` can another site have the function.
-        Some((client, map)) if list_versions(map, name).iter().all(has_home) => {
-            slice::from_ref(*client)
-        }
-        _ => clients,
-    };
     run_in_sites(clients, async |client| {
-        if home
-            .as_ref()
-            .is_some_and(|(home, _)| !ptr::eq(*home, client))
-        {
-            require_inactive(client, &client.read_map().await?, name)?;
+        if let Some(home) = home.filter(|home| !ptr::eq(*home, client)) {
+            require_inactive(client, home, name).await?;
             return Err(AbsentError::create("the version has another home"));
         }
         client.activate_version(activation.clone()).await?;
@@ -111,7 +135,7 @@ pub(super) async fn activate_in_sites(
     }
 }
 
-/// Fails if sites have given `version` to different code, as concurrent deployments can.
+/// Fails if sites have given `version` to different code, as concurrent deployments of release 0.7.0 could.
 async fn check_same_code(
     clients: &[ControllerClient],
     name: &str,
@@ -130,8 +154,20 @@ async fn check_same_code(
     outcome
 }
 
-/// Fails if the site of `client` serves the function `name` itself, and so ignores its home.
-fn require_inactive(client: &ControllerClient, map: &ClusterMap, name: &str) -> anyhow::Result<()> {
+/// Fails if the site of `client` serves the function `name` itself, and so ignores `home`.
+///
+/// The site may be silent only if the home's map shows that it has no version. It is asked even then,
+/// since deployments of release 0.7.0 and installed versions leave no record in the home.
+async fn require_inactive(
+    client: &ControllerClient,
+    home: &ControllerClient,
+    name: &str,
+) -> anyhow::Result<()> {
+    let map = match timeout(FOLLOWER_TIMEOUT, client.read_map()).await {
+        Ok(map) => map?,
+        Err(_) if !has_site_scope(&home.read_map().await?, name) => return Ok(()),
+        Err(_) => client.read_map().await?,
+    };
     if let Some(FunctionVersion { version, .. }) = map.find_active_version(name) {
         bail!(
             "its devices still get its own version {version} of {name}; to send them to the home site, run \
@@ -166,153 +202,46 @@ pub(super) async fn deploy_in_sites(
     let reads = clients.iter().map(async |client| SiteMap {
         client,
         map: client.read_map().await,
+        is_selected: selected_site.is_none_or(|name| client.config.get_site() == name),
+        packages: Vec::new(),
+        staging_error: None,
     });
     let mut sites = join_all(reads).await;
+    let describe_refusal = |error: anyhow::Error| error.context("nothing was deployed");
     if sites.len() > 1 {
-        for function in &functions {
-            check_placement(&sites, function, activate)
-                .and_then(|()| check_explicit_version(&sites, function))
-                .and_then(|()| check_callees(&sites, function, &functions))
-                .map_err(|error| error.context("nothing was deployed"))?;
-        }
+        check_functions(&sites, &functions, activate).map_err(describe_refusal)?;
     }
 
     let scanner = FileScanner::new(config.credentials.as_deref())
         .with_secrets_directory(config.compute.secrets_directory.clone());
-    let mut packages = Vec::new();
-    for site in &sites {
+    for site in &mut sites {
         let Ok(map) = &site.map else { continue };
-        for function in (functions.iter()).filter(|function| site.runs_function(function)) {
-            let package = LocalPackage::scan(function.clone(), &scanner, map)
-                .map_err(|error| label_error(site.as_ref(), error))?;
-            packages.push((site.client.config.get_site(), package));
-        }
+        site.packages = (functions.iter())
+            .filter(|function| site.runs_function(function))
+            .map(|function| LocalPackage::scan(function.clone(), &scanner, map))
+            .collect::<anyhow::Result<_>>()
+            .map_err(|error| label_error(site.as_ref(), error))?;
     }
-    sites.retain(|site| selected_site.is_none_or(|name| site.client.config.get_site() == name));
-    run_in_sites(&sites, async |site| {
-        let (own, others): (Vec<_>, Vec<_>) =
-            (functions.iter()).partition(|function| site.runs_function(function));
+    if sites.len() > 1 {
+        (reserve_versions(&mut sites, &functions).await).map_err(describe_refusal)?;
+    }
+    run_in_sites(sites.iter().filter(|site| site.is_selected), async |site| {
         let mut summary = Err(AbsentError::create(
             "no function of the file runs in this site",
         ));
-        if !own.is_empty() {
-            let map = site.map.as_ref().map_err(|error| anyhow!("{error:#}"))?;
-            let packages = (packages.iter()).filter(|(name, _)| *name == site.as_ref().get_site());
-            let packages = Vec::from_iter(packages.map(|(_, package)| package));
-            summary = Ok(site
-                .client
-                .deploy_packages(map, &packages, activate)
-                .await?);
+        if (functions.iter()).any(|function| site.runs_function(function)) {
+            let (map, packages) = (site.require_map()?, Vec::from_iter(&site.packages));
+            summary = Ok((site.client.deploy_packages(map, &packages, activate)).await?);
         }
-        if let (true, Ok(map)) = (activate, &site.map) {
-            for function in others {
-                require_inactive(site.client, map, &function.name.to_string())?;
-            }
-        }
+        let others =
+            (functions.iter()).filter(|function| activate && !site.runs_function(function));
+        let checks = others.map(async |function| {
+            let home = (sites.iter().find(|home| home.runs_function(function)))
+                .expect("the functions file names only sites of the cluster file");
+            require_inactive(site.client, home.client, &function.name.to_string()).await
+        });
+        (join_all(checks).await.into_iter()).collect::<anyhow::Result<()>>()?;
         summary
     })
     .await
-}
-
-/// Fails if deploying `function` would move its requests to other sites without an explicit command.
-fn check_placement(
-    sites: &[SiteMap<'_>],
-    function: &FunctionConfig,
-    activate: bool,
-) -> anyhow::Result<()> {
-    let name = &function.name.to_string();
-    let is_published_at_home = |map: &ClusterMap| {
-        (list_versions(map, name).iter())
-            .any(|other| other.state == VersionState::Published && has_home(other))
-    };
-    let is_new_at_home = function.scope == FunctionScope::Home
-        && sites.iter().any(|site| {
-            site.runs_function(function)
-                && site
-                    .map
-                    .as_ref()
-                    .is_ok_and(|map| !is_published_at_home(map))
-        });
-    for site in sites {
-        let site_name = site.as_ref().get_site();
-        let map = match &site.map {
-            Ok(map) => map,
-            Err(error) if is_new_at_home => {
-                bail!("site {site_name} may be the home of {name}, and does not answer: {error:#}")
-            }
-            Err(_) => continue,
-        };
-        ensure!(
-            site.runs_function(function) || !is_published_at_home(map),
-            "the home of {name} is site {site_name}, and its saved results cannot move. Keep `home = {site_name:?}`, \
-             or give them up: retire every version with --force, and then deploy a new one"
-        );
-        if let Some(pinned) = map.find_version(name, &function.version) {
-            ensure!(
-                pinned.state == VersionState::Staged
-                    || get_placement(pinned) == (function.scope, function.home.clone()),
-                "version {} of {name} has another `home` or `scope` in site {site_name}; give it a new `version`",
-                function.version
-            );
-        }
-        ensure!(
-            activate
-                || function.scope == FunctionScope::Home
-                || !map.find_active_version(name).is_some_and(has_home),
-            "site {site_name} is the home of {name}, and the other sites would switch to their first version at \
-             once; pass --activate to switch every site"
-        );
-    }
-    Ok(())
-}
-
-/// Fails if a site that does not answer may have other code under the explicit `version` of `function`.
-///
-/// This includes a function with a home: another site can have its versions from an earlier `home` or
-/// `scope`. A derived version is a digest of its code, and a pinned one has passed this check before.
-fn check_explicit_version(sites: &[SiteMap<'_>], function: &FunctionConfig) -> anyhow::Result<()> {
-    let (name, version) = (&function.name.to_string(), &function.version);
-    let is_pinned = (sites.iter())
-        .filter_map(|site| site.map.as_ref().ok()?.find_version(name, version))
-        .any(|found| found.state != VersionState::Staged);
-    if version.is_empty() || is_pinned {
-        return Ok(());
-    }
-    for site in sites {
-        if let Err(error) = &site.map {
-            bail!(
-                "site {} does not answer, and may have other code as version {version} of {name}; omit `version`, \
-                 or repeat the command when that site answers: {error:#}",
-                site.as_ref().get_site()
-            );
-        }
-    }
-    Ok(())
-}
-
-/// Fails if a callee of `function`, other than those in `declared`, is deployed only in other sites.
-fn check_callees(
-    sites: &[SiteMap<'_>],
-    function: &FunctionConfig,
-    declared: &[FunctionConfig],
-) -> anyhow::Result<()> {
-    for callee in &function.calls {
-        let is_active = |site: &SiteMap<'_>| {
-            let map = site.map.as_ref().ok()?;
-            Some(map.find_active_version(&callee.to_string()).is_some())
-        };
-        if declared.iter().all(|other| other.name != *callee)
-            && sites.iter().any(|site| is_active(site) == Some(true))
-            && let Some(site) = (sites.iter())
-                .find(|site| site.runs_function(function) && is_active(site) == Some(false))
-        {
-            bail!(
-                "{} has {callee} in `calls`, which does not run in its site {}; give both the same `home`, or the \
-                 callee `scope = \"site\"`",
-                function.name,
-                site.as_ref().get_site()
-            );
-        }
-    }
-    Ok(())
 }

@@ -56,7 +56,7 @@ fn a_retired_version_keeps_its_relocation_rule_and_directory() {
         assert!(FunctionConfig::from_declaration(&version.declaration).is_err());
     }
     let mut version = migrate_version(&format!("{RELEASED_CONFIG}\t\n"));
-    version.discard_declaration();
+    version.discard_declaration(false);
     assert_eq!(version, migrate_version("\t\"/srv/f\""));
 }
 
