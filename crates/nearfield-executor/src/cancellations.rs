@@ -10,7 +10,7 @@ use nearfield_wire::{FaceId, Key, Outbox, Time};
 use crate::peer_message::{Answer, Cancellation, Fence, JobQuery, PeerMessage, QueryKind};
 use crate::recent_map::{MAX_ENTRY_COUNT, RecentMap};
 
-/// A lock ends after this long if its coordinator has failed. If the rounds take longer and a run
+/// A lock ends this long after its last renewal, in case its coordinator has failed. If the rounds take longer and a run
 /// starts, the commit finds it and the cancellation fails.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -29,6 +29,8 @@ pub(crate) enum Cutoff {
 #[derive(Debug)]
 struct Lock {
     expiry: Time,
+    /// A released lock stays until its expiry, so that the search for other versions omits its identity.
+    is_held: bool,
     /// This node relays the cancellation's commit or abort to the nodes that have registered a job.
     includes_directory: bool,
 }
@@ -49,6 +51,7 @@ pub(crate) struct CancellationTable {
     fences: RecentMap<Key, FenceEntry>,
     /// The lock of each identity and cancellation.
     locks: BTreeMap<(Key, u64), Lock>,
+    next_purge: Time,
 }
 
 impl CancellationTable {
@@ -179,10 +182,10 @@ impl CancellationTable {
 
     pub fn is_locked(&self, now: Time, key: Key) -> bool {
         let mut locks = self.locks.range((key, 0)..=(key, u64::MAX));
-        locks.any(|(_, lock)| now < lock.expiry)
+        locks.any(|(_, lock)| lock.is_held && now < lock.expiry)
     }
 
-    pub fn is_locked_by(&self, now: Time, key: Key, cancellation_id: u64) -> bool {
+    pub fn is_prepared_by(&self, now: Time, key: Key, cancellation_id: u64) -> bool {
         (self.locks.get(&(key, cancellation_id))).is_some_and(|lock| now < lock.expiry)
     }
 
@@ -193,21 +196,15 @@ impl CancellationTable {
     }
 
     /// Relays the first round of each cancellation in progress to the node behind `face`, which has
-    /// just registered a job. It precedes this replica's vote, so that job cannot start a run.
-    pub fn relay_locks(
-        &self,
-        now: Time,
-        key: Key,
-        directory_key: Key,
-        face: FaceId,
-        out: &mut impl Outbox,
-    ) {
+    /// just registered a job or asked for a vote. It precedes this replica's vote, so that job cannot start a run.
+    pub fn relay_locks(&self, now: Time, key: Key, face: FaceId, out: &mut impl Outbox) {
         let locks = (self.locks.range((key, 0)..=(key, u64::MAX)))
-            .filter(|(_, lock)| lock.includes_directory && now < lock.expiry);
+            .filter(|(_, lock)| lock.is_held && lock.includes_directory && now < lock.expiry);
         for (&(_, id), _) in locks {
             let query = JobQuery {
                 key,
-                directory_key,
+                // The receiver searches no directory.
+                directory_key: key,
                 kind: QueryKind::Prepare,
                 includes_other_versions: false,
                 // Without a caller, no node refuses the lock. Only the commit ends any work.
@@ -229,17 +226,29 @@ impl CancellationTable {
         cancellation_id: u64,
         includes_directory: bool,
     ) {
-        self.locks.retain(|_, lock| now < lock.expiry);
-        let previous = self.locks.get(&(key, cancellation_id));
-        let lock = Lock {
+        if now >= self.next_purge {
+            self.next_purge = now + LOCK_TIMEOUT;
+            self.locks.retain(|_, lock| now < lock.expiry);
+        }
+        // A relayed first round renews nothing, since it may follow the commit or the coordinator's crash.
+        let lock = self.locks.entry((key, cancellation_id)).or_insert(Lock {
             expiry: now + LOCK_TIMEOUT,
-            includes_directory: includes_directory
-                || previous.is_some_and(|lock| lock.includes_directory),
-        };
-        self.locks.insert((key, cancellation_id), lock);
+            is_held: true,
+            includes_directory,
+        });
+        lock.includes_directory |= includes_directory;
     }
 
     pub fn release_lock(&mut self, key: Key, cancellation_id: u64) {
-        self.locks.remove(&(key, cancellation_id));
+        (self.locks.entry((key, cancellation_id))).and_modify(|lock| lock.is_held = false);
+    }
+
+    /// Renews those of every version, which wait for each other's rounds.
+    pub fn renew_locks(&mut self, now: Time, cancellation_id: u64) {
+        for ((_, id), lock) in &mut self.locks {
+            if *id == cancellation_id && now < lock.expiry {
+                lock.expiry = now + LOCK_TIMEOUT;
+            }
+        }
     }
 }

@@ -158,8 +158,10 @@ pub(crate) struct Running {
     pub has_checkpoint: bool,
     /// That of the latest cancellation that this node knew when the execution started.
     pub epoch: u64,
-    /// Those who have asked to cancel the execution, and wait for its end.
-    pub cancellers: Vec<(Requester, Cancellation)>,
+    /// Those that have asked to stop the execution.
+    pub cancellations: Vec<Cancellation>,
+    /// Their queries that wait for its end.
+    pub cancellers: Vec<Requester>,
 }
 
 impl Phase {

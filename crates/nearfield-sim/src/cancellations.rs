@@ -177,7 +177,10 @@ impl Simulation {
         let state = &mut self.workload.test_requests[call.test_request_index].cancellations;
         let code = failure.map_or(ErrorCode::Cancelled, |failure| failure.code);
         if call.method != Method::Cancel {
-            state.has_cancelled_call |= failure.is_some() && code == ErrorCode::Cancelled;
+            if failure.is_some() && code == ErrorCode::Cancelled {
+                let sent_us = self.recorder.history.requests[id].sent_us;
+                state.last_cancelled_call_us = state.last_cancelled_call_us.max(Some(sent_us));
+            }
             return;
         }
         match code {
@@ -187,12 +190,16 @@ impl Simulation {
             }
             _ => state.effective_count -= 1,
         }
+        let reply = FinalReply {
+            code,
+            sent_us: self.recorder.history.requests[id].sent_us,
+            received_us: self.timeline.get_microseconds(),
+        };
         if failure.is_none_or(|failure| !failure.retryable) {
-            state.final_reply = Some(FinalReply {
-                code,
-                sent_us: self.recorder.history.requests[id].sent_us,
-                received_us: self.timeline.get_microseconds(),
-            });
+            state.final_reply = Some(reply);
+        }
+        if failure.is_some_and(|failure| failure.message.contains("neither queued nor running")) {
+            state.absent_reply = Some(reply);
         }
         if std::mem::take(&mut state.precedes_submit) {
             let submit = Call {
@@ -204,12 +211,13 @@ impl Simulation {
         }
     }
 
-    /// Requires that a run which starts after a successful cancellation has a call whose reply came
-    /// after that was sent, and was not `cancelled`.
+    /// Requires that a run which starts after a cancellation that has succeeded, or found no work, has
+    /// a call whose reply came after that was sent, and was not `cancelled`.
     pub fn check_run_after_cancellation(&self, test_request_index: usize) {
         let test_request = &self.workload.test_requests[test_request_index];
-        let reply = test_request.cancellations.final_reply;
-        let Some(reply) = reply.filter(|reply| reply.code == ErrorCode::Cancelled) else {
+        let state = &test_request.cancellations;
+        let reply = (state.final_reply).filter(|reply| reply.code == ErrorCode::Cancelled);
+        let Some(reply) = reply.or(state.absent_reply) else {
             return;
         };
         let cancelled = nearfield_checker::Outcome::Failure(ErrorCode::Cancelled);
@@ -235,8 +243,9 @@ impl Simulation {
                 state.killed_run_count
             );
             assert!(
-                !state.has_cancelled_call || state.effective_count > 0,
-                "a call of {key:?} was cancelled, although every cancellation was refused"
+                state.last_cancelled_call_us <= state.absent_reply.map(|reply| reply.received_us)
+                    || state.effective_count > 0,
+                "a call of {key:?} was cancelled, although every cancellation was refused, or had found no work before that call"
             );
         }
     }

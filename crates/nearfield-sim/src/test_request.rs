@@ -95,8 +95,10 @@ pub struct Cancellations {
     /// The latest reply that was `cancelled` or not retryable.
     pub final_reply: Option<FinalReply>,
     pub killed_run_count: usize,
-    /// A call has failed with `cancelled`.
-    pub has_cancelled_call: bool,
+    /// The latest reply that found no work. It still cancels the calls that were on their way.
+    pub absent_reply: Option<FinalReply>,
+    /// When the latest call that has failed with `cancelled` was sent.
+    pub last_cancelled_call_us: Option<u64>,
     /// The next reply to one, whatever it is, is followed by a `submit`.
     pub precedes_submit: bool,
 }

@@ -42,7 +42,7 @@ impl<S: Storage> Executor<S> {
         }
     }
 
-    /// A node that refuses takes no lock, so that a device cannot delay the work of others.
+    /// A node that refuses keeps no lock, so that a device cannot delay the work of others.
     pub(super) fn prepare_cancellation(
         &mut self,
         now: Time,
@@ -62,21 +62,24 @@ impl<S: Storage> Executor<S> {
             id: self.jobs.get_process_id(),
             locked_at_ns: now.as_nanos(),
         });
+        (self.cancellations).acquire_lock(now, key, cancellation.id, query.includes_directory);
         if result.answer <= Answer::Queued || cancellation.is_privileged() {
-            self.cancellations
-                .acquire_lock(now, key, cancellation.id, query.includes_directory);
             self.update_suspension(now, key, out);
+        } else {
+            self.cancellations.release_lock(key, cancellation.id);
         }
         result
     }
 
-    /// Returns `None` if the end of the run will answer.
+    /// Returns `None` if the end of the run, or a sweep, will answer.
     pub(super) fn stop_run(
         &mut self,
+        now: Time,
         key: Key,
         cancellation: &Cancellation,
         requester: Requester,
     ) -> Option<QueryResult> {
+        self.cancellations.renew_locks(now, cancellation.id);
         let is_needed = cancellation.is_for_orphan && self.has_caller(key);
         let job = self.jobs.find_job_mut(key);
         let Some(job) = job.filter(|job| cancellation.find_lock_time(job.id).is_some()) else {
@@ -86,21 +89,40 @@ impl<S: Storage> Executor<S> {
         let answer = match &mut job.phase {
             Phase::Running(running) if running.epoch < cancellation.fence.epoch => {
                 let (index, run_id) = (running.work.function_index, running.run_id);
-                if is_needed
-                    || !cancellation.is_privileged()
-                    || self.scheduler.has_batch_mates(index, run_id)
-                {
-                    return Some(Answer::Started.into());
-                } else if running.cancellers.is_empty() {
-                    (self.actions).push_back(Action::CancelExecution(running.execution_id));
+                if (running.cancellations.iter()).all(|other| other.id != cancellation.id) {
+                    if is_needed
+                        || !cancellation.is_privileged()
+                        || self.scheduler.has_batch_mates(index, run_id)
+                    {
+                        return Some(Answer::Started.into());
+                    } else if running.cancellations.is_empty() {
+                        (self.actions).push_back(Action::CancelExecution(running.execution_id));
+                    }
+                    running.cancellations.push(cancellation.clone());
                 }
-                running.cancellers.push((requester, cancellation.clone()));
+                running.cancellers.push(requester);
                 return None;
             }
             _ if is_finished => Answer::Finished,
             _ => Answer::Absent,
         };
         Some(answer.into())
+    }
+
+    /// Tells the coordinators of the runs whose workers have not exited that this node is not silent.
+    pub(super) fn report_stopping_runs(&mut self, out: &mut impl Outbox) {
+        // Release 0.7.0 takes this answer for a failure.
+        if self.engine.get_map().get_protocol_version() < 2 {
+            return;
+        }
+        for job in self.jobs.iter_jobs_mut() {
+            if let Phase::Running(running) = &mut job.phase {
+                for requester in running.cancellers.drain(..) {
+                    let answer = Answer::Running { fraction: None };
+                    self.queries.send_answer(requester, answer.into(), out);
+                }
+            }
+        }
     }
 
     /// Answers `Started` or `Finished` if a run has escaped the cancellation.
@@ -140,7 +162,7 @@ impl<S: Storage> Executor<S> {
         now: Time,
         key: Key,
         work: Box<RunnableJob>,
-        cancellers: &[(Requester, Cancellation)],
+        cancellations: &[Cancellation],
         out: &mut impl Outbox,
     ) {
         self.engine.cancel_operation(now, key);
@@ -148,7 +170,7 @@ impl<S: Storage> Executor<S> {
         (job.source, job.fraction) = (Source::Stored, None);
         self.set_phase(key, Phase::Suspended(Some(work)));
         // The coordinator may fail before its commit.
-        for (_, cancellation) in cancellers {
+        for cancellation in cancellations {
             self.commit_cancellation(now, key, cancellation, out);
         }
     }

@@ -1,6 +1,9 @@
-//! Coordinates a cancellation. No round is ever repeated, so it kills at most one run.
+//! Coordinates a cancellation. It stops only a run that precedes its fence, so it kills at most one.
 //!
-//! A refusal precedes every effect. Once there may be one, the reply is `cancelled` or `unavailable`.
+//! A refusal precedes every effect on the work that it has found. Once there may be one, the reply
+//! is `cancelled` or `unavailable`.
+
+use std::time::Duration;
 
 use nearfield_replication::{Event, FailureReason, JobRecord, JobUpdate, Storage};
 use nearfield_wire::link::{LinkMessage, RequestState};
@@ -8,11 +11,16 @@ use nearfield_wire::{ErrorCode, Identity, InterestFlags, Key, Outbox, Time};
 
 use super::Executor;
 use crate::job::Phase;
-use crate::peer_message::{Answer, JobQuery, QueryKind, QueryResult};
-use crate::queries::{CancellationRequest, QueryContinuation, Round, may_miss_submission};
+use crate::peer_message::{Answer, Cancellation, JobQuery, QueryKind, QueryResult};
+use crate::queries::{
+    CancellationRequest, MAX_CONFIRMATION_WAIT, QueryContinuation, Round, may_miss_submission,
+};
 use crate::reply::Reply;
 use crate::submissions::Continuation;
 use crate::waiters::Waiter;
+
+/// The pause between the lookups of an outcome that is being saved.
+const LOOKUP_INTERVAL: Duration = Duration::from_millis(20);
 
 impl<S: Storage> Executor<S> {
     /// Without `waiter`, `identity` is an orphan.
@@ -24,6 +32,7 @@ impl<S: Storage> Executor<S> {
         out: &mut impl Outbox,
     ) {
         let id = self.jobs.allocate_id();
+        self.schedule_sweep(now);
         let request = CancellationRequest::new(id, identity, waiter);
         self.start_next_round(now, Box::new(request), out);
     }
@@ -38,6 +47,7 @@ impl<S: Storage> Executor<S> {
             let answer = request.final_answer;
             return self.end_cancellation(now, request, answer, out);
         };
+        request.report_progress(now, out);
         let kind = match round {
             Round::Prepare => QueryKind::Prepare,
             Round::Confirmation if request.progress.is_confirmed => {
@@ -47,6 +57,10 @@ impl<S: Storage> Executor<S> {
             Round::Stop => QueryKind::Stop,
             Round::Settlement | Round::Lookup => {
                 return self.start_settlement(now, request, round, out);
+            }
+            Round::Pause => {
+                let continuation = QueryContinuation::Cancellation(request, round);
+                return (self.queries).start_timer(now + LOOKUP_INTERVAL, continuation);
             }
             Round::Register => {
                 let identity = request.identity.clone();
@@ -116,21 +130,44 @@ impl<S: Storage> Executor<S> {
                 let has_succeeded = request.is_conclusive(&self.engine, &result) && !has_escaped;
                 // The outcome that was not saved hides that of a run which has escaped since.
                 if has_succeeded && result.has_outcome && request.doubts_outcome {
-                    (request.has_stopped_job, request.final_answer) = (true, Answer::Cancelled);
-                    request.insert_lookup();
+                    request.has_stopped_job = request.commit_answer == Answer::Cancelled;
+                    request.final_answer = request.commit_answer;
+                    request.insert_round(Round::Lookup);
                     return self.start_next_round(now, request, out);
                 }
                 let answer = match has_succeeded && !result.has_outcome {
-                    true => Answer::Cancelled,
+                    true => request.commit_answer,
                     false => Answer::Silent,
                 };
                 return self.answer_canceller(now, request, answer, out);
             }
-            (Round::Stop, Answer::Absent) if result.has_outcome && request.doubts_outcome => {
-                request.insert_lookup();
+            // The worker has not exited yet.
+            (Round::Stop, Answer::Running { .. }) => {
+                request.insert_round(Round::Stop);
                 None
             }
-            (Round::Stop, Answer::Absent) if result.has_outcome => Some(Answer::Finished),
+            (Round::Stop, Answer::Absent) if result.has_outcome && request.doubts_outcome => {
+                request.insert_round(Round::Lookup);
+                None
+            }
+            (Round::Stop, Answer::Absent | Answer::Finished)
+                if result.has_outcome || answer == Answer::Finished =>
+            {
+                request.await_outcome();
+                None
+            }
+            (Round::Lookup, Answer::Running { .. }) if request.awaits_outcome => {
+                let waiter = request.waiter.as_ref();
+                if waiter.is_some_and(|waiter| {
+                    now < (waiter.deadline).min(waiter.received_at + MAX_CONFIRMATION_WAIT)
+                }) {
+                    request.insert_round(Round::Lookup);
+                    request.insert_round(Round::Pause);
+                }
+                None
+            }
+            // A later call may have started another run.
+            (Round::Lookup, Answer::Running { .. }) | (Round::Pause, _) => None,
             (_, Answer::Finished) if request.has_stopped_job => Some(Answer::Silent),
             (_, Answer::Absent) => None,
             (_, Answer::Cancelled) => {
@@ -223,32 +260,58 @@ impl<S: Storage> Executor<S> {
         out: &mut impl Outbox,
     ) {
         (request.progress.visited_keys).push(request.identity.compute_key());
-        let other_work = (result.other_version.as_ref())
-            .map(|(state, version)| (*state, request.identity.with_version(version)))
-            .filter(|(_, other)| !request.progress.visited_keys.contains(&other.compute_key()));
-        let is_first = request.progress.prepared_requests.is_empty();
-        if let Some((state, identity)) = other_work.clone()
-            && match result.answer {
-                Answer::Absent => is_first || state != Answer::Absent,
-                answer => is_first && answer == Answer::Silent,
+        let (progress, other_version) = (&request.progress, result.other_version.as_ref());
+        // Other devices' work matters only as the reason for a refusal.
+        let has_found_work = result.answer > Answer::Silent || progress.visited_keys.len() > 1;
+        let other_work = other_version
+            .filter(|(state, _)| *state != Answer::Absent || !has_found_work)
+            .map(|(state, version)| (*state, request.identity.with_version(version)));
+        let is_visited =
+            |(_, other): &(_, Identity)| progress.visited_keys.contains(&other.compute_key());
+        // A result names only one version, so a visited one may hide another.
+        let may_hide_work = other_work.as_ref().is_some_and(is_visited);
+        request.progress.has_remaining_work |= may_hide_work;
+        let plan = match other_work {
+            Some((Answer::Absent, _)) if !may_hide_work => Err(Answer::Absent),
+            _ => request.plan_rounds(&self.engine, result),
+        };
+        let Some((_, identity)) = other_work.filter(|_| !may_hide_work) else {
+            return match plan {
+                Ok(()) => self.start_next_round(now, request, out),
+                Err(answer) => self.end_cancellation(now, request, answer, out),
+            };
+        };
+        let mut successor = request.create_successor(identity);
+        match plan {
+            Ok(()) => successor.progress.prepared_requests.push(*request),
+            Err(answer) => {
+                self.send_abort(now, &request, out);
+                successor.progress.record_answer(answer);
             }
-        {
-            self.send_abort(now, &request, out);
-            return self.start_next_round(now, request.create_successor(identity), out);
         }
-        let plan = request.plan_rounds(&self.engine, result);
-        // A refusal ends the search. A result names only one version, so a visited one may hide another.
-        request.progress.has_remaining_work |= (plan.is_err() || other_work.is_none())
-            && (result.other_version.as_ref()).is_some_and(|(state, _)| *state != Answer::Absent);
-        if let Err(answer) = plan {
-            return self.end_cancellation(now, request, answer, out);
+        self.start_next_round(now, successor, out);
+    }
+
+    /// Keeps the cancellers waiting, and the work locked, while slow disks delay their registers.
+    pub(super) fn prolong_cancellations(&mut self, now: Time, out: &mut impl Outbox) {
+        let mut queries = Vec::new();
+        for request in self.submissions.register.iter_cancellations_mut() {
+            if request.report_progress(now, out) {
+                // It names no job, so it only renews the locks.
+                let cancellation = Cancellation {
+                    id: request.cancellation.id,
+                    ..Cancellation::default()
+                };
+                queries.push(JobQuery::new(
+                    &request.identity,
+                    QueryKind::Stop,
+                    cancellation,
+                ));
+            }
         }
-        if let Some((_, identity)) = other_work.filter(|(state, _)| *state != Answer::Absent) {
-            let successor = request.create_successor(identity);
-            let prepared = std::mem::replace(&mut request, successor);
-            request.progress.prepared_requests.push(*prepared);
+        for query in queries {
+            self.query_replicas(now, QueryContinuation::Notification, query, out);
         }
-        self.start_next_round(now, request, out);
     }
 
     /// `answer` is a refusal, unless the commit has succeeded.
@@ -286,12 +349,17 @@ impl<S: Storage> Executor<S> {
     fn start_settlement(
         &mut self,
         now: Time,
-        request: Box<CancellationRequest>,
+        mut request: Box<CancellationRequest>,
         round: Round,
         out: &mut impl Outbox,
     ) {
         let (key, identity) = (request.identity.compute_key(), request.identity.clone());
         let is_lookup = matches!(round, Round::Lookup);
+        let phase = self.jobs.find_job(key).map(|job| &job.phase);
+        if is_lookup && matches!(phase, Some(Phase::Saving)) {
+            request.await_outcome();
+            request.take_next_round();
+        }
         let continuation = QueryContinuation::Cancellation(request, round);
         let query_id = self.queries.start_single_query(now, continuation, None);
         let work = match self.jobs.find_job(key).map(|job| &job.phase) {
@@ -309,7 +377,8 @@ impl<S: Storage> Executor<S> {
             Some(phase) if phase.is_waiting() => self.interrupt_job(now, key, out),
             Some(phase) => {
                 let answer = match phase {
-                    Phase::Saving | Phase::Hashing { .. } if is_lookup => Answer::Finished,
+                    Phase::Saving if is_lookup => Answer::Running { fraction: None },
+                    Phase::Hashing { .. } if is_lookup => Answer::Finished,
                     _ => Answer::Silent,
                 };
                 return self.queries.record_answer(query_id, None, answer.into());
@@ -341,8 +410,9 @@ impl<S: Storage> Executor<S> {
                 reason: FailureReason::Exhausted,
                 ..
             } => Answer::Absent,
-            // The run that was stopped has released its claim, or a later call has started another.
-            Event::Released { .. } | Event::Attached { .. } if is_lookup => Answer::Absent,
+            // The run that was stopped has released its claim.
+            Event::Released { .. } if is_lookup => Answer::Absent,
+            Event::Attached { .. } if is_lookup => Answer::Running { fraction: None },
             // Progress without an attachment is the download of a saved result.
             Event::Saved { .. } | Event::Progress { .. } if is_lookup => Answer::Finished,
             _ => Answer::Silent,
@@ -367,8 +437,10 @@ impl<S: Storage> Executor<S> {
         answer: Answer,
         out: &mut impl Outbox,
     ) {
-        request.progress.has_cancelled_work |= answer == Answer::Cancelled;
-        request.progress.has_remaining_work |= matches!(answer, Answer::Silent | Answer::Started);
+        request.progress.record_answer(answer);
+        if answer == Answer::Cancelled {
+            request.progress.cancelled_identity = Some(request.identity.clone());
+        }
         if let Some(next) = request.take_prepared_request() {
             return match answer {
                 Answer::Silent if !next.progress.is_confirmed => {
@@ -381,16 +453,20 @@ impl<S: Storage> Executor<S> {
         if progress.is_confirmed {
             self.queries.record_cancellation_reply(now);
         }
-        let reply = match (progress.has_cancelled_work, progress.has_remaining_work) {
-            (false, _) => describe_refusal(answer, request.cancellation.is_privileged()),
-            (true, false) => Reply::Status(RequestState::Cancelled, None),
-            (true, true) => Reply::new_failure(
+        let reply = match (&progress.cancelled_identity, progress.has_remaining_work) {
+            (None, _) => describe_refusal(progress.refusal, request.cancellation.is_privileged()),
+            (Some(_), false) => Reply::Status(RequestState::Cancelled, None),
+            (Some(_), true) => Reply::new_failure(
                 ErrorCode::Unavailable,
                 "the request may still be pending for one of its versions; repeat the cancellation",
             ),
         };
         if let Some(waiter) = request.waiter {
-            self.answer_waiter(now, request.identity.as_ref(), waiter, &reply, out);
+            // Only a status names a version.
+            let identity = (request.progress.cancelled_identity)
+                .filter(|_| matches!(reply, Reply::Status(..)))
+                .unwrap_or(request.identity);
+            self.answer_waiter(now, identity.as_ref(), waiter, &reply, out);
         }
     }
 }

@@ -78,7 +78,7 @@ impl<S: Storage> Executor<S> {
             self.release_slot(now, &running, &result, out);
         } else if !matches!(result, ExecutionResult::NotStarted(_)) {
             self.count_started_execution(running.attempt);
-        } else if running.cancellers.is_empty() {
+        } else if running.cancellations.is_empty() {
             // Its predecessor is late, so it queues again, as after an expired grant.
             self.engine.cancel_operation(now, key);
             self.jobs.get_job_mut(key).source = Source::Stored;
@@ -89,6 +89,7 @@ impl<S: Storage> Executor<S> {
         let Running {
             mut work,
             attempt,
+            cancellations,
             cancellers,
             has_checkpoint,
             ..
@@ -97,11 +98,11 @@ impl<S: Storage> Executor<S> {
         let (retention, error_retention) = (function.retention, function.get_error_retention());
         let attempt_retention = function.get_attempt_retention();
         // An outcome that has won the race with a cancellation is saved.
-        let is_cancelled = !cancellers.is_empty() && !result.is_outcome();
+        let is_cancelled = !cancellations.is_empty() && !result.is_outcome();
         if has_checkpoint && (is_cancelled || !matches!(result, ExecutionResult::Crashed(_))) {
             self.checkpoints.discard_checkpoint(key, &self.engine, out);
         }
-        for (canceller, _) in &cancellers {
+        for canceller in &cancellers {
             let answer = if is_cancelled {
                 Answer::Cancelled
             } else {
@@ -110,7 +111,7 @@ impl<S: Storage> Executor<S> {
             (self.queries).send_answer(*canceller, answer.into(), out);
         }
         match result {
-            _ if is_cancelled => self.end_stopped_run(now, key, work, &cancellers, out),
+            _ if is_cancelled => self.end_stopped_run(now, key, work, &cancellations, out),
             ExecutionResult::Result(content) => {
                 self.set_phase(key, Phase::Saving);
                 let outcome = Outcome::Result(content);
@@ -304,6 +305,7 @@ impl<S: Storage> Executor<S> {
             run_id,
             has_checkpoint: false,
             epoch: self.cancellations.get_epoch(key),
+            cancellations: Vec::new(),
             cancellers: Vec::new(),
         };
         self.set_phase(key, Phase::Running(Box::new(running)));

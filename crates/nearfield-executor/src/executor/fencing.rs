@@ -22,9 +22,10 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl<S: Storage> Executor<S> {
     /// Must precede the engine's batch end, which sends the votes.
-    pub(super) fn inform_requesters(&mut self, out: &mut impl Outbox) {
+    pub(super) fn inform_requesters(&mut self, now: Time, out: &mut impl Outbox) {
         while let Some((key, node, is_rerun)) = self.engine.poll_requester() {
             if let Some(face) = self.engine.find_face(node) {
+                self.cancellations.relay_locks(now, key, face, out);
                 self.cancellations.send_fence(key, face, out);
                 if is_rerun {
                     (self.checkpoints).send_checkpoint_to_rerun(key, node, face, out);

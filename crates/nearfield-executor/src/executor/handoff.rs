@@ -160,8 +160,7 @@ impl<S: Storage> Executor<S> {
             PeerMessage::Registration { key, directory_key } => {
                 if let Some(node) = self.engine.find_node(face) {
                     (self.queries.directory).register_job(now, directory_key, node);
-                    self.cancellations
-                        .relay_locks(now, key, directory_key, face, out);
+                    self.cancellations.relay_locks(now, key, face, out);
                 }
                 self.cancellations.send_fence(key, face, out);
             }

@@ -342,7 +342,7 @@ impl<S: Storage> Executor<S> {
         };
         self.scaler.advance_surveys(now, &mut context, out);
         self.report_load(now, out);
-        self.inform_requesters(out);
+        self.inform_requesters(now, out);
         self.engine.handle_batch_end(now, out);
     }
 }

@@ -97,7 +97,7 @@ impl<S: Storage> Executor<S> {
                 ..self.find_local_state(key).into()
             }),
             QueryKind::Prepare => Some(self.prepare_cancellation(now, query, out)),
-            QueryKind::Stop => self.stop_run(key, cancellation, requester),
+            QueryKind::Stop => self.stop_run(now, key, cancellation, requester),
             QueryKind::Commit => Some(self.commit_cancellation(now, key, cancellation, out)),
             QueryKind::Cutoff { sent_at_ns } => {
                 let process_id = self.jobs.get_process_id();
@@ -169,7 +169,8 @@ impl<S: Storage> Executor<S> {
                     answer => answer,
                 }
                 && answer != Answer::Absent
-                && !(is_cancellation && self.cancellations.is_locked_by(now, key, cancellation.id))
+                && !(is_cancellation
+                    && self.cancellations.is_prepared_by(now, key, cancellation.id))
             {
                 let is_foreign = is_cancellation
                     && (cancellation.fence.caller)

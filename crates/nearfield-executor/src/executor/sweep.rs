@@ -59,6 +59,8 @@ impl<S: Storage> Executor<S> {
         self.revalidate_waiting_jobs(now, out);
         self.repeat_inconclusive_queries(now, out);
         self.sweep_submissions(now, out);
+        self.report_stopping_runs(out);
+        self.prolong_cancellations(now, out);
         self.process_events(now, out);
         self.record_task_progress(now);
         self.report_progress(now, out);

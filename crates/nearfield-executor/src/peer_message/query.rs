@@ -58,6 +58,7 @@ impl Cancellation {
 pub(crate) enum QueryKind {
     Lookup,
     Prepare,
+    /// Also renews the cancellation's locks.
     Stop,
     Commit,
     /// Releases the locks of a cancellation that does not commit.
@@ -84,6 +85,7 @@ pub(crate) enum Answer {
     /// Stands for the nodes that are unreachable, or have not answered in time.
     Silent,
     Queued,
+    /// As the answer to `Stop`: the worker has not exited yet, so the coordinator asks again.
     Running {
         fraction: Option<f32>,
     },
@@ -129,7 +131,7 @@ pub(crate) struct QueryResult {
     /// Some disk has an outcome.
     pub has_outcome: bool,
     /// The state and the version of pending work that differs only in its version. A cancellation
-    /// omits the work that it has locked, and gets [`Answer::Absent`] for other devices' work.
+    /// omits the work that it has prepared, and gets [`Answer::Absent`] for other devices' work.
     pub other_version: Option<(Answer, Vec<u8>)>,
 }
 

@@ -26,7 +26,7 @@ const QUERY_TIMEOUT: Duration = Duration::from_millis(300);
 /// Each node that relays a query answers this much earlier than the one that it has it from.
 const RELAY_MARGIN: Duration = Duration::from_millis(100);
 
-/// The answer to [`QueryKind::Stop`] waits until the worker has been reaped.
+/// The answer to [`QueryKind::Stop`] waits until the worker has been reaped, or for the next sweep.
 const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A device confirms its cancellation over its own link. Routers wait 3 s for the whole cancellation.
@@ -205,6 +205,12 @@ impl Queries {
         })
     }
 
+    /// Starts a query that nobody answers, and that ends at `deadline`.
+    pub fn start_timer(&mut self, deadline: Time, continuation: QueryContinuation) {
+        let id = self.start_single_query(deadline, continuation, None);
+        (self.pending.entry(id)).and_modify(|query| query.deadline = deadline);
+    }
+
     fn insert_query(&mut self, query: Query) -> u64 {
         self.last_id += 1;
         self.pending.insert(self.last_id, query);
@@ -217,10 +223,11 @@ impl Queries {
         };
         query.pending_faces.retain(|pending| *pending != face);
         let is_decided = match query_result.answer {
+            answer if query.is_stop => answer > Answer::Silent,
             // Any node but the executor may lag behind the end of the run.
             Answer::Running { .. } => !query_result.claim_holders.is_empty(),
             Answer::Cutoff { .. } => true,
-            answer => query.is_stop && answer > Answer::Silent,
+            _ => false,
         };
         query.query_result.merge(query_result);
         if is_decided || query.pending_faces.is_empty() {

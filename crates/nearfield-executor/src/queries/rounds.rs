@@ -1,11 +1,17 @@
 //! Decides which rounds a cancellation needs, and whether their answers are conclusive.
 
+use std::time::Duration;
+
 use nearfield_membership::QUORUM;
 use nearfield_replication::{Ballot, Engine, Storage};
-use nearfield_wire::{Identity, Key};
+use nearfield_wire::link::{LinkMessage, ProgressReport};
+use nearfield_wire::{Identity, Key, Outbox, Time};
 
 use crate::peer_message::{Answer, Cancellation, QueryResult};
 use crate::waiters::Waiter;
+
+/// A cancellation that lasts this long reports progress, and again at this interval.
+const REPORT_INTERVAL: Duration = Duration::from_millis(750);
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Round {
@@ -16,8 +22,10 @@ pub(crate) enum Round {
     /// Settles the grants of dead holders, whose disks may return with an outcome.
     Settlement,
     /// Reads the replicas. In other rounds, one that has missed a reset reports an outcome that is
-    /// not saved.
+    /// not saved, and an executor one that it may fail to save.
     Lookup,
+    /// Separates two lookups.
+    Pause,
     /// Ends the submitted job. A node that is granted a claim later finds that before it runs, and
     /// the commit finds every earlier holder.
     Register,
@@ -33,10 +41,30 @@ pub(crate) struct SharedProgress {
     /// The cancellations whose other rounds are still to come, last first.
     pub prepared_requests: Vec<CancellationRequest>,
     pub is_confirmed: bool,
-    /// Some cancellation has succeeded.
-    pub has_cancelled_work: bool,
+    /// That of the latest cancellation that has succeeded.
+    pub cancelled_identity: Option<Identity>,
     /// Some cancellation may have left work that only the canceller has requested.
     pub has_remaining_work: bool,
+    /// The most relevant answer of the cancellations that have not succeeded.
+    pub refusal: Answer,
+    /// When the canceller's router was last told of progress.
+    pub reported_at: Time,
+}
+
+impl SharedProgress {
+    /// One version's cancellation has ended with `answer`.
+    pub fn record_answer(&mut self, answer: Answer) {
+        const REFUSALS: [Answer; 4] = [
+            Answer::Silent,
+            Answer::Started,
+            Answer::Shared,
+            Answer::Finished,
+        ];
+        self.has_remaining_work |= matches!(answer, Answer::Silent | Answer::Started);
+        let mut refusals = REFUSALS.into_iter();
+        self.refusal = (refusals.find(|refusal| [answer, self.refusal].contains(refusal)))
+            .unwrap_or(Answer::Absent);
+    }
 }
 
 /// A cancellation that this node coordinates.
@@ -52,8 +80,12 @@ pub(crate) struct CancellationRequest {
     pub generation: Option<Ballot>,
     /// A round has ended a job, so the cancellation can no longer be refused.
     pub has_stopped_job: bool,
-    /// The first round has found both pending work and an outcome, which a lookup must confirm.
+    /// The first round has found an outcome on some disk, which a lookup must confirm.
     pub doubts_outcome: bool,
+    /// The run has ended, and lookups repeat until its outcome is saved.
+    pub awaits_outcome: bool,
+    /// The result of a successful commit: [`Answer::Absent`] if the first round has found no work.
+    pub commit_answer: Answer,
     /// The result if the last round is a lookup that finds nothing.
     pub final_answer: Answer,
     /// Moves with `waiter` from one version's cancellation to the next.
@@ -80,6 +112,8 @@ impl CancellationRequest {
             generation: None,
             has_stopped_job: false,
             doubts_outcome: false,
+            awaits_outcome: false,
+            commit_answer: Answer::Cancelled,
             final_answer: Answer::Silent,
             progress: SharedProgress::default(),
             remaining_rounds: vec![Round::Prepare],
@@ -112,9 +146,33 @@ impl CancellationRequest {
         }
     }
 
-    /// Makes a lookup the next round.
-    pub fn insert_lookup(&mut self) {
-        self.remaining_rounds.push(Round::Lookup);
+    /// Makes `round` the next one.
+    pub fn insert_round(&mut self, round: Round) {
+        self.remaining_rounds.push(round);
+    }
+
+    /// Replaces the remaining rounds. Until the outcome is saved, a crash can still restart the work.
+    pub fn await_outcome(&mut self) {
+        (self.awaits_outcome, self.final_answer) = (true, Answer::Silent);
+        self.remaining_rounds = vec![Round::Lookup];
+    }
+
+    /// Keeps the canceller waiting, and returns whether a report was due.
+    pub fn report_progress(&mut self, now: Time, out: &mut impl Outbox) -> bool {
+        let reported_at = &mut self.progress.reported_at;
+        let Some(waiter) = (self.waiter.as_ref())
+            .filter(|waiter| now - waiter.received_at.max(*reported_at) >= REPORT_INTERVAL)
+        else {
+            return false;
+        };
+        *reported_at = now;
+        let report = ProgressReport {
+            token: waiter.token,
+            age_ms: 0,
+            fraction: None,
+        };
+        LinkMessage::Progress(vec![report]).send(waiter.face, out);
+        true
     }
 
     /// Selects the rounds that follow the first, or returns the reason for a refusal.
@@ -123,12 +181,19 @@ impl CancellationRequest {
         engine: &Engine<impl Storage>,
         result: &QueryResult,
     ) -> Result<(), Answer> {
+        let is_orphan = self.cancellation.is_for_orphan;
+        if result.answer == Answer::Finished && !is_orphan {
+            self.await_outcome();
+            let has_quorum = has_replica_quorum(engine, self.identity.compute_key(), result);
+            return has_quorum.then_some(()).ok_or(Answer::Silent);
+        }
         self.doubts_outcome = result.has_outcome
             && !result.has_caller
-            && matches!(
-                result.answer,
-                Answer::Queued | Answer::Shared | Answer::Started
-            );
+            && (!is_orphan
+                || matches!(
+                    result.answer,
+                    Answer::Queued | Answer::Shared | Answer::Started
+                ));
         let plan = self.plan_without_doubt(engine, result);
         // The stop round finds out whether a run has finished.
         if !self.doubts_outcome || result.answer == Answer::Started {
@@ -136,7 +201,7 @@ impl CancellationRequest {
         } else if let Err(refusal) = plan {
             self.final_answer = refusal;
         }
-        self.insert_lookup();
+        self.insert_round(Round::Lookup);
         Ok(())
     }
 
@@ -160,11 +225,15 @@ impl CancellationRequest {
             // The orphan's call may still be on its way.
             Answer::Absent if cancellation.is_for_orphan => false,
             // Replicas that are down may have a submitted job on their disks.
-            Answer::Absent
-                if !self.is_conclusive(engine, result)
-                    || may_miss_submission(engine, self.identity.compute_key(), result) =>
+            Answer::Absent | Answer::Silent
+                if may_miss_submission(engine, self.identity.compute_key(), result) =>
             {
                 return Err(Answer::Silent);
+            }
+            // The fence stops the calls that a silent node has, or that are between two nodes.
+            Answer::Absent | Answer::Silent => {
+                self.commit_answer = Answer::Absent;
+                false
             }
             answer => return Err(answer),
         };
@@ -172,10 +241,12 @@ impl CancellationRequest {
             return Err(Answer::Silent);
         }
         let has_dead_holder = (result.claim_holders.iter()).any(|holder| engine.is_dead(*holder));
+        // A cancel of unknown work stores nothing, since any device could otherwise fill the disks.
+        let has_work = self.commit_answer == Answer::Cancelled;
         let rounds = [
             (Round::Commit, true),
-            (Round::Register, !cancellation.is_for_orphan),
-            (Round::Settlement, has_dead_holder),
+            (Round::Register, has_work && !cancellation.is_for_orphan),
+            (Round::Settlement, has_work && has_dead_holder),
             (Round::Stop, needs_stop),
             (Round::Confirmation, self.waiter.is_some()),
         ];

@@ -84,6 +84,19 @@ impl RegisterClient {
         })
     }
 
+    pub fn iter_cancellations_mut(&mut self) -> impl Iterator<Item = &mut CancellationRequest> {
+        let requests = self
+            .queues
+            .values_mut()
+            .flat_map(|queue| &mut queue.requests);
+        (requests.flat_map(|(_, continuations)| continuations)).filter_map(|next| match next {
+            Continuation::Preparation(request, _) | Continuation::Cancellation(request) => {
+                Some(&mut **request)
+            }
+            _ => None,
+        })
+    }
+
     /// Returns whether this node has found the job pending, and is transferring its inputs.
     pub fn is_loading(&self, key: Key) -> bool {
         (self.queues.get(&key)).is_some_and(|queue| queue.requests[0].0 == JobRequest::Load)

@@ -123,6 +123,7 @@ fn create_map(descriptors: Vec<NodeDescriptor>) -> ClusterMap {
     let mut map = ClusterMap::new_running(descriptors, 2).unwrap();
     let mut delta = MapDelta {
         version: 2,
+        protocol_version: Some(limits::PROTOCOL_VERSION),
         ..MapDelta::default()
     };
     for proposal in nearfield_executor::propose_versions(&crate::host::list_functions()) {

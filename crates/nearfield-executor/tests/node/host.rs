@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use nearfield_executor::{
     Action, ComputeConfig, ComputeNode, ComputeSettings, Execution, Statistics, Task,
 };
 use nearfield_membership::function::{FunctionClass, FunctionConfig, FunctionKind};
 use nearfield_membership::{ClusterMap, ControlMessage, Launch, NodeDescriptor, Step};
-use nearfield_replication::MemoryStorage;
+use nearfield_replication::{MemoryStorage, SyncId};
 use nearfield_wire::harness::{Input, Network};
 use nearfield_wire::link::{
     Announcement, LinkMessage, LoadReport, ProgressReport, RangeRequest, RequestState,
@@ -65,6 +66,9 @@ pub struct Host {
     pub tasks: Vec<Task>,
     pub are_tasks_paused: bool,
     pub are_syncs_paused: bool,
+    pub sync_delay: Duration,
+    /// The sync in progress, and when it completes.
+    current_sync: Option<(SyncId, Time)>,
     /// With it, frames are hashed on arrival, as on an I/O thread.
     pub hasher: Option<InputHasher>,
     pub kill_timer: Option<Time>,
@@ -154,6 +158,8 @@ impl Host {
             tasks: Vec::new(),
             are_tasks_paused: false,
             are_syncs_paused: false,
+            sync_delay: Duration::ZERO,
+            current_sync: None,
             hasher: None,
             kill_timer: None,
             killed_functions: Vec::new(),
@@ -223,7 +229,10 @@ impl Host {
         self.node.handle_batch_end(now, &mut self.out);
         while !self.are_syncs_paused
             && let Some(id) = self.node.get_storage().unwrap().get_pending_sync()
+            && let (id, end) = *self.current_sync.get_or_insert((id, now + self.sync_delay))
+            && end <= now
         {
+            self.current_sync = None;
             self.node.get_storage_mut().unwrap().complete_sync(id);
             self.node
                 .get_executor_mut()

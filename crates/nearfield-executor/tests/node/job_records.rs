@@ -585,31 +585,26 @@ fn delayed_submit_runs_after_the_cancel_of_another_caller_only_if_its_device_sti
     }
 }
 
-mod known_issues {
-    use super::*;
-
-    /// Node 0 answers the cancel while its stores are lost, and then crashes.
-    #[test]
-    #[should_panic(expected = "the job has run after its cancel was refused as finished")]
-    fn cancel_reports_a_job_as_finished_only_once_its_outcome_is_saved() {
-        let (mut cluster, identity) = (create_cluster_with_retention(), create_plain_identity(0));
-        send_request(&mut cluster, 0, Method::Submit, &identity);
-        drop(end_run(&mut cluster, Ok(b"")));
-        cluster.hosts[0].is_paused = false;
-        let call = Call {
-            method: Method::Cancel,
-            ..Call::new()
-        };
-        let token = cluster.send_call(1, &identity, call);
-        cluster.advance_time(10);
-        cluster.send_interest(2, &create_plain_identity(100));
-        restart_node(&mut cluster, 0);
-        cluster.advance_time(10_000);
-        let is_refused = cluster.get_reply(token) == Some(Reply::Failure(ErrorCode::NotFound));
-        let mut executions = cluster.hosts.iter().flat_map(|host| &host.executions);
-        assert!(
-            !is_refused || executions.all(|run| run.identity != identity),
-            "the job has run after its cancel was refused as finished"
-        );
-    }
+/// Node 0 answers the cancel while its stores are lost, and then crashes.
+#[test]
+fn cancel_reports_a_job_as_finished_only_once_its_outcome_is_saved() {
+    let (mut cluster, identity) = (create_cluster_with_retention(), create_plain_identity(0));
+    send_request(&mut cluster, 0, Method::Submit, &identity);
+    drop(end_run(&mut cluster, Ok(b"")));
+    cluster.hosts[0].is_paused = false;
+    let call = Call {
+        method: Method::Cancel,
+        ..Call::new()
+    };
+    let token = cluster.send_call(1, &identity, call);
+    cluster.advance_time(10);
+    cluster.send_interest(2, &create_plain_identity(100));
+    restart_node(&mut cluster, 0);
+    cluster.advance_time(10_000);
+    let is_refused = cluster.get_reply(token) == Some(Reply::Failure(ErrorCode::NotFound));
+    let mut executions = cluster.hosts.iter().flat_map(|host| &host.executions);
+    assert!(
+        !is_refused || executions.all(|run| run.identity != identity),
+        "the job has run after its cancel was refused as finished"
+    );
 }

@@ -1,5 +1,7 @@
 //! Lookups and cancellations, sent to a node other than the one that has the work.
 
+use std::time::Duration;
+
 use nearfield_replication::MemoryStorage;
 use nearfield_wire::link::RequestState;
 use nearfield_wire::{Endpoint, ErrorCode, Identity, InterestFlags, Method, Priority};
@@ -695,18 +697,21 @@ fn queue_versions_with_shared_call(cluster: &mut Cluster, shared_index: usize) -
 }
 
 #[test]
-fn cancel_without_a_version_fails_if_it_stops_at_a_shared_version() {
-    let (mut cluster, _) = create_busy_cluster();
-    let other_token = queue_versions_with_shared_call(&mut cluster, 1);
+fn cancel_without_a_version_continues_after_a_shared_version() {
     let identities = list_bound_identities();
-    let reply = cancel_any_version(&mut cluster, &identities[2]);
-    assert_eq!(reply, Some(Reply::Failure(ErrorCode::Unavailable)));
-    let queued = Reply::Status(RequestState::Queued, None);
-    assert_eq!(
-        identities.map(|identity| look_up(&mut cluster, &identity)),
-        [queued.clone(), queued, NOT_FOUND].map(Some)
-    );
-    assert_eq!(cluster.get_reply(other_token), None);
+    for (shared_index, identity) in
+        (0..3).flat_map(|index| identities.iter().map(move |identity| (index, identity)))
+    {
+        let (mut cluster, _) = create_busy_cluster();
+        let other_token = queue_versions_with_shared_call(&mut cluster, shared_index);
+        assert_eq!(cancel_any_version(&mut cluster, identity), Some(CANCELLED));
+        let mut expected = [NOT_FOUND; 3].map(Some);
+        expected[shared_index] = Some(Reply::Status(RequestState::Queued, None));
+        let replies = (identities.each_ref()).map(|identity| look_up(&mut cluster, identity));
+        assert_eq!(replies, expected);
+        assert_eq!(cluster.get_reply(other_token), None);
+        assert_eq!(cancel_any_version(&mut cluster, identity), Some(FORBIDDEN));
+    }
 }
 
 #[test]
@@ -825,43 +830,91 @@ fn detached_call_that_is_cancelled_during_a_reset_never_runs() {
     cluster.assert_idle();
 }
 
-mod known_issues {
-    use super::*;
-
-    /// An open bug: see `journal/cancel-ended-one-version.md`.
-    #[test]
-    #[should_panic(expected = "the caller's job of another version is still queued")]
-    fn cancel_without_a_version_continues_after_a_shared_version() {
-        let (mut cluster, _) = create_busy_cluster();
-        queue_versions_with_shared_call(&mut cluster, 2);
-        let identities = list_bound_identities();
-        cancel_any_version(&mut cluster, &identities[2]);
-        assert_eq!(
-            look_up(&mut cluster, &identities[0]),
-            Some(NOT_FOUND),
-            "the caller's job of another version is still queued"
-        );
-    }
-
-    /// A run stops only when its worker has exited. An `async def` worker first finishes its other
-    /// requests, and that of a `long` function needs an idle core.
-    #[test]
-    #[should_panic(expected = "the cancel has failed")]
-    fn cancel_succeeds_if_its_run_takes_5_s_to_stop() {
+#[test]
+fn cancel_succeeds_if_its_run_takes_5_s_to_stop() {
+    for method in [Method::Call, Method::Submit] {
         let mut cluster = Cluster::new();
         let identity = create_plain_identity(1);
-        cluster.send_interest(0, &identity);
+        let call = Call {
+            method,
+            ..Call::new()
+        };
+        cluster.send_call(0, &identity, call);
+        cluster.send_interest(1, &identity);
         let cancel = send_cancel(&mut cluster, 1, 1, InterestFlags::MAY_CANCEL_RUNNING);
-        assert_eq!(cluster.hosts[0].cancelled_ids.len(), 1);
         for _ in 0..10 {
             cluster.report_progress(0, 0.5);
             cluster.advance_time(500);
         }
         cluster.end_execution(0, &identity, ExecutionResult::Cancelled);
-        assert_eq!(
-            cluster.get_reply(cancel),
-            Some(CANCELLED),
-            "the cancel has failed"
-        );
+        assert_eq!(cluster.get_reply(cancel), Some(CANCELLED));
+        assert!(count_reports(&cluster, cancel) >= 4);
+        assert_eq!(cluster.hosts[0].cancelled_ids.len(), 1);
+        cluster.advance_time(10_000);
+        assert_eq!(cluster.count_executions(), 1);
+        cluster.assert_idle();
+    }
+}
+
+fn count_reports(cluster: &Cluster, token: u64) -> usize {
+    let reports = cluster.hosts[2].progress.iter();
+    reports.filter(|report| report.token == token).count()
+}
+
+/// Node 0 has a free slot from the first sync on.
+#[test]
+fn cancel_succeeds_if_every_sync_takes_2_s() {
+    let (mut cluster, _) = create_busy_cluster();
+    (cluster.hosts.iter_mut()).for_each(|host| host.sync_delay = Duration::from_secs(2));
+    let cancel = send_cancel(&mut cluster, 3, 1, InterestFlags::empty());
+    cluster.finish_execution(0, Ok(b""));
+    cluster.advance_time(25_000);
+    assert_eq!(cluster.get_reply(cancel), Some(CANCELLED));
+    assert!(count_reports(&cluster, cancel) >= 4);
+    assert_eq!(cluster.count_executions(), 3);
+}
+
+#[test]
+fn cancel_of_unknown_work_is_not_found_beside_a_lost_node() {
+    for is_closed in [false, true] {
+        let mut cluster = Cluster::new();
+        cluster.hosts[0].is_paused = true;
+        if is_closed {
+            cluster.close_faces_to_node(0);
+        }
+        let cancel = send_cancel(&mut cluster, 1, 1, InterestFlags::empty());
+        cluster.advance_time(1000);
+        assert_eq!(cluster.get_reply(cancel), Some(NOT_FOUND));
+    }
+}
+
+#[test]
+fn call_on_a_silent_node_does_not_run_after_its_cancel_was_not_found() {
+    let (mut cluster, _) = create_busy_cluster();
+    cluster.hosts[0].is_paused = true;
+    cluster.hosts[0].confirms_cancellations = false;
+    let cancel = send_cancel(&mut cluster, 3, 1, InterestFlags::empty());
+    cluster.advance_time(700);
+    assert_eq!(cluster.get_reply(cancel), Some(NOT_FOUND));
+    drop(cluster.network.hold_inputs(0));
+    cluster.hosts[0].is_paused = false;
+    cluster.finish_execution(0, Ok(b""));
+    cluster.advance_time(5000);
+    assert_eq!(cluster.count_executions(), 3);
+}
+
+#[test]
+fn cancel_waits_for_the_slow_save_of_an_outcome() {
+    for executor in [0, 2] {
+        let mut cluster = Cluster::new();
+        cluster.send_interest(executor, &create_plain_identity(1));
+        (cluster.hosts.iter_mut()).for_each(|host| host.are_syncs_paused = true);
+        cluster.finish_execution(executor, Ok(b""));
+        let cancel = send_cancel(&mut cluster, 1, 1, InterestFlags::MAY_CANCEL_RUNNING);
+        cluster.advance_time(1500);
+        assert_eq!(cluster.get_reply(cancel), None);
+        (cluster.hosts.iter_mut()).for_each(|host| host.are_syncs_paused = false);
+        cluster.advance_time(300);
+        assert_eq!(cluster.get_reply(cancel), Some(NOT_FOUND));
     }
 }

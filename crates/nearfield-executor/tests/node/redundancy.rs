@@ -732,8 +732,12 @@ fn job_is_not_reported_as_gone_until_its_cancellation_is_synced() {
             ..Call::new()
         };
         let token = cluster.send_call(1, &create_plain_identity(0), call);
-        // An update without a quorum fails after 2 s.
-        cluster.advance_time(if stalled_count > 1 { 2500 } else { 400 });
+        // A cancel waits 10 s for disks that have stalled.
+        cluster.advance_time(match (stalled_count, method) {
+            (1, _) => 400,
+            (_, Method::Cancel) => 10_500,
+            _ => 2500,
+        });
         cluster.get_reply(token).unwrap()
     };
     for stalled_count in [3, 2] {

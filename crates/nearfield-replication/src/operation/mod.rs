@@ -10,6 +10,7 @@ mod retransmission;
 mod round;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 pub(crate) use interface::{Action, Context, OperationKind, OperationResult, Timer};
@@ -20,7 +21,8 @@ use round::{Holders, Round};
 use smallvec::SmallVec;
 
 use crate::ballot::{HeldClaim, Reassertion};
-use crate::job::JobOperation;
+use crate::job::{JobOperation, JobUpdate};
+use crate::limits::{QUORUM_TIMEOUT, SYNC_TIMEOUT};
 use crate::message::{ClaimMessage, JobReport, Reply, Request, Vote};
 use crate::outcome::{OutcomeHeader, OutcomeRecord, OutcomeTimes};
 use crate::rule::Rule;
@@ -137,6 +139,15 @@ impl Operation {
     /// Returns whether the operation waits for a quorum, and has no execution to lose by failing.
     pub fn may_time_out(&self) -> bool {
         self.held_claim.is_none() && matches!(self.phase, Phase::Waiting | Phase::Voting(_))
+    }
+
+    /// A cancel may have killed a run, and reports progress, so it outlasts slow disks. Silent replicas
+    /// still fail it after [`QUORUM_TIMEOUT`].
+    pub fn get_quorum_timeout(&self) -> Duration {
+        match self.get_job_operation().and_then(|job| job.update.as_ref()) {
+            Some(JobUpdate::Lock | JobUpdate::Cancel { .. }) => SYNC_TIMEOUT,
+            _ => QUORUM_TIMEOUT,
+        }
     }
 
     /// Abandons the current round, and sends the first request for the kind under a new ballot.

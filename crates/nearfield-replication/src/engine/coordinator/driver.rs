@@ -38,7 +38,10 @@ impl Coordinator {
                 } else {
                     Duration::ZERO
                 };
-                expired.push((*key, entry.quorum_wait >= QUORUM_TIMEOUT));
+                expired.push((
+                    *key,
+                    entry.quorum_wait >= entry.operation.get_quorum_timeout(),
+                ));
             }
         }
         for key in overdue_keys {
