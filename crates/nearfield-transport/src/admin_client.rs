@@ -19,7 +19,7 @@ use crate::security::{
 };
 use crate::socket::{DEVICE_TCP_SETTINGS, connect_stream, resolve_address};
 use crate::tls::ClientTls;
-use crate::{BoxedStream, LocalNode, spawn_task};
+use crate::{BoxedStream, LocalNode, LocalToken, spawn_task};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
 pub(crate) const UNSYNCHRONIZED_MESSAGE: &str = "the node has not received the cluster's revocations since it \
@@ -69,10 +69,11 @@ impl AdminError {
 
 /// Sends JSON requests to the `http_address` of nodes, one connection per request.
 ///
-/// It sends no token, which the node could replay to another.
+/// In a cluster with credentials it sends no token, which the node could replay to another.
 #[derive(Clone)]
 pub struct AdminClient {
     tls: Option<ClientTls>,
+    local_token: Option<String>,
     timeout: Duration,
 }
 
@@ -89,6 +90,7 @@ impl AdminClient {
         };
         Ok(Self {
             tls: credentials_directory.map(load_tls).transpose()?,
+            local_token: None,
             timeout: DEFAULT_TIMEOUT,
         })
     }
@@ -103,7 +105,17 @@ impl AdminClient {
                     config: authenticator.tls.node_client.clone(),
                     revoked_nodes: authenticator.get_revoked_nodes().clone().into(),
                 }),
+            local_token: None,
             timeout: DEFAULT_TIMEOUT,
+        }
+    }
+
+    /// Presents `token` to the nodes of a cluster without credentials, if this process can read it.
+    pub fn with_local_token(self, token: &LocalToken) -> Self {
+        let local_token = token.read().ok().filter(|_| self.tls.is_none());
+        Self {
+            local_token,
+            ..self
         }
     }
 
@@ -174,6 +186,10 @@ impl AdminClient {
                     .header(header::CONTENT_TYPE, "application/json")
                     .body(Full::<Bytes>::from(body))?;
                 add_release_headers(request.headers_mut());
+                if let Some(token) = &self.local_token {
+                    (request.headers_mut())
+                        .insert(header::AUTHORIZATION, format!("Bearer {token}").parse()?);
+                }
                 sender.ready().await?;
                 let (head, body) = sender.send_request(request).await?.into_parts();
                 anyhow::Ok((head, body.collect().await?.to_bytes()))

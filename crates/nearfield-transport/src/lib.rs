@@ -23,6 +23,8 @@ mod handshake;
 pub mod http;
 mod io_threads;
 #[cfg(feature = "server")]
+mod local_token;
+#[cfg(feature = "server")]
 mod node;
 mod offload;
 mod reactor;
@@ -53,6 +55,8 @@ pub use handshake::{DeviceCredentials, connect_device, connect_device_http, read
 pub use handshake::{LoopbackListener, LoopbackTls, is_same_token};
 #[cfg(feature = "server")]
 pub use io_threads::IoThreads;
+#[cfg(feature = "server")]
+pub use local_token::LocalToken;
 #[cfg(feature = "server")]
 pub use node::LocalNode;
 pub use offload::{MAX_EVENT_LOOP_BYTES, create_work_spawner, offload_if_large, offload_work};

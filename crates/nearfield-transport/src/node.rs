@@ -19,13 +19,15 @@ use crate::refusal::Refusal;
 use crate::revocation_sync::RevocationSync;
 use crate::security::{CredentialsDirectory, HttpsSettings};
 use crate::socket::{self, DEVICE_TCP_SETTINGS, NODE_TCP_SETTINGS, TcpSettings};
-use crate::{IoThreads, Runtime};
+use crate::{IoThreads, LocalToken, Runtime};
 
 /// This process's end of every connection.
 pub struct LocalNode {
     pub(crate) node: NodeConfig,
     pub(crate) cors_origins: Vec<String>,
     pub(crate) authenticator: Option<Rc<Authenticator>>,
+    /// Applies without `authenticator`.
+    pub(crate) local_token: LocalToken,
     pub(crate) bulk_handler: OnceCell<BulkHandler>,
     pub(crate) io_threads: Arc<IoThreads>,
 }
@@ -55,6 +57,7 @@ impl LocalNode {
             node,
             cors_origins,
             authenticator: authenticator.map(Rc::new),
+            local_token: LocalToken::new(node_directory.parent().unwrap_or(node_directory)),
             bulk_handler: OnceCell::new(),
             io_threads: IoThreads::from_available_cores(),
         }))

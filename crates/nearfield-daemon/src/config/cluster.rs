@@ -7,8 +7,9 @@ use std::sync::Arc;
 use nearfield_executor::ComputeSettings;
 use nearfield_membership::function::{FunctionConfig, StandInSettings};
 use nearfield_store::StoreSettings;
-use nearfield_transport::AdminClient;
+
 use nearfield_transport::security::{CredentialsDirectory, SecurityError};
+use nearfield_transport::{AdminClient, LocalToken};
 use nearfield_wire::Role;
 use nearfield_wire::config::{InvalidKey, NodeConfig, require};
 use serde::{Deserialize, Serialize};
@@ -116,7 +117,14 @@ impl ClusterConfig {
 
     /// Creates the operator's client.
     pub fn create_admin_client(&self) -> Result<AdminClient, SecurityError> {
-        AdminClient::new(self.credentials.as_deref())
+        Ok(
+            AdminClient::new(self.credentials.as_deref())?
+                .with_local_token(&self.get_local_token()),
+        )
+    }
+
+    pub fn get_local_token(&self) -> LocalToken {
+        LocalToken::new(&self.data_directory.join("nodes"))
     }
 
     pub fn find_node(&self, name: &str) -> Option<&NodeConfig> {

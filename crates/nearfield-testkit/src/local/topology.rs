@@ -262,6 +262,9 @@ pub fn save_config(data_directory: &Path, config: &ClusterConfig) -> Result<Clus
     let resolved = ClusterConfig::load(file.path())?;
     resolved.router.https.load_certificate()?;
     resolved.create_credentials(false)?;
+    if resolved.credentials.is_none() {
+        (resolved.get_local_token().create()).context("cannot write the administration token")?;
+    }
     file.as_file().sync_data()?;
     file.persist(data_directory.join(CLUSTER_FILE_NAME))
         .context("cannot write the cluster file")?;

@@ -331,6 +331,10 @@ impl Connection {
             _ => caller.confirm_credential().await?,
         }
         release::check_command_release(request, &self.context.node.name)
+            .and_then(|()| match self.context.authenticator {
+                None => self.context.local_token.check_request(request),
+                Some(_) => Ok(()),
+            })
             .map_err(|failure| Refusal::new_anonymous(self.ip, failure))?;
         Ok(caller)
     }

@@ -153,6 +153,27 @@ fn a_function_of_a_secure_cluster_opens_no_key_and_no_store() -> Result<()> {
 }
 
 #[test]
+fn a_function_cannot_administer_a_local_cluster_without_credentials() -> Result<()> {
+    let (directory, binary) = (TempDir::new()?, env!("CARGO_BIN_EXE_nearfield"));
+    let cluster = LocalCluster::start(binary, &["--compute-nodes", "3"])?;
+    let data_directory = cluster.get_directory().display();
+    let script = format!(
+        "'{binary}' node remove --force compute-2 --data-dir '{data_directory}' 2>&1; true"
+    );
+    let functions_path = directory.path().join("functions.toml");
+    let keys = format!("kind = 'program'\nfiles = []\ncommand = ['sh', '-c', {script:?}]");
+    fs::write(
+        &functions_path,
+        format!("[[function]]\nname = '/test/access'\n{keys}"),
+    )?;
+    cluster.run_command(&["function", "deploy", functions_path.to_str().unwrap()])?;
+    let output = cluster.run_command(&["call", "/test/access", "--params", "{}"])?;
+    assert!(output.contains("needs the token"), "{output}");
+    cluster.run_command(&["status", "--wait", "60s"])?;
+    Ok(())
+}
+
+#[test]
 fn a_functions_variables_reach_no_process_outside_the_sandbox() {
     // The dynamic loader of each process that has these variables creates `loader.PID`.
     for mechanism in MECHANISMS {
