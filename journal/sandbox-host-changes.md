@@ -27,5 +27,6 @@ or `useradd`, workers' lookups failed, and the errors were saved.
 | Compare five inode numbers around each request, retire the worker, and make its errors transient | Chosen. It needs no watcher, and no request starts on an idle worker that is outdated. Its cost was not measured. |
 
 Other files directly in `/etc` still become unreadable when they are replaced, and a handler that hides a failed lookup in a result is not noticed.
+[A later change](outdated-landlock-rules.md) covers both.
 
 A rule for a mount whose server had gone failed the whole ruleset. Such entries are now skipped.

@@ -65,10 +65,12 @@ fn create_sandbox(context: &NodeContext) -> anyhow::Result<Sandbox> {
     ];
     Ok(Sandbox {
         configuration_directories: (configuration_paths.into_iter().flatten())
-            .filter_map(|path| Some(path.parent()?.into()))
+            .flat_map(|path| [Some(path.clone()), path.canonicalize().ok()])
+            .filter_map(|path| Some(path?.parent()?.into()))
             .collect(),
         hidden_paths,
         read_only_paths,
+        volatile_paths: vec![config.data_directory.join("cluster.json")],
         secrets_directory: config.compute.secrets_directory.clone(),
         ..Sandbox::default()
     })

@@ -331,7 +331,7 @@ pub(super) fn install_listener(sandbox: &Sandbox) -> Result<Option<CallListener>
 fn run_guard(mut guard: ReplacementGuard, mut socket: UnixStream, pid: Pid) -> Result<Infallible> {
     // Otherwise the process has failed to start, which the reaper reports.
     if socket.read_exact(&mut [0]).is_ok() {
-        (guard.attach_process(pid)).context("cannot open the sandbox's namespace")?;
+        (guard.attach_process(pid)).context("cannot guard the sandbox")?;
         socket.write_all(&[0])?;
     }
     guard.watch_paths()
@@ -384,6 +384,8 @@ fn execute_command(
             .write_all(&[0])
             .and_then(|()| guard_socket.read_exact(&mut [0])))
         .context("nothing watches the protected paths")?;
+        // The guard may have covered the working directory.
+        std::env::set_current_dir(std::env::current_dir()?)?;
     }
     lower_priority(resources.idle_priority);
     resources.file_limit.map(set_soft_limit).transpose()?;

@@ -26,7 +26,7 @@ use super::secrets::wait_for_secrets;
 use super::{home, reaper};
 use crate::context::FunctionContext;
 use crate::file_limit::get_original_limit;
-use crate::sandbox::{LookupFiles, SANDBOX_VARIABLE};
+use crate::sandbox::{RuleSnapshot, SANDBOX_VARIABLE};
 use crate::startup::CORE_COUNT;
 
 /// Its presence makes the clients mark their calls as nested.
@@ -113,13 +113,13 @@ pub(super) fn describe_spawn_error(
 }
 
 /// A command that has its sandbox and its final environment.
-pub(super) struct PreparedCommand(Command, LookupFiles);
+pub(super) struct PreparedCommand(Command, RuleSnapshot);
 
 /// A function's process and all of its descendants. Dropping it kills them.
 pub(super) struct ProcessTree {
     pub reaper: Reaper,
     pub reaper_pid: Pid,
-    pub lookup_files: LookupFiles,
+    pub rule_snapshot: RuleSnapshot,
     usage: Rc<TreeUsage>,
 }
 
@@ -155,23 +155,30 @@ impl ProcessTree {
             .env_remove(TOKEN_VARIABLE)
             .env_remove(SANDBOX_VARIABLE)
             .env_remove(NOTIFY_SOCKET_VARIABLE);
-        let mut lookup_files = LookupFiles::default();
+        let mut rule_snapshot = RuleSnapshot::default();
         if let Some(mut sandbox) = sandbox {
             sandbox.writable_directories.push(home_directory);
             sandbox.writable_directories.extend(blob_directory);
+            if !sandbox.configuration_directories.is_empty() {
+                let directory = function.config.directory.clone();
+                let task = tokio::task::spawn_blocking(move || {
+                    sandbox.hide_configuration(&directory);
+                    sandbox
+                });
+                sandbox = task.await.expect("`hide_configuration` does not panic");
+            }
             command.env(SANDBOX_VARIABLE, sandbox.to_json()?);
             if sandbox.uses_landlock() {
-                let record = tokio::task::spawn_blocking(move || LookupFiles::record(&sandbox));
-                lookup_files = record.await.expect("`record` does not panic");
+                rule_snapshot = RuleSnapshot::record(sandbox).await?;
             }
         }
-        Ok(PreparedCommand(command, lookup_files))
+        Ok(PreparedCommand(command, rule_snapshot))
     }
 
     /// It may be cancelled only for a program, whose reaper starts nothing without its input.
     pub async fn spawn_prepared(
         function: &Rc<FunctionContext>,
-        PreparedCommand(mut command, lookup_files): PreparedCommand,
+        PreparedCommand(mut command, rule_snapshot): PreparedCommand,
     ) -> Result<Self, String> {
         let runtime = Handle::current();
         let reaper = PARENT_THREADS.spawn_blocking(move || {
@@ -184,7 +191,7 @@ impl ProcessTree {
         Ok(Self {
             reaper,
             reaper_pid,
-            lookup_files,
+            rule_snapshot,
             usage: TreeUsage::register(function, reaper_pid),
         })
     }

@@ -34,7 +34,7 @@ use crate::ExecutionResult;
 use crate::context::FunctionContext;
 use crate::gateway::Endpoint;
 use crate::run::Run;
-use crate::sandbox::LookupFiles;
+use crate::sandbox::RuleSnapshot;
 use crate::startup::hold_permit_while_busy;
 
 /// How long a worker that shut down its socket has to exit before it is killed.
@@ -256,13 +256,13 @@ impl Worker {
             has_batch_mates: batch_size > 1,
             runtime: Cell::default(),
         };
-        let lookup_files = self.get_lookup_files();
+        let rule_snapshot = self.get_rule_snapshot();
         let on_reply =
-            |run, execution_result| on_reply(run, lookup_files.classify_result(execution_result));
+            |run, execution_result| on_reply(run, rule_snapshot.classify_result(execution_result));
         let may_send_early = is_queue_empty
             && self.accepts_early_requests
             && self.request_count < self.request_limit
-            && !lookup_files.is_outdated();
+            && !rule_snapshot.is_outdated();
         let early_request_id = may_send_early.then_some(self.request_count + 1);
         let exchange = async {
             tokio::select! {
@@ -287,7 +287,7 @@ impl Worker {
         let failure = match outcome {
             Ok(Ok(Some((run, execution_result)))) => {
                 slot.predecessor_id.take();
-                return BatchEnd::Answered(run, lookup_files.classify_result(execution_result));
+                return BatchEnd::Answered(run, rule_snapshot.classify_result(execution_result));
             }
             Ok(Ok(None)) => {
                 self.kill_and_wait().await;
@@ -319,7 +319,7 @@ impl Worker {
             let (run, execution_result) = last_reply.expect("the batch has withheld a reply");
             return BatchEnd::Interrupted(
                 vec![run],
-                lookup_files.classify_result(execution_result),
+                rule_snapshot.classify_result(execution_result),
             );
         };
         let runs = Vec::from_iter(batch.runs.take().into_iter().map(|(_, run)| run));
@@ -386,8 +386,8 @@ impl Worker {
         Err((interruption, reason))
     }
 
-    pub fn get_lookup_files(&self) -> LookupFiles {
-        self.process.lookup_files
+    pub fn get_rule_snapshot(&self) -> RuleSnapshot {
+        self.process.rule_snapshot.clone()
     }
 
     /// Returns whether `slot` is empty afterwards.

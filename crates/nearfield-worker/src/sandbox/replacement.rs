@@ -19,6 +19,7 @@ use nix::unistd::Pid;
 
 use super::directory_stamp::{DirectoryStamp, get_file_id};
 use super::namespace::Namespace;
+use super::private_directory::PrivateDirectory;
 use super::redirections::mount_entries;
 use super::{Redirections, Sandbox, SandboxMechanism, open_path, resolve_paths};
 
@@ -32,6 +33,7 @@ pub(crate) struct ReplacementGuard {
     hidden_paths: Vec<WatchedPath>,
     read_only_paths: Vec<WatchedPath>,
     redirections: Redirections,
+    private_directories: Vec<PrivateDirectory>,
     mechanism: Option<SandboxMechanism>,
     namespace: Option<Namespace>,
 }
@@ -48,10 +50,23 @@ impl ReplacementGuard {
         let open_paths = |paths: &[PathBuf]| {
             Vec::from_iter((paths.iter().filter(is_exposed)).map(|path| WatchedPath::open(path)))
         };
+        let private_directories = match sandbox.uses_landlock() {
+            true => &[][..],
+            false => &sandbox.configuration_directories,
+        };
+        // A private directory keeps the old file.
+        let mut read_only_paths = sandbox.read_only_paths.clone();
+        read_only_paths.retain(|path| {
+            let parent = path.parent().and_then(|parent| parent.canonicalize().ok());
+            parent.is_none_or(|parent| !private_directories.contains(&parent))
+        });
         Self {
             hidden_paths: open_paths(&sandbox.hidden_paths),
-            read_only_paths: open_paths(&sandbox.read_only_paths),
+            read_only_paths: open_paths(&read_only_paths),
             redirections: sandbox.redirections.clone(),
+            private_directories: (private_directories.iter())
+                .map(|path| PrivateDirectory::new(path, sandbox))
+                .collect(),
             mechanism: sandbox.mechanism,
             namespace: None,
         }
@@ -62,7 +77,18 @@ impl ReplacementGuard {
         if self.mechanism != Some(SandboxMechanism::Landlock) {
             self.namespace = Some(Namespace::join(pid)?);
         }
-        Ok(())
+        self.update_private_directories()?;
+        // A private directory may have got a replacement that was already exposed.
+        self.check_hidden_paths()
+    }
+
+    fn update_private_directories(&mut self) -> Result<()> {
+        match &self.namespace {
+            Some(namespace) if !self.private_directories.is_empty() => namespace.run_inside(|| {
+                (self.private_directories.iter_mut()).try_for_each(PrivateDirectory::update_entries)
+            }),
+            _ => Ok(()),
+        }
     }
 
     /// Returns why the function must be killed. The calling process must have one thread.
@@ -80,18 +106,24 @@ impl ReplacementGuard {
                 originals.mount_copies(&self.redirections, namespace)?;
             }
             self.protect_replacements()?;
+            self.update_private_directories()?;
             let mut sources = [PollFd::new(signals.as_fd(), PollFlags::POLLIN)];
             poll(&mut sources, CHECK_INTERVAL_MS)?;
             signals.read_signal()?;
         }
     }
 
-    fn protect_replacements(&mut self) -> Result<()> {
+    fn check_hidden_paths(&self) -> Result<()> {
         // A new mount would also hide the readable files that the directory is yet to receive.
         for directory in &self.hidden_paths {
             let path = directory.path.display();
             ensure!(!directory.is_replaced(), "{path} was replaced");
         }
+        Ok(())
+    }
+
+    fn protect_replacements(&mut self) -> Result<()> {
+        self.check_hidden_paths()?;
         // No Landlock rule allows writing to a new file.
         let Some(namespace) = &self.namespace else {
             return Ok(());

@@ -254,6 +254,28 @@ fn a_replaced_hosts_file_reaches_workers_and_causes_no_saved_error() -> Result<(
     Ok(())
 }
 
+#[test]
+fn a_result_that_hides_a_replaced_file_in_etc_is_not_saved() -> Result<()> {
+    let script = r#"mount -t tmpfs tmpfs /etc && exec "$0" "$@""#;
+    let wrapper = [PRIVATE_MOUNTS, &["sh", "-c", script]].concat();
+    if !enter_wrapper(
+        "a_result_that_hides_a_replaced_file_in_etc_is_not_saved",
+        &wrapper,
+    )? {
+        return Ok(());
+    }
+    replace_file("/etc/timezone", "first")?;
+    let script = "echo $$ > program.pid; until [ -e replaced ]; do sleep 0.01; done; cat /etc/timezone || echo UTC";
+    let mut runner = create_landlock_runner(Program, script, None)?;
+    let id = runner.start_execution("{}", Vec::new());
+    runner.wait_for_pid("program.pid");
+    replace_file("/etc/timezone", "second")?;
+    fs::write(runner.get_path("replaced"), "")?;
+    assert_error_contains(runner.wait_for_result(id), "transient: ");
+    assert_eq!(runner.run_execution("{}").unwrap(), "second");
+    Ok(())
+}
+
 /// Publishes the files as Kubernetes does: a new directory, and a renamed link.
 fn refresh_volume(volume: &Path, revision: u32, mut check_keys: impl FnMut()) -> Result<()> {
     let name = format!("..{revision}");

@@ -11,6 +11,7 @@ mod multiplexing;
 mod originals;
 mod programs;
 mod recovery;
+mod replaced_files;
 mod resources;
 mod retention;
 mod sandbox;

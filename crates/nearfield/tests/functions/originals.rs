@@ -208,10 +208,48 @@ fn a_running_worker_reads_no_edited_original() -> Result<()> {
         runner.run_execution("{}"),
         Ok(get_expected_output(Landlock))
     );
-    for (name, edit) in &EDITS[..4] {
+    for (name, edit) in EDITS {
         edit(&project)?;
         let output = runner.run_execution("{}");
         assert_eq!(output, Ok(get_expected_output(Landlock)), "{name}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_readable_file_that_replaces_an_original_gives_no_result_under_landlock() -> Result<()> {
+    let replacements: [Edit; 3] = [
+        |project| {
+            Ok(fs::rename(
+                project.get_path("app/main.new"),
+                project.get_path("app/main.py"),
+            )?)
+        },
+        |project| project.replace_link("app/main.py", "main.new"),
+        |project| {
+            fs::rename(project.get_path("app"), project.get_path("previous"))?;
+            Ok(fs::rename(
+                project.get_path("next"),
+                project.get_path("app"),
+            )?)
+        },
+    ];
+    for replace_original in replacements {
+        let (project, signals) = (Project::create()?, TempDir::new()?);
+        for name in ["app/main.new", "next/main.py"] {
+            write_file(&project.get_path(name), "edited")?;
+        }
+        let script = format!(
+            "cd {:?}; touch started; until [ -e replaced ]; do sleep 0.01; done; cat $ROOT/app/main.py",
+            signals.path()
+        );
+        let mut runner = project.create_runner(Landlock, Program, &script)?;
+        let id = runner.start_execution("{}", Vec::new());
+        runner.wait_until(|_| signals.path().join("started").exists());
+        replace_original(&project)?;
+        fs::write(signals.path().join("replaced"), "")?;
+        let outcome = runner.wait_for_result(id);
+        assert!(outcome.is_err(), "{outcome:?}");
     }
     Ok(())
 }

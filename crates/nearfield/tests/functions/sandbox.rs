@@ -592,7 +592,6 @@ mod known_issues {
     use nix::sys::signal::{Signal, kill};
 
     use super::*;
-    use crate::guard_process::stop_guard;
 
     #[test]
     #[should_panic(expected = "chmod failed in a non-dumpable process")]
@@ -644,41 +643,5 @@ signal.setitimer(signal.ITIMER_REAL, 0)
             !shared.join("interrupted").exists(),
             "the call was interrupted"
         );
-    }
-
-    /// Returns what a function reads from a replaced key while its reaper gets no CPU time.
-    fn read_replaced_key() -> Result<String> {
-        let (directory, signals) = (TempDir::new()?, TempDir::new()?);
-        let root = directory.path();
-        let script = format!(
-            r#"
-            SIGNALS={:?}
-            echo $$ > "$SIGNALS/function.pid"
-            until [ -e "$SIGNALS/replaced" ]; do sleep 0.01; done
-            cat "$PWD/credentials/key" > "$SIGNALS/key"
-            touch "$SIGNALS/done"
-            sleep 120
-            "#,
-            signals.path()
-        );
-        let sandbox = create_protected_files(root, SandboxMechanism::Namespace)?;
-        let mut runner = create_runner(root, &script, sandbox);
-        runner.start_execution("{}", Vec::new());
-        let function = runner.wait_for_pid(&signals.path().join("function.pid").to_string_lossy());
-        let guard = stop_guard(&mut runner, function)?;
-        fs::rename(root.join("credentials"), root.join("credentials.old"))?;
-        fs::create_dir(root.join("credentials"))?;
-        fs::write(root.join("credentials/key"), "new key")?;
-        fs::write(signals.path().join("replaced"), "")?;
-        runner.wait_until(|_| signals.path().join("done").exists());
-        kill(guard, Signal::SIGCONT)?;
-        Ok(fs::read_to_string(signals.path().join("key"))?)
-    }
-
-    #[test]
-    #[should_panic(expected = "a function read the new key")]
-    fn replaced_credentials_are_hidden_before_the_reaper_reacts() {
-        let key = read_replaced_key().unwrap();
-        assert_eq!(key, "", "a function read the new key");
     }
 }

@@ -25,7 +25,7 @@ use super::worker::{BatchEnd, Worker, describe_execution_result};
 use super::worker_state::{WorkerState, summarize_states};
 use crate::context::FunctionContext;
 use crate::run::{REPORT_INTERVAL, Run};
-use crate::sandbox::LookupFiles;
+use crate::sandbox::RuleSnapshot;
 use crate::{ExecutionResult, StartCause, WorkerStatus};
 
 const UNHEALTHY_REASON: &str = "it failed far more requests than its peers";
@@ -347,11 +347,11 @@ impl WorkerPool {
                     () = self.shared_memory.arena_discarded.notified() => continue,
                     runs = self.take_batch(accepts_batches) => runs,
                 };
-                if worker.get_lookup_files().is_outdated() {
+                if worker.get_rule_snapshot().is_outdated() {
                     leave_service();
-                    self.resubmit_unread_batch(runs, LookupFiles::REPLACEMENT_REASON);
+                    self.resubmit_unread_batch(runs, RuleSnapshot::REPLACEMENT_REASON);
                     worker.retire().await;
-                    break Some(LookupFiles::REPLACEMENT_REASON.into());
+                    break Some(RuleSnapshot::REPLACEMENT_REASON.into());
                 }
                 if worker.request_count > 0
                     && let Some(run) = runs.pop_if(|run| run.needs_new_worker)
@@ -383,7 +383,7 @@ impl WorkerPool {
                         is_unhealthy =
                             (self.health.borrow_mut()).decide_replacement(index, read_clock());
                     }
-                    let is_outdated = worker.get_lookup_files().is_outdated();
+                    let is_outdated = worker.get_rule_snapshot().is_outdated();
                     if is_unhealthy || is_outdated {
                         worker.request_limit = worker.request_count;
                     }
@@ -405,7 +405,7 @@ impl WorkerPool {
                         break Some(UNHEALTHY_REASON.into());
                     }
                     break Some(match is_outdated {
-                        true => LookupFiles::REPLACEMENT_REASON.into(),
+                        true => RuleSnapshot::REPLACEMENT_REASON.into(),
                         false => "it reached max_requests_per_worker".into(),
                     });
                 }

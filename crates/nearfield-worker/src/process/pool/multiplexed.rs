@@ -1,6 +1,6 @@
 //! Serves a pool's requests on a worker that runs up to `max_requests_in_flight` at once.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::future::pending;
 
 use super::WorkerPool;
@@ -10,7 +10,7 @@ use crate::process::in_flight::RequestSource;
 use crate::process::worker::Worker;
 use crate::process::worker_state::WorkerState;
 use crate::run::Run;
-use crate::sandbox::LookupFiles;
+use crate::sandbox::RuleSnapshot;
 
 pub(super) struct MultiplexedService<'a> {
     pool: &'a WorkerPool,
@@ -20,7 +20,7 @@ pub(super) struct MultiplexedService<'a> {
     remaining_count: Cell<u64>,
     /// Once this is set, the worker only finishes its requests.
     retirement_reason: Cell<Option<&'static str>>,
-    lookup_files: Cell<LookupFiles>,
+    rule_snapshot: RefCell<RuleSnapshot>,
 }
 
 impl<'a> MultiplexedService<'a> {
@@ -31,7 +31,7 @@ impl<'a> MultiplexedService<'a> {
             index,
             remaining_count: Cell::default(),
             retirement_reason: Cell::default(),
-            lookup_files: Cell::default(),
+            rule_snapshot: RefCell::default(),
         }
     }
 
@@ -39,7 +39,7 @@ impl<'a> MultiplexedService<'a> {
     pub async fn serve(&self, worker: &mut Worker, is_quick_to_start: bool) -> Option<String> {
         let (pool, index) = (self.pool, self.index);
         self.remaining_count.set(worker.request_limit);
-        self.lookup_files.set(worker.get_lookup_files());
+        self.rule_snapshot.replace(worker.get_rule_snapshot());
         self.dispatcher.set_stalled(index, false);
         pool.set_state(index, WorkerState::Idle);
         loop {
@@ -57,7 +57,7 @@ impl<'a> MultiplexedService<'a> {
                 () = pool.shared_memory.arena_discarded.notified() => continue,
                 run = self.take_run() => run,
             };
-            if self.retirement_reason.get() == Some(LookupFiles::REPLACEMENT_REASON) {
+            if self.retirement_reason.get() == Some(RuleSnapshot::REPLACEMENT_REASON) {
                 pool.leave_service(index, is_quick_to_start);
                 self.dispatcher.end_request(index);
                 pool.return_batch(vec![run], Default::default());
@@ -69,7 +69,11 @@ impl<'a> MultiplexedService<'a> {
                 }
                 for (run, execution_result) in interruption.ended {
                     self.dispatcher.end_request(index);
-                    run.end(self.lookup_files.get().classify_result(execution_result));
+                    run.end(
+                        self.rule_snapshot
+                            .borrow()
+                            .classify_result(execution_result),
+                    );
                 }
                 return Some(reason);
             }
@@ -92,8 +96,8 @@ impl RequestSource for MultiplexedService<'_> {
         let take_run = || self.pool.queue.borrow_mut().pop_front()?.0.pop();
         let run = self.dispatcher.wait_for_turn(self.index, take_run).await;
         self.pool.states.borrow_mut()[self.index] = WorkerState::Busy;
-        if self.lookup_files.get().is_outdated() {
-            self.retire_worker(LookupFiles::REPLACEMENT_REASON);
+        if self.rule_snapshot.borrow().is_outdated() {
+            self.retire_worker(RuleSnapshot::REPLACEMENT_REASON);
         }
         self.remaining_count.update(|count| count - 1);
         if self.remaining_count.get() == 0 {
@@ -103,7 +107,10 @@ impl RequestSource for MultiplexedService<'_> {
     }
 
     fn end_run(&self, run: Run, execution_result: ExecutionResult) {
-        let execution_result = self.lookup_files.get().classify_result(execution_result);
+        let execution_result = self
+            .rule_snapshot
+            .borrow()
+            .classify_result(execution_result);
         let (pool, index) = (self.pool, self.index);
         (pool.usage.borrow_mut()).record_batch(pool.count_workers(&WorkerState::Busy));
         // A retiring worker's last requests say nothing about its replacement.

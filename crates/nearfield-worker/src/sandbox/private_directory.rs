@@ -1,0 +1,135 @@
+//! Covers the directory around the credentials with one that has a mount for each of its entries.
+//!
+//! Nothing outside the namespace can replace an entry of that directory, so a function never sees new
+//! credentials. The guard makes its other entries follow the host's.
+
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use nix::mount::{MntFlags, MsFlags, mount, umount2};
+
+use super::configuration_directory::is_copy_of;
+use super::directory_stamp::{DirectoryStamp, FileId, get_file_id};
+use super::namespace::{BIND_FLAGS, NO_PATH, get_descriptor_path};
+use super::{Sandbox, open_path};
+
+/// Its methods need a process that is in the function's namespaces.
+pub(super) struct PrivateDirectory {
+    path: PathBuf,
+    /// The directory below the mount.
+    host_directory: Option<File>,
+    stamp: Option<DirectoryStamp>,
+    entries: BTreeMap<OsString, FileId>,
+    hidden_paths: Vec<PathBuf>,
+    /// The entries that have one of the sandbox's mounts on or below them. These never change.
+    fixed_names: Vec<OsString>,
+}
+
+impl PrivateDirectory {
+    /// `path` is canonical.
+    pub fn new(path: &Path, sandbox: &Sandbox) -> Self {
+        let originals = sandbox.redirections.paths.iter().map(|entry| &entry.0);
+        let covered_paths = (sandbox.hidden_paths.iter().chain(&sandbox.read_only_paths))
+            .flat_map(|path| list_spellings(path));
+        let mut fixed_names = Vec::from_iter(
+            covered_paths
+                .chain(originals.filter_map(|path| resolve_parent(path)))
+                .filter_map(|covered| Some(covered.strip_prefix(path).ok()?.iter().next()?.into())),
+        );
+        fixed_names.sort();
+        let hidden_paths = sandbox
+            .hidden_paths
+            .iter()
+            .flat_map(|path| list_spellings(path));
+        Self {
+            path: path.into(),
+            host_directory: None,
+            stamp: None,
+            entries: BTreeMap::new(),
+            hidden_paths: hidden_paths
+                .filter(|hidden| hidden.parent() == Some(path))
+                .collect(),
+            fixed_names,
+        }
+    }
+
+    /// The first call must follow the sandbox's other mounts, and precede the function's code.
+    pub fn update_entries(&mut self) -> Result<()> {
+        (self.mount_entries()).with_context(|| format!("cannot cover {}", self.path.display()))
+    }
+
+    fn mount_entries(&mut self) -> io::Result<()> {
+        let is_first_call = self.host_directory.is_none();
+        let host_directory = match &self.host_directory {
+            Some(directory) => directory,
+            None => {
+                let directory = open_path(&self.path)?;
+                let tmpfs = Some("tmpfs");
+                mount(tmpfs, &self.path, tmpfs, MsFlags::empty(), Some("mode=555"))?;
+                self.host_directory.insert(directory)
+            }
+        };
+        let source = PathBuf::from(get_descriptor_path(host_directory));
+        let stamp = DirectoryStamp::read(&source);
+        if (self.stamp.replace(stamp)).is_some_and(|earlier| !stamp.may_differ_from(earlier)) {
+            return Ok(());
+        }
+        let names = fs::read_dir(&source)?
+            .flatten()
+            .map(|entry| entry.file_name());
+        let mut names = Vec::from_iter(names.chain(self.entries.keys().cloned()));
+        names.retain(|name| match self.fixed_names.binary_search(name) {
+            Ok(_) => is_first_call,
+            Err(_) => {
+                !(self.hidden_paths.iter()).any(|hidden| is_copy_of(&source.join(name), hidden))
+            }
+        });
+        for name in names {
+            let (original, entry) = (source.join(&name), self.path.join(&name));
+            let metadata = original.symlink_metadata().ok();
+            if metadata.as_ref().map(get_file_id).as_ref() == self.entries.get(&name) {
+                continue;
+            }
+            if self.entries.remove(&name).is_some() {
+                remove_entry(&entry)?;
+            }
+            let Some(metadata) = metadata else { continue };
+            match add_entry(&original, &metadata, &entry) {
+                Ok(()) => drop(self.entries.insert(name, get_file_id(&metadata))),
+                // The host's entry has changed again, and a later call handles that.
+                Err(_) => drop(remove_entry(&entry)),
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns `path` with the links in its parent resolved, and with all links resolved.
+pub(super) fn list_spellings(path: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    resolve_parent(path).into_iter().chain(path.canonicalize())
+}
+
+fn resolve_parent(path: &Path) -> Option<PathBuf> {
+    Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?))
+}
+
+fn add_entry(original: &Path, metadata: &fs::Metadata, entry: &Path) -> io::Result<()> {
+    if metadata.is_symlink() {
+        return std::os::unix::fs::symlink(original.read_link()?, entry);
+    } else if metadata.is_dir() {
+        fs::create_dir(entry)?;
+    } else {
+        File::create_new(entry)?;
+    }
+    Ok(mount(Some(original), entry, NO_PATH, BIND_FLAGS, NO_PATH)?)
+}
+
+fn remove_entry(entry: &Path) -> io::Result<()> {
+    // A link is no mount point.
+    let _ = umount2(entry, MntFlags::MNT_DETACH | MntFlags::UMOUNT_NOFOLLOW);
+    fs::remove_file(entry).or_else(|_| fs::remove_dir(entry))
+}
