@@ -230,11 +230,41 @@ def test_a_wrappers_sitecustomize_may_run_the_hosts(cluster: LocalCluster, start
     assert values[0] == ["tracer and host", "pinned"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the kernel reads the `#!` line")
 def test_a_script_with_the_hosts_interpreter_needs_no_pythonpath(cluster: LocalCluster) -> None:
     command = ["./script.py", "read_source('redirected')"]
     expression = f"json.loads(subprocess.check_output({command!r}, env={{}}))"
     assert call_function(cluster, "/evaluate", {"expression": expression}) == ["pinned"] * 5
+
+
+@pytest.mark.parametrize(
+    ("module", "expected"),
+    [
+        ("harbour.tariff", "pinned"),
+        ("harbour.berths", "host"),
+        ("framework.plugins.crane", "pinned"),
+        ("cloud.storage", "pinned"),
+        ("cloud.queue", "host"),
+        ("early", "pinned"),
+        ("editable", "pinned"),
+        ("removed", "ModuleNotFoundError"),
+        ("became_namespace", "ModuleNotFoundError"),
+    ],
+)
+def test_the_hosts_isolated_interpreter_imports_no_replaced_module(
+    cluster: LocalCluster, host: Path, module: str, expected: str
+) -> None:
+    source = (
+        f"try: import {module}; print({module}.SOURCE, end='')\n"
+        "except ImportError as error: print(type(error).__name__, end='')"
+    )
+    command = [str(host / "bin/python"), "-I", "-c", source]
+    expression = f"subprocess.check_output({command!r}, env={{}}, text=True)"
+    assert call_function(cluster, "/evaluate", {"expression": expression}) == [expected] * 5
+
+
+def test_a_wheel_has_no_directory_of_the_project_above_it(cluster: LocalCluster) -> None:
+    expression = "importlib.import_module('early').__file__.startswith('/proc/')"
+    assert call_function(cluster, "/evaluate", {"expression": expression}) == [True] * 5
 
 
 def test_the_hosts_prefix_and_commands_stay_visible(cluster: LocalCluster, host: Path) -> None:

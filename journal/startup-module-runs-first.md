@@ -21,5 +21,5 @@ The startup module now leaves `sys.path` before it runs the next `sitecustomize`
 was not tried. An interpreter that freezes `encodings` would ignore the module, and behave as before. `examples/test_import_order.py`
 has five ways to start under a wrapper, and two under one that runs the next `sitecustomize`. The time of a start was not measured.
 
-**What remains.** A script with the host's path that the function starts without `PYTHONPATH` gets the host's packages. The process has
+**What remained**, until the sandbox [covered the host's packages](host-packages-in-the-sandbox.md). A script with the host's path that the function starts without `PYTHONPATH` gets the host's packages. The process has
 no variable and no file that tells it from a tool of the host. Rewriting would cover the `#!` line of a pinned file, and no other spelling of that start.

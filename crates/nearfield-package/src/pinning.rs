@@ -14,6 +14,7 @@ use nearfield_wire::limits::MAX_VERSION_BYTES;
 
 use crate::command_files::CommandFiles;
 use crate::external_scripts::is_external_copy;
+use crate::omissions::check_hidden_files;
 use crate::originals::check_original_references;
 use crate::relocation::{align_directory, refers_to_directory};
 use crate::requirements::check_search_path;
@@ -133,6 +134,7 @@ impl LocalDeclaration {
                 let mut aligned = config.clone();
                 align_directory(&mut aligned, &manifest);
                 let refusal = refusal
+                    .or_else(|| check_hidden_files(&config, &manifest).err())
                     .or_else(|| check_original_references(&aligned, &manifest).err())
                     .or_else(|| check_search_path(&config).err())
                     .or_else(|| requirements.as_ref()?.check_exact_versions().err());

@@ -6,13 +6,15 @@ use std::path::{Path, PathBuf};
 
 use nearfield_membership::function::FunctionConfig;
 
-use crate::Manifest;
 use crate::disk::list_directory;
 use crate::external_scripts::is_system_path;
-use crate::selection::{BYTECODE_DIRECTORY, is_tool_file, list_matching_paths};
+use crate::selection::{
+    BYTECODE_DIRECTORY, HiddenFiles, expand_globs, is_runtime_directory, is_tool_file,
+};
+use crate::{Manifest, PackageError};
 
-/// A directory with one of these entries holds an interpreter, which runs in place.
-const RUNTIME_MARKERS: [&str; 2] = ["pyvenv.cfg", "conda-meta"];
+/// The Python source that lists the redirections from the host's packages to a function's requirements.
+pub const HOST_PACKAGES_QUERY: &str = include_str!("host_packages.py");
 
 /// A path of the host, and the pinned file or directory that replaces it. With `None`, it is hidden.
 pub type Redirection = (PathBuf, Option<PathBuf>);
@@ -26,17 +28,47 @@ pub fn list_redirections(
     copy_directory: &Path,
     manifest: &Manifest,
 ) -> Vec<Redirection> {
-    let matching_paths = list_matching_paths(config);
+    let (included_paths, excluded_paths) = expand_globs(config, HiddenFiles::Named);
     let mut planner = Planner {
         directory: &config.directory,
         copy_directory,
         pinned_paths: add_ancestors(manifest.files.keys().map(Path::new)),
-        matching_paths: add_ancestors(matching_paths.iter().map(PathBuf::as_path)),
+        matching_paths: add_ancestors(
+            included_paths
+                .difference(&excluded_paths)
+                .map(PathBuf::as_path),
+        ),
         link_targets: Vec::new(),
     };
     let mut redirections = planner.list_entries(Path::new("")).0;
     redirections.append(&mut planner.link_targets);
     redirections
+}
+
+/// Appends the output of [`HOST_PACKAGES_QUERY`] to `redirections`. An editable install may have put the
+/// function's own modules among the host's, and those precede the requirements.
+pub fn add_host_packages(
+    redirections: &mut Vec<Redirection>,
+    output: &[u8],
+) -> Result<(), PackageError> {
+    let last_line = output.trim_ascii_end().rsplit(|byte| *byte == b'\n').next();
+    let mut additions: Vec<Redirection> = serde_json::from_slice(last_line.unwrap_or_default())
+        .map_err(|error| {
+            PackageError::Invalid(format!("invalid list of the host's packages: {error}"))
+        })?;
+    let originals = BTreeSet::from_iter(
+        redirections
+            .iter()
+            .filter_map(|entry| entry.0.canonicalize().ok()),
+    );
+    additions.retain(|(path, _)| {
+        let path = path.canonicalize().unwrap_or_else(|_| path.clone());
+        !path
+            .ancestors()
+            .any(|ancestor| originals.contains(ancestor))
+    });
+    redirections.append(&mut additions);
+    Ok(())
 }
 
 fn add_ancestors<'a>(paths: impl Iterator<Item = &'a Path>) -> BTreeSet<&'a Path> {
@@ -90,7 +122,7 @@ impl Planner<'_> {
             return true;
         }
         if original.is_dir() {
-            if (RUNTIME_MARKERS.iter()).any(|name| original.join(name).exists()) {
+            if is_runtime_directory(&original) {
                 return false;
             }
             if let (mut entries, false) = self.list_entries(relative) {

@@ -31,6 +31,15 @@ const TOOL_FILE_PATTERNS: [&str; 9] = [
     ".nfs*",
 ];
 
+/// Which hidden files a glob matches.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum HiddenFiles {
+    /// Those whose name it has literally. Versions pin these.
+    Named,
+    /// Also those below a directory that it matches, except tools' files.
+    BelowDirectories,
+}
+
 /// Returns paths relative to `config.directory`.
 pub(crate) fn list_pinned_paths(config: &FunctionConfig) -> Result<BTreeSet<String>, PackageError> {
     let directory = &config.directory;
@@ -43,7 +52,7 @@ pub(crate) fn list_pinned_paths(config: &FunctionConfig) -> Result<BTreeSet<Stri
     let (exclusions, inclusions): (Vec<_>, Vec<_>) =
         (config.files.iter().flatten()).partition(|glob| glob.starts_with('!'));
     for glob in inclusions {
-        let matches = expand_glob(directory, glob, &mut private_paths)?;
+        let matches = expand_glob(directory, glob, HiddenFiles::Named, &mut private_paths)?;
         if matches.is_empty() {
             return Err(PackageError::Invalid(format!(
                 "`files`: {glob:?} matches no file in {}; wildcards skip hidden files, credentials and node data",
@@ -53,7 +62,13 @@ pub(crate) fn list_pinned_paths(config: &FunctionConfig) -> Result<BTreeSet<Stri
         paths.extend(matches);
     }
     for glob in exclusions {
-        paths = &paths - &expand_glob(directory, &glob[1..], &mut private_paths)?;
+        paths = &paths
+            - &expand_glob(
+                directory,
+                &glob[1..],
+                HiddenFiles::Named,
+                &mut private_paths,
+            )?;
     }
     let installed_path = Requirements::load(config)?.map(|requirements| requirements.path);
     let requirements = config.requirements.iter().chain(&installed_path);
@@ -71,8 +86,11 @@ pub(crate) fn list_pinned_paths(config: &FunctionConfig) -> Result<BTreeSet<Stri
     paths.into_iter().map(check_path).collect()
 }
 
-/// Returns what `files` matches at present, without any check.
-pub(crate) fn list_matching_paths(config: &FunctionConfig) -> BTreeSet<PathBuf> {
+/// Returns what the inclusions and the exclusions of `files` match at present, without any check.
+pub(crate) fn expand_globs(
+    config: &FunctionConfig,
+    hidden_files: HiddenFiles,
+) -> (BTreeSet<PathBuf>, BTreeSet<PathBuf>) {
     let mut private_paths = PrivatePaths::default();
     let (mut paths, mut excluded_paths) = (BTreeSet::new(), BTreeSet::new());
     for glob in config.files.iter().flatten() {
@@ -80,9 +98,17 @@ pub(crate) fn list_matching_paths(config: &FunctionConfig) -> BTreeSet<PathBuf> 
             Some(glob) => (&mut excluded_paths, glob),
             None => (&mut paths, glob.as_str()),
         };
-        output.extend(expand_glob(&config.directory, glob, &mut private_paths).unwrap_or_default());
+        let matches = expand_glob(&config.directory, glob, hidden_files, &mut private_paths);
+        output.extend(matches.unwrap_or_default());
     }
-    &paths - &excluded_paths
+    (paths, excluded_paths)
+}
+
+/// Returns whether `path` holds an interpreter, which runs in place.
+pub(crate) fn is_runtime_directory(path: &Path) -> bool {
+    ["pyvenv.cfg", "conda-meta"]
+        .iter()
+        .any(|name| path.join(name).exists())
 }
 
 pub(crate) fn is_tool_file(name: &OsStr) -> bool {
@@ -110,24 +136,28 @@ pub(crate) fn find_pinned_executable(config: &FunctionConfig) -> Option<PathBuf>
         .filter(|_| has_own_executable(config) || !is_interpreter(config, executable))
 }
 
-/// A directory stands for the files below it. Only a literal name matches a hidden file.
+/// A directory stands for the files below it.
 ///
 /// The `glob` crate's own traversal panics on a name that is not UTF-8, and cannot skip node data.
 fn expand_glob(
     directory: &Path,
     glob: &str,
+    hidden_files: HiddenFiles,
     private_paths: &mut PrivatePaths,
 ) -> Result<BTreeSet<PathBuf>, PackageError> {
     let refuse = |error: &dyn std::fmt::Display| {
         PackageError::Invalid(format!("`files`: {glob:?}: {error}"))
     };
-    let mut walk = |roots: &BTreeSet<PathBuf>, max_depth| {
+    let mut walk = |roots: &BTreeSet<PathBuf>, max_depth, visits_hidden: bool| {
         let mut entries = Vec::new();
         for root in roots {
             let walker = WalkDir::new(root).follow_links(true).max_depth(max_depth);
             let is_visited = |entry: &DirEntry| {
-                entry.depth() == 0
-                    || !(is_hidden(entry.file_name()) || private_paths.is_skipped(entry.path()))
+                let is_skipped = is_hidden(entry.file_name())
+                    && (!visits_hidden
+                        || is_tool_file(entry.file_name())
+                        || is_runtime_directory(entry.path()));
+                entry.depth() == 0 || !(is_skipped || private_paths.is_skipped(entry.path()))
             };
             for entry in walker.into_iter().filter_entry(is_visited) {
                 match entry {
@@ -143,10 +173,11 @@ fn expand_glob(
     for part in glob.split('/').filter(|part| !matches!(*part, "" | ".")) {
         let pattern = Pattern::new(part).map_err(|error| refuse(&error.msg))?;
         roots = if part == "**" {
-            let directories = walk(&roots, usize::MAX)?.filter(|entry| entry.file_type().is_dir());
+            let directories =
+                walk(&roots, usize::MAX, false)?.filter(|entry| entry.file_type().is_dir());
             directories.map(DirEntry::into_path).collect()
         } else if part.contains(['*', '?', '[']) {
-            walk(&roots, 1)?
+            walk(&roots, 1, false)?
                 .filter(|entry| entry.depth() == 1)
                 .filter(|entry| pattern.matches(&entry.file_name().to_string_lossy()))
                 .map(DirEntry::into_path)
@@ -157,7 +188,8 @@ fn expand_glob(
         };
     }
     let max_depth = if glob.ends_with("**") { 1 } else { usize::MAX };
-    let files = walk(&roots, max_depth)?.filter(|entry| entry.file_type().is_file());
+    let visits_hidden = hidden_files == HiddenFiles::BelowDirectories && !glob.ends_with("**");
+    let files = walk(&roots, max_depth, visits_hidden)?.filter(|entry| entry.file_type().is_file());
     Ok(files
         .filter_map(|entry| make_relative(directory, entry.path()))
         .filter(|path| path.iter().all(|part| part != BYTECODE_DIRECTORY))

@@ -2,6 +2,7 @@
 
 mod external_scripts;
 mod late_files;
+mod omissions;
 mod placement;
 mod privacy;
 mod relocation;

@@ -6,8 +6,10 @@ use nearfield_membership::function::FunctionConfig;
 use nearfield_membership::{ClusterMap, FunctionVersion, VersionState};
 use nearfield_package::{
     FileScanner, LocalDeclaration, Requirements, align_directory, check_redeployment,
-    check_unrecorded_directory, write_lock_file,
+    check_unrecorded_directory, list_omitted_paths, write_lock_file,
 };
+
+const MAX_REPORTED_PATHS: usize = 100;
 
 /// Returns a declaration whose manifest is `Ok`. If a requirement lacks a hash, this first writes a
 /// lock file, unless `map` has the version already, whose digest must not change. It also rewrites a
@@ -61,6 +63,22 @@ fn check_refusal(local: &LocalDeclaration, is_pinned: bool) -> anyhow::Result<()
     Ok(())
 }
 
+/// A function that treats one of these files as optional would silently give other results than in its own directory.
+fn report_omitted_paths(local: &LocalDeclaration) {
+    let manifest = local.manifest.as_ref().expect("the scan has succeeded");
+    let paths = list_omitted_paths(&local.config, manifest);
+    let mut names = paths[..paths.len().min(MAX_REPORTED_PATHS)].join(", ");
+    if paths.len() > MAX_REPORTED_PATHS {
+        names += &format!(" and {} more", paths.len() - MAX_REPORTED_PATHS);
+    }
+    if !paths.is_empty() {
+        eprintln!(
+            "note: {} runs without {names}; add what it needs to `files`, and exclude the rest with a leading '!'",
+            local.config.name
+        );
+    }
+}
+
 /// Returns a declaration that may be installed, whose manifest is `Ok`.
 pub(super) fn scan_declaration(
     config: FunctionConfig,
@@ -73,6 +91,7 @@ pub(super) fn scan_declaration(
         &local,
         versions.iter().any(|pinned| local.is_installed_as(pinned)),
     )?;
+    report_omitted_paths(&local);
     Ok(local)
 }
 
@@ -91,6 +110,7 @@ pub(super) fn scan_package(
             && deployed.digest == version.digest
     });
     check_refusal(&local, is_deployed)?;
+    report_omitted_paths(&local);
     let manifest = local.manifest.as_ref().expect("the scan has succeeded");
     let directory = local.config.directory.clone();
     align_directory(&mut local.config, manifest);

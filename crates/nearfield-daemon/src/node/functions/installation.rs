@@ -65,7 +65,7 @@ impl FunctionHost {
         if matches!(config.kind, FunctionKind::Worker | FunctionKind::Program) {
             let package = self.prepare_package(assignment).await?;
             let copy = package.clone();
-            let redirections;
+            let mut redirections;
             (config, redirections) = run_blocking(move || {
                 let directory = copy.get_files_directory();
                 let redirections = list_redirections(&config, &directory, &copy.manifest);
@@ -78,7 +78,8 @@ impl FunctionHost {
             });
             if config.requirements.is_some() {
                 self.update_status(id, |status| status.phase = VersionPhase::Installing);
-                self.install_requirements(&mut config, package.clone())
+                redirections = self
+                    .install_requirements(&mut config, package.clone(), redirections)
                     .await?;
             }
             let directory = assignment.config.directory.clone();

@@ -6,9 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
+use bytes::Bytes;
 use nearfield_membership::function::{FunctionConfig, FunctionKind};
 use nearfield_package::{
-    Installation, Interpreter, Package, Requirements, find_interpreter, get_installation_link,
+    HOST_PACKAGES_QUERY, Installation, Interpreter, Package, Redirection, Requirements,
+    add_host_packages, find_interpreter, get_installation_link,
 };
 use nearfield_transport::spawn_task;
 use nearfield_wire::compute_sha256;
@@ -27,12 +29,13 @@ static INSTALLER_LOCK: Mutex<()> = Mutex::const_new(());
 
 impl FunctionHost {
     /// Installs the requirements of `config` unless the node has them intact, and puts them first on
-    /// its search paths.
+    /// its search paths. Returns `redirections` with those of the host's copies of the requirements.
     pub(super) async fn install_requirements(
         self: &Rc<Self>,
         config: &mut FunctionConfig,
         package: Arc<Package>,
-    ) -> anyhow::Result<()> {
+        mut redirections: Vec<Redirection>,
+    ) -> anyhow::Result<Vec<Redirection>> {
         let interpreter = Arc::new(self.query_interpreter(config).await?);
         let directory = match find_unshared_installation(config) {
             Some(directory) => directory,
@@ -40,13 +43,22 @@ impl FunctionHost {
                 (self.prepare_installation(config, package.clone(), interpreter.clone())).await?
             }
         };
+        let arguments = [
+            "-E",
+            "-c",
+            HOST_PACKAGES_QUERY,
+            &directory.to_string_lossy(),
+        ]
+        .map(String::from);
+        let host_packages = self.run_interpreter(config, arguments).await?;
         let mut activated = config.clone();
-        *config = run_blocking(move || {
+        (*config, redirections) = run_blocking(move || {
             interpreter.activate_installation(&mut activated, &package, &directory)?;
-            anyhow::Ok(activated)
+            add_host_packages(&mut redirections, &host_packages)?;
+            anyhow::Ok((activated, redirections))
         })
         .await?;
-        Ok(())
+        Ok(redirections)
     }
 
     async fn prepare_installation(
@@ -89,28 +101,31 @@ impl FunctionHost {
         receiver.await?.map(|()| directory)
     }
 
-    /// Runs the function's interpreter as the function would, with its `PATH` and directory.
     async fn query_interpreter(&self, config: &FunctionConfig) -> anyhow::Result<Interpreter> {
+        let arguments = Interpreter::QUERY_ARGUMENTS.map(String::from);
+        let output = self.run_interpreter(config, arguments).await?;
+        let output = String::from_utf8_lossy(&output);
+        Interpreter::parse(&output)
+            .with_context(|| format!("the interpreter has described itself as {output:?}"))
+    }
+
+    /// Runs the function's interpreter as the function would, with its `PATH` and directory, and returns its stdout.
+    async fn run_interpreter(
+        &self,
+        config: &FunctionConfig,
+        arguments: impl IntoIterator<Item = String>,
+    ) -> anyhow::Result<Bytes> {
         let searched_config = config.clone();
         let interpreter = run_blocking(move || find_interpreter(&searched_config)).await;
         let query = FunctionConfig {
-            command: ([interpreter.as_str()]
-                .into_iter()
-                .chain(Interpreter::QUERY_ARGUMENTS))
-            .map(String::from)
-            .collect(),
+            command: [interpreter.clone()].into_iter().chain(arguments).collect(),
             directory: config.directory.clone(),
             environment: config.environment.clone(),
             ..FunctionConfig::new(config.name.clone(), &config.version, FunctionKind::Program)
         };
         let output =
             run_sandboxed_command(self.create_tool_options()?, query, std::future::pending()).await;
-        let output = output
-            .with_context(|| format!("`requirements` needs the interpreter {interpreter:?}"))?;
-        let output = String::from_utf8_lossy(&output);
-        Interpreter::parse(&output).with_context(|| {
-            format!("the interpreter {interpreter:?} has described itself as {output:?}")
-        })
+        output.with_context(|| format!("`requirements` needs the interpreter {interpreter:?}"))
     }
 
     async fn fill_installation(
