@@ -57,7 +57,7 @@ pub use job::{
     CancellationRecord, JobDescription, JobEvent, JobInputs, JobRecord, JobRequest, JobState,
     JobUpdate,
 };
-pub use limits::MAX_ATTEMPTS;
+pub use limits::{GAP_REPORT_VALIDITY, MAX_ATTEMPTS};
 pub use message::describe_message;
 #[cfg(feature = "simulation")]
 pub use message_kind::{MessageKind, classify_message};

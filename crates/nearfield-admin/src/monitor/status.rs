@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::bail;
 use bytesize::ByteSize;
 use nearfield_daemon::config::ClusterConfig;
+use nearfield_daemon::monitor::catch_up::CatchUpCheck;
 use nearfield_daemon::monitor::overview::{NodeState, NodeSummary, Overview, Repair, Totals};
 use nearfield_daemon::monitor::poll_nodes;
 use nearfield_daemon::monitor::status::STATUS_PATH;
@@ -19,7 +20,10 @@ use crate::sites::print_reports;
 
 /// A larger cluster is summarized by zone and role.
 const MAX_LISTED_NODES: usize = 40;
-const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// Once no problem remains, `--wait` gives the replicas at least this long to confirm their copies. They
+/// need about 2 s, which may exceed the timeout.
+const MIN_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// How often `--wait` prints the repairs that it waits for.
 const NOTICE_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -61,7 +65,9 @@ async fn create_report(
     } = arguments;
     let (mut start, mut notice_time) = (Instant::now(), Instant::now() + NOTICE_INTERVAL);
     let mut copied_bytes = BTreeMap::new();
+    let mut confirmation = None;
     let (responses, mut overview) = loop {
+        let request_time = Instant::now();
         let responses = poll_nodes(client, &config.nodes, STATUS_PATH).await;
         let mut overview = Overview::new(&responses);
         overview
@@ -73,7 +79,17 @@ async fn create_report(
                 start = Instant::now();
             }
         }
-        if is_healthy(&overview) || start.elapsed() >= wait.unwrap_or_default() {
+        let mut deadline = start + wait.unwrap_or_default();
+        if wait.is_some() && is_healthy(&overview) {
+            let (start_time, check) =
+                confirmation.get_or_insert_with(|| (Instant::now(), CatchUpCheck::default()));
+            deadline = deadline.max(*start_time + MIN_CONFIRMATION_TIMEOUT);
+            overview.copy_waits =
+                check.list_waits(&responses, &overview, request_time..Instant::now());
+        } else {
+            confirmation = None;
+        }
+        if is_healthy(&overview) || Instant::now() >= deadline {
             break (responses, overview);
         }
         if Instant::now() >= notice_time {

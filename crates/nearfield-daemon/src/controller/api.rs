@@ -123,6 +123,14 @@ fn add_liveness(status: &mut ControllerStatus, controller: &Controller, map: &Cl
         status.under_replicated_shards += shard_count * u64::from(live_count < members.len());
         status.unavailable_shards += shard_count * u64::from(live_count < QUORUM);
     }
+    status.nodes_changing_witnesses = (map.get_nodes().iter())
+        .filter(|node| {
+            let record = (node.get_live_incarnation()).and_then(|live| map.get_record(live));
+            record.is_some_and(|record| record.witness_sets.len() != 1)
+        })
+        .map(|node| node.name.clone())
+        .collect();
+    status.unverified_nodes = controller.list_unverified_nodes();
     status.refused_nodes = controller.describe_refused_nodes();
     status.downtimes_ms = (map.get_nodes().iter())
         .filter_map(|node| {

@@ -3,6 +3,7 @@
 //!
 //! It reaches nodes only over HTTP. The nodes' modules depend on it, so it may not depend on them.
 
+pub mod catch_up;
 mod dashboard;
 mod endpoints;
 pub mod functions;

@@ -119,6 +119,17 @@ pub struct ComputeStatus {
     pub upstream_names: BTreeSet<String>,
     /// `None` before the node has registered.
     pub redundancy: Option<RedundancyStatus>,
+    /// `None` only from a release up to 0.7.0.
+    pub catch_up: Option<CatchUpStatus>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct CatchUpStatus {
+    /// Counts the node's starts. It is 0 before the node has registered.
+    pub generation: u32,
+    /// The node has synced every outcome of its shards that any peer had this long ago.
+    pub age_ms: Option<u64>,
 }
 
 /// One node's part of a version's submitted jobs. Only the sums over all nodes are comparable.
@@ -163,6 +174,10 @@ pub struct ControllerStatus {
     pub shard_waits: Vec<String>,
     /// State in the cluster map (such as `draining` or `dead`) of each compute node that is not active.
     pub inactive_nodes: BTreeMap<String, String>,
+    /// The compute nodes that may still use earlier lease witnesses, whose loss would prevent their eviction.
+    pub nodes_changing_witnesses: BTreeSet<String>,
+    /// The live compute nodes that have yet to report their maps to this controller.
+    pub unverified_nodes: BTreeSet<String>,
     /// Why the leader refuses each compute node whose disk has a fork of the map.
     pub refused_nodes: BTreeMap<String, String>,
     /// Active version, by function name.

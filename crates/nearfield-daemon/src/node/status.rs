@@ -9,7 +9,9 @@ use nearfield_transport::read_clock;
 use nearfield_wire::binding::strip_binding;
 use nearfield_wire::format_name;
 
-use crate::monitor::status::{ComputeStatus, JobCounts, NodeStatus, RoleStatus, RunningExecution};
+use crate::monitor::status::{
+    CatchUpStatus, ComputeStatus, JobCounts, NodeStatus, RoleStatus, RunningExecution,
+};
 use crate::node::driver::Driver;
 use crate::process::NodeContext;
 
@@ -72,6 +74,12 @@ pub(crate) fn get_status(context: &NodeContext, driver: &Driver) -> NodeStatus {
             recent_failures: driver.functions.list_failures(&context.node.name),
             upstream_names: context.upstream_names.borrow().clone(),
             redundancy: (node.get_executor()).map(|executor| executor.get_redundancy_status()),
+            catch_up: Some(
+                engine.map_or_else(CatchUpStatus::default, |engine| CatchUpStatus {
+                    generation: engine.get_incarnation().generation,
+                    age_ms: (engine.get_catch_up_age(now)).map(|age| age.as_millis() as u64),
+                }),
+            ),
         }),
     }
 }

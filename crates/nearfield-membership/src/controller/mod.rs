@@ -373,6 +373,18 @@ impl Controller {
             .collect()
     }
 
+    /// Names the live nodes that have not reported their maps to this process. As the leader, it could not
+    /// recover their shards after their loss.
+    pub fn list_unverified_nodes(&self) -> BTreeSet<String> {
+        let nodes = (self.map.iter()).flat_map(|map| {
+            map.get_nodes().iter().filter(|node| {
+                node.get_live_incarnation().is_some()
+                    && self.verification.may_have_newer_map(map, node.id)
+            })
+        });
+        nodes.map(|node| node.name.clone()).collect()
+    }
+
     /// Takes the next step in replacing a lost or stale map with one rebuilt from the compute nodes.
     /// Call it until it succeeds.
     pub fn recover_map(

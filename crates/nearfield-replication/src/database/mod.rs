@@ -160,6 +160,11 @@ impl<S: Storage> Database<S> {
         SyncId(self.requested_sync.0 + 1)
     }
 
+    /// Returns the first sync that covers all writes so far.
+    pub fn get_covering_sync(&self) -> SyncId {
+        SyncId(self.requested_sync.0 + u64::from(self.has_uncovered_writes))
+    }
+
     /// Makes the next flush request the sync `id`, unless an earlier one has.
     pub fn require_sync(&mut self, id: SyncId) {
         self.needs_sync |= id > self.requested_sync;

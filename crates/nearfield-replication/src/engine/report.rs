@@ -1,5 +1,7 @@
 //! What the engine tells operators about itself and about one identity.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use nearfield_membership::{
     AgeCounter, ConfigurationNumber, Incarnation, Members, NodeId, SHARD_COUNT,
@@ -142,6 +144,14 @@ impl<S: Storage> Engine<S> {
     /// Returns whether this node votes on every shard that the map assigns to it.
     pub fn is_ready(&self) -> bool {
         self.storage_error.is_none() && self.count_joining_shards() == 0
+    }
+
+    /// Returns the time since this disk is known to have had, synced, every outcome that any peer had in
+    /// their shared shards. It is zero without shards, and `None` until each peer has been polled.
+    pub fn get_catch_up_age(&self, now: Time) -> Option<Duration> {
+        let database = &self.acceptor.replica.database;
+        let time = self.repair.get_catch_up_time(&self.shared, database)?;
+        Some(now - time.min(now))
     }
 
     /// Returns whether the disk is too full or too slow for this node to complete a reconfiguration.

@@ -1,5 +1,7 @@
 //! Reconfigurations while a disk hangs, or is too full to copy the outcomes that it lacks.
 
+use std::time::Duration;
+
 use nearfield_membership::{NodeId, Operation, SHARD_COUNT};
 use nearfield_replication::{Event, FailureReason, Table};
 
@@ -47,6 +49,23 @@ fn restarted_replicas_rejoin_beside_a_full_disk() {
         cluster.wait_until_replicated();
         cluster.expect_outcomes(Call::Lookup, 0, 0..request_count);
     }
+}
+
+#[test]
+fn a_replica_reports_its_catch_up_only_once_its_backlog_would_survive_a_power_loss() {
+    let mut cluster = start_with_full_disks(3, &[0]);
+    cluster.get_engine(0).get_storage_mut().set_full(false);
+    let (start_time, mut requests) = (cluster.now, REQUEST_COUNT..);
+    while let now = cluster.now
+        && (cluster.get_engine(0).get_catch_up_age(now)).is_none_or(|age| now - age < start_time)
+    {
+        assert!(now - start_time < Duration::from_secs(30));
+        cluster.start_call(Call::Claim, 2, requests.next().unwrap());
+        cluster.run_for_millis(1);
+    }
+    cluster.cut_power(0, 0);
+    let segment_count = cluster.nodes[0].disk.get_entry_count(Table::Segments);
+    assert_eq!(segment_count, 16 * REQUEST_COUNT as usize);
 }
 
 #[test]

@@ -81,6 +81,20 @@ pub fn lagging_controller_hears_from_the_replicas_again_after_its_peers_restart(
     expect_waiting_shard(cluster, scenario.survivor);
 }
 
+#[test]
+fn a_restarted_controller_recovers_the_shards_of_nodes_that_it_no_longer_lists_as_unverified() {
+    let mut scenario = Scenario::assign_roles(Cluster::start(9));
+    let cluster = &mut scenario.cluster;
+    cluster.run_for_millis(2000);
+    cluster.restart_controller(cluster.get_map().clone());
+    assert_eq!(cluster.controller.list_unverified_nodes().len(), 9);
+    cluster.wait_until(5, |cluster| {
+        cluster.controller.list_unverified_nodes().is_empty()
+    });
+    scenario.kill_lost_nodes();
+    scenario.wait_for_recovery(20);
+}
+
 /// Six of 13 nodes are a minority that has a survivor and a read quorum of its observers.
 const SPLIT_NODE_COUNT: usize = 13;
 

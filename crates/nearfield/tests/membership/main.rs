@@ -9,6 +9,7 @@ mod outages;
 mod releases;
 mod repairs;
 mod resizing;
+mod status_wait;
 mod supervisor;
 mod support;
 mod versions;

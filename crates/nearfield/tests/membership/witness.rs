@@ -1,8 +1,6 @@
 //! Two rooms, `zone-0` and `zone-1`, with a witness in a third zone.
 
 use std::ops::ControlFlow;
-use std::thread::sleep;
-use std::time::Duration;
 
 use anyhow::Result;
 use nearfield_daemon::monitor::status::RoleStatus;
@@ -14,6 +12,15 @@ use crate::losses::{has_failed_check, repeat_until_no_gap_is_open, return_lost_n
 use crate::support::*;
 
 const WITNESS_HOST: [&str; 2] = ["witness-0", "controller-2"];
+const FIRST_ROOM: [&str; 7] = [
+    "compute-0",
+    "compute-1",
+    "compute-2",
+    "controller-0",
+    "zone-router-0",
+    "zone-router-1",
+    "edge-0",
+];
 const SECOND_ROOM: [&str; 7] = [
     "compute-3",
     "compute-4",
@@ -28,13 +35,13 @@ fn wait_until_healthy(cluster: &LocalCluster) -> Result<String> {
     cluster.run_command(&["status", "--wait", "60s"])
 }
 
-/// Returns whether the first room has taken over every shard.
-fn lose_second_room(cluster: &LocalCluster) -> Result<bool> {
-    apply_faults(cluster, Pause, &SECOND_ROOM)?;
-    apply_faults(cluster, Kill, &SECOND_ROOM)?;
-    wait_for_map(cluster, "the first room continues", |map| {
+/// Returns whether the other room has taken over every shard.
+fn lose_room(cluster: &LocalCluster, room: &[&str]) -> Result<bool> {
+    apply_faults(cluster, Pause, room)?;
+    apply_faults(cluster, Kill, room)?;
+    wait_for_map(cluster, "the other room continues", |map| {
         let is_dead = |name: &&str| get_node_state(map, name) == "dead";
-        SECOND_ROOM[..3].iter().all(is_dead)
+        room[..3].iter().all(is_dead)
             && (map.count_unavailable_shards() == 0 || has_failed_check(map))
     })?;
     Ok(!has_failed_check(&read_map(cluster)?))
@@ -48,9 +55,7 @@ fn one_room_continues_with_a_replaced_witness_and_the_other_returns() -> Result<
             apply_faults(&cluster, RestartEmpty, &WITNESS_HOST)?;
             wait_until_healthy(&cluster).map(drop)
         })?;
-        // Each replica polls its peers once a second, after which the new disk counts.
-        sleep(Duration::from_secs(3));
-        if !lose_second_room(&cluster)? {
+        if !lose_room(&cluster, &SECOND_ROOM)? {
             return return_lost_nodes(&cluster, &SECOND_ROOM, history);
         }
         history.check_no_failures(&cluster)?;
@@ -72,6 +77,22 @@ fn one_room_continues_with_a_replaced_witness_and_the_other_returns() -> Result<
         let executions = cluster.read_executions()?;
         assert!(executions.iter().all(|run| run.node.starts_with("compute")));
         Ok(ControlFlow::Break(()))
+    })
+}
+
+#[test]
+fn each_room_may_fail_as_soon_as_status_has_awaited_the_other() -> Result<()> {
+    repeat_until_no_gap_is_open(|| {
+        let cluster = start_cluster(&["--witness"])?;
+        let history = run_under_load(&cluster, || wait_until_healthy(&cluster).map(drop))?;
+        for room in [SECOND_ROOM, FIRST_ROOM, SECOND_ROOM] {
+            if !lose_room(&cluster, &room)? {
+                return return_lost_nodes(&cluster, &room, history);
+            }
+            apply_faults(&cluster, Restart, &room)?;
+            wait_until_healthy(&cluster)?;
+        }
+        history.check_no_failures(&cluster).map(ControlFlow::Break)
     })
 }
 

@@ -332,6 +332,9 @@ impl Repair {
                 true => extent.backlog == 0,
                 false => extent.backlog > 0,
             };
+            if extent.backlog == 0 && source.shards.iter().eq(&shards) {
+                peer.complete_polls.record_poll(pull.start_time, database);
+            }
             // A peer with an older map may still save outcomes in a configuration without this node.
             let is_current =
                 pull.peer_map_version >= change_version && pull.start_time >= change_time;

@@ -2,6 +2,7 @@
 //!
 //! The same pulls repair missed stores every second, and fill a new member in a reconfiguration.
 
+mod complete_polls;
 mod copies;
 mod messages;
 mod pacer;
@@ -12,6 +13,7 @@ pub(in crate::engine) mod sources;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
+use complete_polls::CompletePolls;
 use hashbrown::HashSet;
 use nearfield_membership::{Copyset, Incarnation, NodeId, SHARD_COUNT};
 use nearfield_wire::{Key, Shard, Time};
@@ -79,11 +81,12 @@ struct Peer {
     pulls: [Option<Pull>; SCAN + SCANS_PER_PEER],
     is_poll_due: bool,
     scanner: Scanner,
+    complete_polls: CompletePolls,
 }
 
 impl Peer {
     fn cancel_pulls(&mut self) {
-        (self.pulls, self.scanner.scans) = Default::default();
+        (self.pulls, self.scanner.scans, self.complete_polls) = Default::default();
         self.is_poll_due = true;
         self.scanner.damaged_shards.clear();
     }
