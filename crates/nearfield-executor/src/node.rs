@@ -234,9 +234,10 @@ impl<S: Storage> ComputeNode<S> {
     }
 
     fn announce_lease_expiry(&mut self, now: Time, out: &mut impl Outbox) {
-        let is_expired = (self.agent.get_lease_expiry()).is_none_or(|expiry| expiry <= now);
+        let expiry = self.agent.get_lease_expiry().unwrap_or(Time::ZERO);
         if let Some(executor) = self.get_executor_mut() {
-            executor.announcer.set_lease_expired(is_expired, out);
+            executor.replier.lease_expiry = expiry;
+            executor.announcer.set_lease_expired(expiry <= now, out);
         }
     }
 

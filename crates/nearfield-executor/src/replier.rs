@@ -23,10 +23,20 @@ pub(crate) struct ReplyHeader<'a> {
     pub age_seconds: Option<u32>,
 }
 
+/// Returns whether `code` is final, and rests on the absence of a saved result.
+fn denies_result(code: ErrorCode) -> bool {
+    matches!(
+        code,
+        ErrorCode::NotFound | ErrorCode::MissingBlob | ErrorCode::AttemptsExhausted
+    )
+}
+
 pub(crate) struct Replier {
     pub node_name: String,
     pub offers: Offers<FaceId>,
     pub counters: Counters,
+    /// From then on, other nodes may have replaced this one and the replicas that it reaches.
+    pub lease_expiry: Time,
     /// The total size of the results that are being hashed.
     unhashed_bytes: u64,
     capacity_bytes: u64,
@@ -39,6 +49,7 @@ impl Replier {
             node_name,
             offers: Offers::new(capacity_bytes),
             counters: Counters::default(),
+            lease_expiry: Time::ZERO,
             unhashed_bytes: 0,
             capacity_bytes,
             name_buffer: Vec::new(),
@@ -89,6 +100,11 @@ impl Replier {
                         true => Ok(Content::Reference(*reference)),
                         false => Err(Refusal::NoResultMemory.to_failure()),
                     }
+                }
+                Reply::Failure(failure)
+                    if now >= self.lease_expiry && denies_result(failure.code) =>
+                {
+                    Err(Refusal::LeaseLow.to_failure())
                 }
                 Reply::Failure(failure) => Err(failure.clone()),
                 &Reply::Status(state, fraction) => {

@@ -68,7 +68,7 @@ pub struct Executor<S> {
     inputs: InputStore,
     interest_ages: InterestAges,
     reads: SharedReads,
-    replier: Replier,
+    pub(crate) replier: Replier,
     work_stealer: WorkStealer,
     scaler: Scaler,
     queries: Queries,

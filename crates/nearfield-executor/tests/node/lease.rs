@@ -1,7 +1,7 @@
 //! The kill timer, an expiring lease and a drain.
 
 use nearfield_executor::ExecutionResult;
-use nearfield_wire::{ErrorCode, InterestFlags};
+use nearfield_wire::{ErrorCode, InterestFlags, Method};
 
 use crate::cluster::*;
 
@@ -99,6 +99,29 @@ fn node_with_half_its_lease_left_claims_nothing_and_returns_its_queue() {
         );
     }
     assert_eq!(cluster.count_executions(), 1);
+}
+
+/// Its replicas still form a quorum in its own map, while the others may have saved any result.
+#[test]
+fn node_without_a_lease_serves_its_results_and_denies_none() {
+    let mut cluster = Cluster::new();
+    cluster.send_interest(0, &create_plain_identity(1));
+    cluster.finish_execution(0, Ok(b"answer"));
+    for (renews_leases, code) in [(false, ErrorCode::Unavailable), (true, ErrorCode::NotFound)] {
+        cluster.renews_leases = renews_leases;
+        cluster.advance_time(20_000);
+        let tokens = [1, 2].map(|number| {
+            let lookup = Call {
+                method: Method::Lookup,
+                ..Call::new()
+            };
+            cluster.send_call(0, &create_plain_identity(number), lookup)
+        });
+        assert_eq!(
+            tokens.map(|token| cluster.get_reply(token)),
+            [Reply::Result(b"answer".into()), Reply::Failure(code)].map(Some)
+        );
+    }
 }
 
 #[test]
