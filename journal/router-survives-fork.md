@@ -51,7 +51,6 @@ Ordering terms by the leader's wall clock fails exactly when a machine's snapsho
 
 - A fork with over 256 elections has forgotten where it began. Only a label with two codes then reveals it.
 - A router that hears no node of the current history cannot notice the fork.
-- A paused forked node still overrules current nodes without leases until its probe times out, after about 165 ms.
 
 **Tests.** `forks.rs` in the forwarder's tests; its six other tests failed before the fix. The executor's `forked_code.rs` now hides the
 conflict from its routers, which would otherwise refuse most requests before they reach the keys and caches that it checks.

@@ -55,4 +55,4 @@ An edge router without any zone router dials the compute nodes of its cluster fi
 - `--offline` stays, for a zone most of which is off. That includes a zone of one host, which cannot be told from a cut-off zone.
 - An activation also needs that option if most of a zone's compute nodes are off while its routers run. It did not before.
 - A cut-off zone stops serving once it has also lost half of its compute nodes and zone routers.
-- A router whose cluster file lacks nodes of its zone accepts too small a majority. Routers reread the file while they run.
+- A router whose cluster file lacks nodes of its zone [counts those that it has heard of](router-served-a-superseded-version.md).

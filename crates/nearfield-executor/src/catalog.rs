@@ -272,10 +272,14 @@ impl Catalog {
             .filter_map(|config| config.retention);
         let versions = other_versions.iter().chain([&active]);
         let versions = versions.zip(other_configs.iter().chain([&config]));
-        let scopes = (versions.clone())
+        let mut scopes: BTreeMap<_, _> = (versions.clone())
             .filter(|(_, config)| config.scope == FunctionScope::Site)
             .map(|(route, config)| (route.version.clone(), config.get_version_scope()))
             .collect();
+        // Other sites may still serve a retired one, so their routers must confirm that they follow this site.
+        let retired = (function.versions.iter().filter(|_| scopes.is_empty()))
+            .find(|pinned| pinned.state != VersionState::Staged && pinned.is_site_scoped());
+        scopes.extend(retired.map(|pinned| (pinned.version.clone(), link::VersionScope::Site)));
         let calls = versions
             .filter(|(_, config)| !config.calls.is_empty())
             .map(|(route, config)| (route.version.clone(), config.calls.clone()))

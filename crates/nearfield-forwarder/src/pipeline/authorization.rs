@@ -48,6 +48,7 @@ impl<O: Observer> Forwarder<O> {
             device_site: device_site.as_deref(),
             method: options.method,
             has_failed: false,
+            has_fresh_versions: self.fib.has_fresh_versions(now),
         };
         let target = (self.fib.find_device_target(function, request))
             .map_err(|failure| (failure.code, failure.message))?;

@@ -289,6 +289,8 @@ impl<O: Observer> Forwarder<O> {
                 Some(None) => Some(request.target.clone()),
                 _ => self.find_successor_target(&waiter, request, reply),
             };
+            let successor =
+                successor.or_else(|| self.continue_home_search(&mut waiter, request, reply));
             if let Some(target) = &successor {
                 // No cache may keep another device's upload for this one.
                 if uploaders.iter().any(|&caller| caller != waiter.face.caller) {
@@ -312,6 +314,8 @@ impl<O: Observer> Forwarder<O> {
                     },
                 };
                 self.look_up_request(now, incoming, Request { target, ..request }, out);
+            } else if let Some(search) = waiter.take_home_search() {
+                self.finish_home_search(now, waiter, &search, request, out);
             } else {
                 let refusal = self.check_freshness(&waiter, request.target, reply).err();
                 let reply = refusal.as_ref().map_or(reply, Reply::Failure);

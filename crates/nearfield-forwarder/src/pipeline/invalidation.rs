@@ -4,14 +4,14 @@
 use std::time::Duration;
 
 use nearfield_wire::limits::MAX_CLOCK_RATIO;
-use nearfield_wire::link::{Announcement, FunctionRoute};
+use nearfield_wire::link::{Announcement, FunctionRoute, VERSION_TTL};
 use nearfield_wire::{FunctionName, Outbox, Time, Trace};
 
 use super::Forwarder;
 use crate::Observer;
 use crate::table::entry_id::EntryId;
 use crate::table::fib::Fib;
-use crate::table::next_hop::{Locality, NextHop};
+use crate::table::next_hop::{HopIndex, Locality};
 use crate::table::target::Target;
 
 impl<O: Observer> Forwarder<O> {
@@ -70,15 +70,30 @@ impl<O: Observer> Forwarder<O> {
     pub(super) fn check_for_fork(
         &mut self,
         now: Time,
+        sender: HopIndex,
         announcement: &Announcement,
         out: &mut impl Outbox,
     ) {
+        let mut has_conflict = false;
         for announced in &announcement.functions {
             let known = self.fib.find_description(announced.get_key());
             if known.is_some_and(|known| known.conflicts_with(announced)) {
                 self.clear_route_results(announced);
-                let is_direct = |hop: &NextHop| hop.locality == Locality::Direct;
-                self.liveness.probe_hops(now, &mut self.fib, is_direct, out);
+                has_conflict = true;
+            }
+        }
+        if !has_conflict {
+            return;
+        }
+        // Routers announce the dispute that a doubt causes, and must not renew each other's doubts.
+        let is_from_router = self.fib.get_hop(sender).locality != Locality::Direct;
+        let is_recent = |time| is_from_router && now < time + VERSION_TTL;
+        for (index, hop) in self.fib.iter_hops_mut() {
+            if hop.locality == Locality::Direct && index != sender {
+                if !hop.lease_checked_at.is_some_and(is_recent) {
+                    (hop.lease_checked_at, hop.is_lease_doubted) = (Some(now), true);
+                }
+                self.liveness.send_probe(now, hop, out);
             }
         }
     }

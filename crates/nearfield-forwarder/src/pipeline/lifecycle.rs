@@ -24,14 +24,14 @@ impl<O: Observer> Forwarder<O> {
     /// Takes the sites and the zone's members from `nodes`, which are all those of the cluster file. It may
     /// change while the router runs.
     pub fn set_sites(&mut self, now: Time, nodes: &[NodeConfig], out: &mut impl Outbox) {
-        self.fib.sites.set_nodes(nodes);
+        self.fib.set_nodes(nodes);
         let list_zone = |role| {
             let (site, zone) = (&self.config.site, &self.config.zone);
             (nodes.iter())
                 .filter(move |node| (node.role, &node.site, &node.zone) == (role, site, zone))
         };
-        let zone_size = list_zone(Role::Compute).count() + list_zone(Role::ZoneRouter).count();
-        self.freshness.set_zone_size(zone_size);
+        let members = list_zone(Role::Compute).chain(list_zone(Role::ZoneRouter));
+        (self.freshness).set_members(members.map(|node| &*node.name));
         if self.config.role == Role::Edge {
             self.direct_links.configured_addresses = list_zone(Role::Compute)
                 .map(|node| (node.name.clone(), node.ndn_address.clone()))
@@ -63,9 +63,7 @@ impl<O: Observer> Forwarder<O> {
             Some("draining")
         } else if !self.has_routes() {
             Some(nearfield_wire::NO_ROUTE_REASON)
-        } else if !self.fib.has_fresh_versions(now)
-            && self.fib.iter_own_functions().next().is_some()
-        {
+        } else if !self.fib.has_fresh_versions(now) && self.fib.has_own_functions() {
             Some(nearfield_wire::UNCONFIRMED_REASON)
         } else if is_starting && count_neighbours() < self.config.neighbour_count {
             Some("waiting for neighbours to connect")

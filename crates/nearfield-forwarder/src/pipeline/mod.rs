@@ -10,6 +10,7 @@ mod expiry;
 mod failover;
 mod forwarding;
 mod freshness;
+mod home_search;
 mod invalidation;
 mod lifecycle;
 mod local_faces;
@@ -255,6 +256,9 @@ impl<O: Observer> Forwarder<O> {
                     sent_at,
                     &mut self.reroutes,
                 );
+                if self.fib.confirm_lease(hop, sent_at) {
+                    self.route_changes.record_change(now);
+                }
                 (self.freshness).handle_probe_reply(&mut self.fib, hop, sent_at);
                 self.send_version_ages(now, None, out);
             }
@@ -278,7 +282,7 @@ impl<O: Observer> Forwarder<O> {
             }
             (LinkMessage::Announcement(announcement), Some(hop)) => {
                 self.clear_outdated_results(&announcement);
-                self.check_for_fork(now, &announcement, out);
+                self.check_for_fork(now, hop, &announcement, out);
                 if announcement.draining && !self.fib.get_hop(hop).announcement.draining {
                     self.mark_admitted_entries(hop);
                 }

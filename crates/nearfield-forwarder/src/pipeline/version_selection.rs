@@ -62,6 +62,7 @@ impl<O: Observer> Forwarder<O> {
             device_site: device_site.as_deref(),
             method: waiter.method,
             has_failed: false,
+            has_fresh_versions: self.fib.has_fresh_versions(waiter.arrived_at),
         };
         (self.fib).find_device_target(target.function.as_bytes(), request)
     }
@@ -84,9 +85,13 @@ impl<O: Observer> Forwarder<O> {
         {
             return None;
         }
+        let device_site = waiter.face.device_site.borrow();
         let request = SiteRequest {
+            pattern: None,
+            device_site: device_site.as_deref(),
+            method: Method::Call,
             has_failed: true,
-            ..SiteRequest::default()
+            has_fresh_versions: self.fib.has_fresh_versions(waiter.arrived_at),
         };
         let target = self.fib.find_device_target(function, request).ok()??;
         target.remote_site.as_ref()?;

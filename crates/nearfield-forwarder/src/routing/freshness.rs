@@ -5,7 +5,7 @@
 //! current as of a probe that one node with a lease has answered, or more than half of the zone.
 //! A zone router passes the age of its own confirmation on. See `journal/who-confirms-versions.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use nearfield_wire::link::{LinkMessage, VERSION_TTL};
@@ -13,16 +13,22 @@ use nearfield_wire::{FaceId, Outbox, Role, Time};
 
 use super::LivenessMonitor;
 use crate::table::fib::Fib;
-use crate::table::next_hop::{HopIndex, Locality, NextHop};
+use crate::table::next_hop::{HopIndex, Locality, NextHop, compute_name_hash};
 use crate::timing::{MAX_VERSION_AGE_WITH_ONE_PROBE, VERSION_REFRESH_INTERVAL};
 
 #[derive(Debug)]
 pub struct FreshnessMonitor {
     role: Role,
-    /// The number of compute nodes and zone routers that the router's zone should have.
+    /// The number of compute nodes and zone routers that the cluster file gives the router's zone.
     zone_size: usize,
+    /// The hashes of their names.
+    configured_members: BTreeSet<u64>,
+    /// Those, and the members that the router has heard of since. Its cluster file may predate them.
+    members: BTreeSet<u64>,
     /// The send time of the latest probe that each of those has answered, by the hash of its name.
     answer_times: BTreeMap<u64, Time>,
+    /// Whether the router listed functions of its site at the time of these answers.
+    had_functions: bool,
     /// The next hop that has confirmed the versions last.
     source: Option<FaceId>,
     next_refresh: Time,
@@ -36,7 +42,10 @@ impl FreshnessMonitor {
         Self {
             role,
             zone_size,
+            configured_members: BTreeSet::new(),
+            members: BTreeSet::new(),
             answer_times: BTreeMap::new(),
+            had_functions: false,
             source: None,
             next_refresh: Time::MAX,
             first_announcement_at: None,
@@ -44,8 +53,29 @@ impl FreshnessMonitor {
         }
     }
 
-    pub fn set_zone_size(&mut self, zone_size: usize) {
-        self.zone_size = zone_size;
+    /// Takes the names of the zone's compute nodes and zone routers in the cluster file.
+    pub fn set_members<'a>(&mut self, names: impl Iterator<Item = &'a str>) {
+        let configured_members = BTreeSet::from_iter(names.map(compute_name_hash));
+        if configured_members != self.configured_members {
+            self.zone_size = configured_members.len();
+            self.members.clone_from(&configured_members);
+            self.configured_members = configured_members;
+        }
+    }
+
+    /// Counts `hop`, and the compute nodes that it lists, if they are in this router's zone.
+    fn add_members(&mut self, hop: &NextHop) {
+        if matches!(
+            hop.locality,
+            Locality::Direct | Locality::Parent | Locality::Sibling
+        ) {
+            let nodes = hop.announcement.next_hops.iter();
+            (self.members).extend(
+                nodes
+                    .map(|node| compute_name_hash(&node.name))
+                    .chain([hop.name_hash]),
+            );
+        }
     }
 
     #[inline]
@@ -63,6 +93,7 @@ impl FreshnessMonitor {
         out: &mut impl Outbox,
     ) {
         self.first_announcement_at.get_or_insert(now);
+        self.add_members(fib.get_hop(hop));
         self.next_refresh = self.next_refresh.min(now + VERSION_REFRESH_INTERVAL);
         // A new next hop also learns this router's clock from the probe, ahead of any Interest.
         let is_new = fib.get_hop(hop).silence.get_min_round_trip() == Duration::MAX;
@@ -123,10 +154,16 @@ impl FreshnessMonitor {
         if age.is_some_and(|age| fib.confirm_versions(sent_at - age)) {
             self.source = Some(face);
         }
+        if std::mem::replace(&mut self.had_functions, fib.has_own_functions()) != self.had_functions
+        {
+            self.answer_times.clear();
+        }
         if has_vote {
+            self.members.insert(name_hash);
+            let zone_size = self.zone_size.max(self.members.len());
             let answered_at = self.answer_times.entry(name_hash).or_default();
             *answered_at = sent_at.max(*answered_at);
-            let vote_count = (self.zone_size / 2 + 1 - usize::from(self.has_vote(fib))).max(1);
+            let vote_count = (zone_size / 2 + 1 - usize::from(self.has_vote(fib))).max(1);
             let mut times = Vec::from_iter(self.answer_times.values().copied());
             times.sort_unstable();
             if let Some(&time) = times.iter().nth_back(vote_count - 1) {

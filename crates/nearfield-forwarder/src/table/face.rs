@@ -48,7 +48,7 @@ pub struct Face {
     /// When the peer's last frame, or part of one, arrived.
     pub received_at: Cell<Time>,
     pub clock: RefCell<PeerClock>,
-    /// The site that a device has stated, unless it is this router's.
+    /// The site of a device that has stated its origin, unless that is known to be this router's.
     pub device_site: RefCell<Option<Box<str>>>,
     /// The identifier under which compute nodes share capacity among devices.
     pub caller: u64,

@@ -1,11 +1,13 @@
 //! The forwarding information base, rebuilt from the next hops' announcements.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use hashbrown::{HashMap, HashSet};
 use nearfield_wire::binding::{
     RouteTable, get_binding, get_own_version, get_site, is_within_size_limit,
 };
+use nearfield_wire::config::NodeConfig;
 use nearfield_wire::limits::{MAX_VERSION_BYTES, SHARD_COUNT};
 use nearfield_wire::link::{
     Announcement, FunctionRoute, RouteKey, VERSION_TTL, VersionScope, ZoneLoad,
@@ -18,9 +20,10 @@ use super::forks::{
     AnnouncedRoute, list_disputed_functions, remove_overruled_routes, summarize_routes,
 };
 use super::next_hop::{HopIndex, Locality, NextHop};
+use super::removals::remove_outdated_routes;
 pub use super::route::Route;
 use super::route::{FULL_SHARE, FunctionEntry, find_cost, find_share};
-use super::sites::{SiteList, SiteRequest};
+use super::sites::{SiteList, SiteRequest, find_next_home_version};
 use super::target::Target;
 use super::window::Window;
 
@@ -36,7 +39,7 @@ pub struct Fib {
     /// The functions for which this router cannot tell the current routes from a fork's.
     /// They are not listed.
     disputed_functions: Vec<(String, FunctionName)>,
-    /// Whether a compute node's lease has overruled another route.
+    /// Whether one next hop overrules another's route, or would if that one were silent.
     has_overruled_routes: bool,
     bound_targets: BoundTargets,
     /// The same keys as text, so that an HTTP call parses no name.
@@ -45,6 +48,8 @@ pub struct Fib {
     replicas: Vec<SmallVec<[HopIndex; 4]>>,
     /// The FIB has every activation of its site that had completed by this time.
     confirmed_at: Option<Time>,
+    /// That confirmation was of a site without functions.
+    is_confirmed_empty: bool,
     /// Describes this router's zone.
     zone_load: ZoneLoad,
 }
@@ -55,6 +60,12 @@ impl Fib {
             sites: SiteList::new(site),
             ..Self::default()
         }
+    }
+
+    /// Takes the sites from `nodes`, which are all those of the cluster file.
+    pub fn set_nodes(&mut self, nodes: &[NodeConfig]) {
+        self.sites.set_nodes(nodes);
+        self.rebuild();
     }
 
     pub fn add_hop(&mut self, hop: NextHop) -> HopIndex {
@@ -152,6 +163,17 @@ impl Fib {
         if self.has_overruled_routes || !self.disputed_functions.is_empty() || self.has_sites() {
             self.rebuild();
         }
+    }
+
+    /// Lets the lease of `index` count again, if it has answered a probe that was sent after the conflict.
+    pub fn confirm_lease(&mut self, index: HopIndex, sent_at: Time) -> bool {
+        let hop = self.get_hop_mut(index);
+        let is_change = hop.is_lease_doubted && Some(sent_at) >= hop.lease_checked_at;
+        if is_change {
+            hop.is_lease_doubted = false;
+            self.rebuild();
+        }
+        is_change
     }
 
     #[inline]
@@ -264,9 +286,8 @@ impl Fib {
         {
             return Ok(Some(entry.active.clone()));
         }
-        let entries = self.iter_entries(function).filter(|entry| entry.is_listed);
-        let Some(entry) = self.sites.select_entry(entries, request)? else {
-            return self.check_absence(function).map(|()| None);
+        let Some(entry) = (self.sites).select_entry(self.iter_entries(function), request)? else {
+            return self.check_absence(function, request.pattern).map(|()| None);
         };
         let Some(pattern) = request.pattern else {
             return Ok(Some(entry.active.clone()));
@@ -278,18 +299,40 @@ impl Fib {
         Ok(version.and_then(|version| entry.find_target(&self.routes, version.as_bytes())))
     }
 
-    /// Fails if `function` may exist although it is not listed.
+    /// Returns the target of the next version of `target`'s function, after `label`, whose home is not the site
+    /// named `searched_site`.
     #[cold]
-    fn check_absence(&self, function: &[u8]) -> Result<(), Failure> {
+    pub fn find_home_target(
+        &self,
+        target: &Target,
+        searched_site: &str,
+        label: Option<&str>,
+    ) -> Option<Rc<Target>> {
+        let entries = (self.iter_entries(target.function.as_bytes()))
+            .filter(|entry| entry.description.site != searched_site);
+        let (entry, label) = find_next_home_version(entries, label)?;
+        let version = entry.description.get_qualified_version(label);
+        entry.find_target(&self.routes, version.as_bytes())
+    }
+
+    /// Fails if `function`, or its version `pattern`, may exist although it is not listed.
+    #[cold]
+    fn check_absence(&self, function: &[u8], pattern: Option<&str>) -> Result<(), Failure> {
         self.check_dispute(function)?;
-        let sites = self.list_unknown_sites(false);
+        let mut sites = self.list_unknown_sites(false);
         // Without any route, a request waits for the first ones.
         let awaits_routes = !self.has_functions() && sites.contains(&self.sites.own);
-        if sites.is_empty() || awaits_routes || self.is_listed(function) {
+        sites.retain(|site| {
+            pattern.and_then(get_site).is_none_or(|named| named == site)
+                && !(self.iter_entries(function))
+                    .any(|entry| entry.is_listed && entry.description.site == *site)
+        });
+        if sites.is_empty() || awaits_routes {
             return Ok(());
         }
         let message = format!(
-            "no reachable site has {}; these sites are unreachable: {}",
+            "no reachable site has {}{}; these sites are unreachable: {}",
+            pattern.map_or("", |_| "this version of "),
             nearfield_wire::format_name(function),
             sites.join(", ")
         );
@@ -445,6 +488,7 @@ impl Fib {
     pub fn confirm_versions(&mut self, time: Time) -> bool {
         let is_later = Some(time) > self.confirmed_at;
         self.confirmed_at = self.confirmed_at.max(Some(time));
+        self.is_confirmed_empty = !self.has_own_functions();
         is_later
     }
 
@@ -452,21 +496,29 @@ impl Fib {
         self.confirmed_at
     }
 
-    /// Returns whether the announcement of `index` has all that it knows of this site's versions. A zone
-    /// router tells another only of the functions that its own compute nodes list.
+    /// Returns whether an answer of `index` vouches for the functions that this router lists for its site. A
+    /// router's must have them all, or it would confirm one that it has seen removed.
     pub fn may_confirm_versions(&self, index: HopIndex) -> bool {
         let hop = self.get_hop(index);
-        let routes = &hop.announcement.functions;
+        let (routes, own) = (&hop.announcement.functions, &self.sites.own);
         let is_announced = |entry: &FunctionEntry| {
             (routes.iter()).any(|route| route.get_key() == entry.description.get_key())
         };
-        routes.iter().any(|route| route.site == self.sites.own)
-            && match hop.locality {
-                Locality::Direct | Locality::Parent => true,
-                Locality::OtherSite => false,
-                Locality::Sibling | Locality::OtherZone => (self.iter_own_functions())
-                    .all(|entry| entry.is_withdrawn || is_announced(entry)),
+        let has_routes = routes.iter().any(|route| route.site == *own);
+        match hop.locality {
+            _ if !hop.has_announced => false,
+            Locality::Direct => has_routes || !self.has_own_functions(),
+            Locality::OtherSite => false,
+            Locality::Parent | Locality::Sibling | Locality::OtherZone => {
+                let knows_site =
+                    self.has_sites() && !hop.announcement.sites.unknown_sites.contains(own);
+                (has_routes || knows_site) && self.iter_own_functions().all(is_announced)
             }
+        }
+    }
+
+    pub fn has_own_functions(&self) -> bool {
+        self.iter_own_functions().next().is_some()
     }
 
     /// Iterates over the listed functions of this router's site.
@@ -541,6 +593,7 @@ impl Fib {
         let mut descriptions = Vec::from_iter(descriptions);
         descriptions.sort_by_key(|(.., description)| description.is_unconfirmed);
         self.resolve_conflicts(&mut descriptions);
+        self.has_overruled_routes |= remove_outdated_routes(&mut descriptions, &self.sites.own);
         let mut merged = Vec::new();
         for (index, hop, description) in descriptions {
             let function_index = self.merge_description(description, hop.locality);
@@ -576,6 +629,27 @@ impl Fib {
         self.hops = hops;
         for (index, hop) in self.iter_hops_mut() {
             hop.lacks_deletion = lacks_deletion[index.0 as usize];
+        }
+        self.update_removals();
+        // An announcement without routes has no epoch, so it cannot outdate the function that a node returns with.
+        if self.is_confirmed_empty && self.has_own_functions() {
+            (self.confirmed_at, self.is_confirmed_empty) = (None, false);
+        }
+    }
+
+    fn update_removals(&mut self) {
+        let listed_entries = self.functions.iter().filter(|entry| entry.is_listed);
+        let listed_sites =
+            BTreeSet::from_iter(listed_entries.map(|entry| &*entry.description.site));
+        let hops = Vec::from_iter(iter_hops(&self.hops).map(|(_, hop)| hop));
+        self.sites.update_silent_sites(&hops, &listed_sites);
+        for entry in &mut self.functions {
+            let (site, function) = entry.description.get_key();
+            let is_disputed = (self.disputed_functions.iter())
+                .any(|(disputed_site, name)| (&**disputed_site, name) == (site, function));
+            if entry.is_listed || is_disputed || !self.sites.is_silent(site) {
+                entry.is_removed = !entry.is_listed && !is_disputed;
+            }
         }
     }
 

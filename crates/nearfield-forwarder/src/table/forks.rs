@@ -19,7 +19,8 @@ pub type AnnouncedRoute<'a> = (HopIndex, &'a NextHop, &'a FunctionRoute);
 pub fn remove_overruled_routes(routes: &mut Vec<AnnouncedRoute<'_>>) -> bool {
     let leased_routes: HashMap<_, _> = (routes.iter())
         .filter(|(_, hop, route)| {
-            hop.locality == Locality::Direct && !hop.silence.is_suspected() && !route.is_unconfirmed
+            let is_responsive = !hop.silence.is_suspected() && !hop.is_lease_doubted;
+            hop.locality == Locality::Direct && is_responsive && !route.is_unconfirmed
         })
         .map(|&(.., route)| (route.get_key(), route))
         .collect();

@@ -14,6 +14,7 @@ pub mod next_hop;
 pub mod orphans;
 pub mod pit;
 mod prefetch;
+mod removals;
 mod request_counts;
 pub mod route;
 pub mod scheduling;

@@ -1,7 +1,7 @@
 //! A neighbour that Interests can be forwarded to: its announcement, load and liveness.
 
 use nearfield_wire::link::{Announcement, FunctionLoad, ZoneLoad};
-use nearfield_wire::{FaceId, Peer, SilenceDetector, compute_sha256};
+use nearfield_wire::{FaceId, Peer, SilenceDetector, Time, compute_sha256};
 
 use crate::timing::MIN_SILENCE_TIMEOUT;
 
@@ -48,6 +48,9 @@ pub struct NextHop {
     pub(super) is_expired: bool,
     /// It is in another site, and has been silent for so long that all its routes are ignored.
     pub is_unreachable: bool,
+    /// When a conflict with its routes last arose. Until it answers a later probe, its lease overrules nothing.
+    pub lease_checked_at: Option<Time>,
+    pub is_lease_doubted: bool,
     pub silence: SilenceDetector,
     /// A compute node's last report.
     pub loads: Vec<NodeLoad>,
@@ -71,6 +74,8 @@ impl NextHop {
             lacks_deletion: false,
             is_expired: false,
             is_unreachable: false,
+            lease_checked_at: None,
+            is_lease_doubted: false,
             silence: SilenceDetector::new(MIN_SILENCE_TIMEOUT),
             loads: Vec::new(),
             zone_load: None,

@@ -59,6 +59,8 @@ pub struct FunctionEntry {
     pub(super) is_confirmed_directly: bool,
     /// Whether a next hop has stopped listing it, and none has started since.
     pub(super) is_withdrawn: bool,
+    /// Whether the last list of its site's functions lacks it. Otherwise an unlisted function may still exist.
+    pub(super) is_removed: bool,
     /// On an edge router: every responsive zone router that lists it sets [`FunctionRoute::is_unserved`].
     pub(super) is_unserved: bool,
 }
@@ -100,6 +102,7 @@ impl FunctionEntry {
             is_confirmed: false,
             is_confirmed_directly: false,
             is_withdrawn: false,
+            is_removed: false,
             is_unserved: false,
         };
         entry.update_routes(routes);

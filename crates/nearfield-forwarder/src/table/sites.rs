@@ -10,8 +10,11 @@ use nearfield_wire::{ErrorCode, Failure, Method, Role};
 use super::next_hop::{Locality, NextHop};
 use super::route::FunctionEntry;
 
+/// The site of a device whose first edge router is not in the cluster file. It is no valid name.
+const UNKNOWN_SITE: &str = "?";
+
 /// What the choice of a site depends on, besides the function.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug)]
 pub struct SiteRequest<'a> {
     /// The version that the device names.
     pub pattern: Option<&'a str>,
@@ -20,6 +23,17 @@ pub struct SiteRequest<'a> {
     pub method: Method,
     /// This router's site has answered `unavailable`.
     pub has_failed: bool,
+    /// This router had every activation of its site when the request arrived.
+    pub has_fresh_versions: bool,
+}
+
+/// What the device's site has deployed of a function, which decides whether a request may leave it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum SitePolicy {
+    /// The scope of the named version there, or else that of the active one.
+    Scope(VersionScope),
+    NoVersion,
+    Unknown,
 }
 
 /// The sites of the cluster file.
@@ -27,8 +41,12 @@ pub struct SiteRequest<'a> {
 pub struct SiteList {
     pub own: String,
     pub(super) others: BTreeSet<String>,
-    /// The site of each address of the other sites' edge routers.
+    /// The site of each address of an edge router.
     sites_by_address: BTreeMap<String, String>,
+    /// The sites whose list of functions no next hop has at present.
+    silent_sites: Vec<String>,
+    /// The sites whose list this router has had at some time.
+    heard_sites: BTreeSet<String>,
 }
 
 impl SiteList {
@@ -41,15 +59,15 @@ impl SiteList {
 
     pub fn set_nodes(&mut self, nodes: &[NodeConfig]) {
         let remote_nodes = nodes.iter().filter(|node| node.site != self.own);
-        self.others = remote_nodes.clone().map(|node| node.site.clone()).collect();
-        let addresses = (remote_nodes.filter(|node| node.role == Role::Edge)).flat_map(|edge| {
+        self.others = remote_nodes.map(|node| node.site.clone()).collect();
+        let addresses = (nodes.iter().filter(|node| node.role == Role::Edge)).flat_map(|edge| {
             [&edge.ndn_address, &edge.http_address]
                 .map(|address| (address.clone(), edge.site.clone()))
         });
         self.sites_by_address = addresses.collect();
     }
 
-    /// Returns the site of a device, if it is known to be another than this router's.
+    /// Returns the site of a device, unless it is known to be this router's.
     pub fn find_remote_site<'a>(&'a self, origin: DeviceOrigin<'a>) -> Option<&'a str> {
         let url = origin.first_edge_address;
         let address = url
@@ -57,10 +75,23 @@ impl SiteList {
             .map_or(url, |(_, rest)| rest)
             .split('/')
             .next()?;
-        let site = origin
-            .site
-            .or_else(|| Some(self.sites_by_address.get(address)?))?;
-        (site != self.own && is_valid_label(site)).then_some(site)
+        let site = (origin.site.filter(|site| is_valid_label(site)))
+            .or_else(|| Some(self.sites_by_address.get(address)?))
+            .or((!self.others.is_empty()).then_some(UNKNOWN_SITE))?;
+        (site != self.own).then_some(site)
+    }
+
+    /// Takes the next `hops`, and the sites for which they list any function.
+    pub(super) fn update_silent_sites(&mut self, hops: &[&NextHop], listed_sites: &BTreeSet<&str>) {
+        let mut silent_sites = self.list_unknown_sites(hops);
+        silent_sites.retain(|site| !listed_sites.contains(&**site));
+        let sites = (self.others.iter()).chain([&self.own]);
+        (self.heard_sites).extend(sites.filter(|site| !silent_sites.contains(site)).cloned());
+        self.silent_sites = silent_sites;
+    }
+
+    pub(super) fn is_silent(&self, site: &str) -> bool {
+        self.silent_sites.iter().any(|silent| silent == site)
     }
 
     /// Lists the sites whose functions none of `hops` knows. It is empty if there is no other site.
@@ -83,8 +114,8 @@ impl SiteList {
             .collect()
     }
 
-    /// Selects among `entries`, which list one function in different sites. Returns `None` if none has
-    /// the version.
+    /// Selects among `entries`, which are those of one function in different sites. Returns `None` if none
+    /// lists the version.
     ///
     /// A failover goes to the next site in the order of names, so that a repeated call gets the same
     /// result.
@@ -94,22 +125,20 @@ impl SiteList {
         entries: impl Iterator<Item = &'a FunctionEntry> + Clone,
         request: SiteRequest<'_>,
     ) -> Result<Option<&'a FunctionEntry>, Failure> {
-        let candidates = (entries.clone())
+        let listed_entries = entries.clone().filter(|entry| entry.is_listed);
+        let candidates = (listed_entries.clone())
             .filter_map(|entry| Some((entry, find_scope(&entry.description, request.pattern)?)));
         let Some((first, _)) = candidates.clone().next() else {
             return Ok(None);
         };
-        let required_site = (request.pattern.and_then(get_site))
-            .or(request.device_site)
-            .unwrap_or(&self.own);
-        let may_move =
-            request.method == Method::Call && request.pattern.and_then(get_site).is_none();
-        let is_allowed = |&(entry, scope): &(&FunctionEntry, VersionScope)| match scope {
-            VersionScope::Home => true,
-            VersionScope::Site => {
-                !entry.is_remote() && request.device_site.is_none() && required_site == self.own
+        let is_allowed = |&candidate: &(&FunctionEntry, VersionScope)| {
+            let is_allowed_from = |site| self.may_answer(candidate, entries.clone(), site, request);
+            match request.device_site {
+                Some(UNKNOWN_SITE) => {
+                    (self.others.iter().chain([&self.own])).all(|site| is_allowed_from(site))
+                }
+                site => is_allowed_from(site.unwrap_or(&self.own)),
             }
-            VersionScope::Failover => may_move || entry.description.site == required_site,
         };
         let best = candidates.filter(is_allowed).min_by_key(|(entry, _)| {
             let site = &entry.description.site;
@@ -118,10 +147,76 @@ impl SiteList {
         });
         match best {
             Some((entry, VersionScope::Home)) => {
-                check_sole_home(entry, entries).map(|()| Some(entry))
+                check_sole_home(entry, listed_entries).map(|()| Some(entry))
             }
             Some((entry, _)) => Ok(Some(entry)),
-            None => Err(self.refuse_crossing(&first.description, required_site, request)),
+            None => {
+                let device_site = request.device_site.unwrap_or(&self.own);
+                let policy = self.find_policy(entries, device_site, request);
+                Err(self.refuse_crossing(&first.description, policy, request))
+            }
+        }
+    }
+
+    /// Returns whether the site of `entry`, where the version has `scope`, may answer a device of `device_site`.
+    #[inline]
+    fn may_answer<'a>(
+        &self,
+        (entry, scope): (&FunctionEntry, VersionScope),
+        entries: impl Iterator<Item = &'a FunctionEntry> + Clone,
+        device_site: &str,
+        request: SiteRequest<'_>,
+    ) -> bool {
+        let route = &entry.description;
+        let named_site = request.pattern.and_then(get_site);
+        let may_move = request.method == Method::Call && named_site.is_none();
+        let is_required = route.site == named_site.unwrap_or(device_site);
+        match scope {
+            VersionScope::Site => is_required && route.site == device_site && !entry.is_remote(),
+            VersionScope::Failover if !is_required && !may_move => false,
+            VersionScope::Home if request.pattern.is_some() => true,
+            _ if route.site == device_site => true,
+            _ => match self.find_policy(entries.clone(), device_site, request) {
+                SitePolicy::Scope(VersionScope::Site) => false,
+                SitePolicy::Scope(VersionScope::Home) => request.pattern.is_some(),
+                SitePolicy::Scope(VersionScope::Failover) => may_move || is_required,
+                // A site without a version of its own follows the home, also while that is unreachable.
+                SitePolicy::NoVersion => {
+                    let is_home = |other: &FunctionEntry| {
+                        !other.is_removed
+                            && find_scope(&other.description, None) == Some(VersionScope::Home)
+                    };
+                    scope == VersionScope::Home
+                        || request.pattern.is_some()
+                        || !entries.into_iter().any(is_home)
+                }
+                // A home lists a site-scoped version before any other site has one.
+                SitePolicy::Unknown => scope == VersionScope::Home && route.scopes.is_empty(),
+            },
+        }
+    }
+
+    /// A site that is silent keeps its last policy, since a failover exists for that case.
+    #[inline]
+    fn find_policy<'a>(
+        &self,
+        mut entries: impl Iterator<Item = &'a FunctionEntry>,
+        site: &str,
+        request: SiteRequest<'_>,
+    ) -> SitePolicy {
+        let entry = entries.find(|entry| entry.description.site == site && !entry.is_removed);
+        let scope = entry.and_then(|FunctionEntry { description, .. }| {
+            find_scope(description, request.pattern).or_else(|| find_scope(description, None))
+        });
+        // An activation in this router's site does not wait for a router that is cut off.
+        let is_known = match site == self.own {
+            true => request.has_fresh_versions && !self.is_silent(site),
+            false => self.heard_sites.contains(site),
+        };
+        match scope {
+            Some(scope) => SitePolicy::Scope(scope),
+            None if is_known => SitePolicy::NoVersion,
+            None => SitePolicy::Unknown,
         }
     }
 
@@ -129,12 +224,29 @@ impl SiteList {
     fn refuse_crossing(
         &self,
         route: &FunctionRoute,
-        required_site: &str,
+        policy: SitePolicy,
         request: SiteRequest<'_>,
     ) -> Failure {
         let (function, own) = (&route.function, &self.own);
-        let has_failover = find_scope(route, request.pattern) == Some(VersionScope::Failover);
+        let device_site = request.device_site.unwrap_or(own);
+        let required_site = (request.pattern.and_then(get_site)).unwrap_or(device_site);
+        let scope = find_scope(route, request.pattern);
+        let has_failover = policy == SitePolicy::Scope(VersionScope::Failover)
+            && (scope != Some(VersionScope::Site) || required_site == device_site)
+            || policy == SitePolicy::NoVersion && scope == Some(VersionScope::Failover);
         let (code, message) = match request.device_site {
+            Some(UNKNOWN_SITE) => (
+                ErrorCode::Unavailable,
+                format!(
+                    "{function} depends on the device's site, but the device has not reached its first edge router, whose address is not in the cluster file of this one"
+                ),
+            ),
+            _ if policy == SitePolicy::Unknown && scope != Some(VersionScope::Site) => (
+                ErrorCode::Unavailable,
+                format!(
+                    "no node of site {device_site} has confirmed that requests for {function} may leave that site"
+                ),
+            ),
             _ if has_failover => (
                 ErrorCode::Unavailable,
                 format!(
@@ -173,6 +285,17 @@ fn find_scope(route: &FunctionRoute, pattern: Option<&str>) -> Option<VersionSco
     let mut scopes = canaries.map(|canary| route.get_scope(&canary.version));
     let canary_scope = scopes.find(|scope| *scope == VersionScope::Site);
     Some(canary_scope.unwrap_or_else(|| route.get_scope(&route.version)))
+}
+
+/// Returns the site and the label of the home's version that follows `label` in the order of names.
+pub fn find_next_home_version<'a>(
+    entries: impl Iterator<Item = &'a FunctionEntry>,
+    label: Option<&str>,
+) -> Option<(&'a FunctionEntry, &'a str)> {
+    (entries.filter(|entry| !entry.is_removed))
+        .flat_map(|entry| (entry.description.list_labels()).map(move |own| (entry, own)))
+        .filter(|(entry, own)| Some(*own) > label && entry.description.is_home_of(own))
+        .min_by_key(|(_, own)| *own)
 }
 
 /// Two homes of one version would each run a request, as after the sites of the cluster file were reordered.

@@ -74,6 +74,16 @@ struct BoxedToken {
     started_at: Option<Time>,
     timestamp: Option<Time>,
     upload_window: Option<u32>,
+    home_search: Option<Box<HomeSearch>>,
+}
+
+/// A lookup or a cancellation that has gone on from the device's site to the function's home.
+#[derive(Debug)]
+pub struct HomeSearch {
+    /// The site in which it has begun.
+    pub first_site: String,
+    /// The qualified version of the first work that it has cancelled.
+    pub cancelled_version: Option<String>,
 }
 
 impl Token {
@@ -199,6 +209,18 @@ impl Waiter {
             Token::Inline(bytes, _) => u64::from_be_bytes(bytes),
             Token::Boxed(..) => decode_token(self.get_token()).unwrap_or(0),
         }
+    }
+
+    #[inline]
+    pub fn take_home_search(&mut self) -> Option<Box<HomeSearch>> {
+        match &mut self.token {
+            Token::Inline(..) => None,
+            Token::Boxed(token, _) => token.home_search.take(),
+        }
+    }
+
+    pub fn set_home_search(&mut self, search: Box<HomeSearch>) {
+        self.token.ensure_boxed().home_search = Some(search);
     }
 
     pub fn get_traceparent(&self) -> Option<Traceparent> {

@@ -130,6 +130,7 @@ fn the_last_announcement_of_a_paused_forked_node_overrules_no_other() {
         let (mut network, zone) = create_forked_zone(1, create_forked_announcement());
         network.set_paused(zone.computes[0], true);
         add_compute_node(&mut network, &zone, announcement);
+        assert_unavailable(&mut network, &zone);
         network.advance_ms(DETECTION_MS);
         assert_unavailable(&mut network, &zone);
     }

@@ -125,6 +125,20 @@ fn a_host_that_is_cut_off_from_its_zone_stops_serving_within_the_ttl() {
 }
 
 #[test]
+fn the_majority_counts_the_members_that_the_cluster_file_lacks() {
+    let (mut network, zone) = create_configured_zone(1, 6, |config| config.zone_size = 3);
+    for &node in &zone.computes {
+        network.send_announcement(node, create_unconfirmed_announcement("1", 1));
+    }
+    pause_nodes(&mut network, &zone.computes[2..]);
+    network.advance_ms(TTL_MS);
+    assert!(!is_ready(&network, zone.edges[0]) && !is_ready(&network, zone.routers[0]));
+    network.set_paused(zone.computes[2], false);
+    network.advance_ms(2000);
+    assert!(is_ready(&network, zone.edges[0]));
+}
+
+#[test]
 fn a_zone_router_passes_on_the_age_of_its_confirmation() {
     let (mut network, zone) = create_configured_zone(1, 2, |config| config.zone_size = 3);
     pause_nodes(&mut network, &zone.computes);

@@ -10,7 +10,7 @@ use crate::peers::*;
 const SITES: [&str; 2] = ["north", "south"];
 
 /// Lists `OCR` with `scope`, and also `PLAN` if the site is its home, which is the first.
-fn create_routes(site: &str, scope: VersionScope, version: &str, epoch: u64) -> Announcement {
+pub fn create_routes(site: &str, scope: VersionScope, version: &str, epoch: u64) -> Announcement {
     let mut announcement = create_announcement(version, epoch);
     announcement
         .functions
@@ -23,8 +23,9 @@ fn create_routes(site: &str, scope: VersionScope, version: &str, epoch: u64) -> 
 }
 
 /// Each site has one zone, with one zone router and one compute node.
-fn create_sites(scope: VersionScope) -> (Network, [Zone; 2]) {
-    let mut network = Network::new(|config| config.site = config.zone.clone());
+pub fn create_sites(scope: VersionScope) -> (Network, [Zone; 2]) {
+    let mut network =
+        Network::new(|config| (config.site, config.zone_size) = (config.zone.clone(), 2));
     let nodes = SITES.map(|site| {
         let [ndn_address, http_address] = [7400, 7401].map(|port| format!("{site}:{port}"));
         NodeConfig {
@@ -56,7 +57,7 @@ fn create_sites(scope: VersionScope) -> (Network, [Zone; 2]) {
 
 /// Sends `call` in the site `origin`, and asserts that the site `expected` gets it under `version`.
 #[track_caller]
-fn complete_call(
+pub fn complete_call(
     network: &mut Network,
     origin: &Zone,
     call: &Call,
@@ -74,18 +75,18 @@ fn complete_call(
 }
 
 #[track_caller]
-fn assert_refused(network: &mut Network, origin: &Zone, call: &Call, code: ErrorCode) {
+pub fn assert_refused(network: &mut Network, origin: &Zone, call: &Call, code: ErrorCode) {
     network.send_call(origin.devices[0], call);
     network.assert_failure(origin.devices[0], code);
 }
 
-fn create_named_call(id: usize, version: &'static str, method: Method) -> Call {
+pub fn create_named_call(id: usize, version: &'static str, method: Method) -> Call {
     let mut call = Call::new(id);
     (call.options.version, call.options.method) = (version.as_bytes(), method);
     call
 }
 
-fn stop_workers(network: &mut Network, zone: &Zone) {
+pub fn stop_workers(network: &mut Network, zone: &Zone) {
     network.send_load_report(zone.computes[0], CANNOT_SERVE);
     network.advance_ms(500);
 }

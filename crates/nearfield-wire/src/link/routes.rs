@@ -83,7 +83,8 @@ pub struct FunctionRoute {
     pub is_unconfirmed: bool,
     /// The [qualified version](crate::binding::qualify_label) of each deployed label that is not bare.
     pub qualified_versions: BTreeMap<String, String>,
-    /// The scope of each deployed label, unless it is [`VersionScope::Home`].
+    /// The scope of each deployed label, unless it is [`VersionScope::Home`]. If that leaves none, it has a
+    /// retired label with `scope = "site"`, if any. It is thus empty only if no site has its own version.
     pub scopes: BTreeMap<String, VersionScope>,
     /// From a zone router, if `version` has [`VersionScope::Failover`]: no node of `site` can start it.
     pub is_unserved: bool,
