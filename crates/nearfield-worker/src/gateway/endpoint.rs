@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::ffi::OsString;
 use std::io;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 
 use nearfield_transport::{BoxedStream, LoopbackListener, Task, spawn_scoped_task};
 use tokio::sync::watch;
@@ -29,6 +29,9 @@ impl Endpoint {
             run_ends: watch::Sender::default(),
             forbidden_call: Cell::default(),
             listener_edges: RefCell::default(),
+            stock_replies: RefCell::default(),
+            latest_version: RefCell::default(),
+            has_concurrent_calls: Cell::default(),
         });
         let (mut tasks, mut ndn_addresses) = (Vec::new(), Vec::new());
         for edge_index in 0..NDN_LISTENER_COUNT {
@@ -65,6 +68,19 @@ impl Endpoint {
     /// Returns the environment variables that direct the process's calls here.
     pub fn get_variables(&self) -> &[(&'static str, OsString)] {
         &self.variables
+    }
+
+    /// Returns whether the run of `execution_id` could take an earlier run's reply for its own.
+    pub fn may_have_stale_reply(&self, execution_id: u64) -> bool {
+        let session = &self.session;
+        let is_new_binding = || {
+            (session.gateway.runs.borrow().get(&execution_id))
+                .is_some_and(|run| run.version != *session.latest_version.borrow())
+        };
+        let connections = session.stock_replies.borrow();
+        connections.iter().filter_map(Weak::upgrade).any(|replies| {
+            replies.may_have_stale_reply(session.has_concurrent_calls.get(), is_new_binding())
+        })
     }
 
     /// Attributes the process's calls to the run of `execution_id`, until that run ends.

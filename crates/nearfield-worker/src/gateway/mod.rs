@@ -23,6 +23,7 @@ mod ndn;
 mod parent;
 mod reply_receipt;
 mod session;
+mod stock_replies;
 mod suspected_timeouts;
 mod websocket;
 

@@ -25,6 +25,7 @@ use tokio::sync::{Notify, mpsc};
 use super::session::Session;
 use crate::gateway::error_delay::delay_error;
 use crate::gateway::parent::{CallRequest, ChildCall, ParentRun};
+use crate::gateway::stock_replies::StockReplies;
 
 const QUEUE_LENGTH: usize = 16;
 const REDIAL_INTERVAL: Duration = Duration::from_millis(200);
@@ -51,6 +52,8 @@ struct PendingCalls {
     offers: HashMap<u64, InputOffer>,
     /// Such a client matches replies by name, which has no version, and cannot abandon a call.
     has_stock_client: bool,
+    /// Only such a client dials again when its connection closes.
+    has_native_client: bool,
     last_edge_frame_at: Option<Instant>,
     /// The edge router's latest frame has announced a drain.
     has_drain_announcement: bool,
@@ -75,6 +78,9 @@ pub(crate) async fn relay_connection(
     mut stream: BoxedStream,
     edge_index: usize,
 ) -> io::Result<()> {
+    let replies = StockReplies::new(stream.get_socket().expect("the stream was accepted"))?;
+    (session.stock_replies.borrow_mut()).retain(|replies| replies.strong_count() > 0);
+    (session.stock_replies.borrow_mut()).push(Rc::downgrade(&replies));
     if let Some((tls, token)) = session.get_credentials() {
         stream = tls.accept_device(stream, token).await?;
     }
@@ -82,9 +88,16 @@ pub(crate) async fn relay_connection(
     let (to_edge, mut edge_queue) = mpsc::channel(QUEUE_LENGTH);
     let (to_function, mut function_queue) = mpsc::channel(QUEUE_LENGTH);
     let calls = RefCell::new(PendingCalls::default());
-    let send_frames = async |(destination, frames)| match destination {
+    let send_frames = async |(destination, frames): (_, Vec<u8>)| match destination {
         Destination::Edge => to_edge.send(frames).await,
-        Destination::Function => to_function.send(frames).await,
+        Destination::Function => {
+            if calls.borrow().has_stock_client {
+                replies.record_reply(&frames);
+            }
+            // A cancelled send leaves the count too high, which only replaces the process once.
+            replies.unsent_frame_count.update(|count| count + 1);
+            to_function.send(frames).await
+        }
         Destination::Discard => Ok(()),
     };
     let read_function = read_frames(function_reader, async |frame| {
@@ -147,7 +160,7 @@ pub(crate) async fn relay_connection(
             () = drained.notified() => Ok(()),
             result = read_edge => result,
             result = relay_delayed_nacks => result,
-            result = write_frames(edge_writer, edge_queue) => result,
+            result = write_frames(edge_writer, edge_queue, || {}) => result,
         }
     };
     // The next run would take the reply to an ended run's call for its own. A new connection to the
@@ -158,18 +171,32 @@ pub(crate) async fn relay_connection(
             tokio::select! {
                 biased;
                 _ = run_ends.wait_for(|()| calls.borrow_mut().remove_stock_orphans()) => {}
-                result = exchange_with_edge(&mut edge_queue) => return result,
+                result = exchange_with_edge(&mut edge_queue) => {
+                    if result.is_ok() || calls.borrow().has_native_client {
+                        return result;
+                    }
+                    // A closed connection would fail every later call where the gateway cannot see it.
+                    while edge_queue.try_recv().is_ok() {}
+                    let nacks = calls.borrow_mut().fail_pending_calls();
+                    for nack in nacks {
+                        (send_frames((Destination::Function, nack)).await)
+                            .map_err(io::Error::other)?;
+                    }
+                    tokio::time::sleep(REDIAL_INTERVAL).await;
+                    continue;
+                }
             }
             while edge_queue.try_recv().is_ok() {}
         }
     };
+    let record_write = || replies.unsent_frame_count.update(|count| count - 1);
     // The end of a run must be handled before the next run's first Interest.
     tokio::select! {
         biased;
         result = reconnect_after_orphans => result,
         result = abandon_calls => result,
         result = read_function => result,
-        result = write_frames(function_writer, &mut function_queue) => result,
+        result = write_frames(function_writer, &mut function_queue, record_write) => result,
     }
 }
 
@@ -183,7 +210,9 @@ impl PendingCalls {
         session: &Session,
         frame: Vec<u8>,
     ) -> (Destination, Vec<u8>) {
-        match Packet::parse(&frame) {
+        let packet = Packet::parse(&frame);
+        self.has_native_client |= matches!(packet, Ok(Packet::Message(..)));
+        match packet {
             Ok(Packet::Interest(interest)) => {
                 return match self.begin_call(session, &interest) {
                     Ok(frame) => (Destination::Edge, frame),
@@ -218,6 +247,7 @@ impl PendingCalls {
     fn begin_call(&mut self, session: &Session, interest: &Interest) -> Result<Vec<u8>, Failure> {
         let is_native = interest.flags.contains(InterestFlags::NATIVE);
         self.has_stock_client |= !is_native;
+        self.has_native_client |= is_native;
         let mut call = session.begin_call(CallRequest {
             // A native client keeps a call's token when it fails over.
             key: [interest.name, if is_native { interest.token } else { &[] }].concat(),
@@ -276,6 +306,16 @@ impl PendingCalls {
     fn remove_stock_orphans(&mut self) -> bool {
         let is_orphan = |_: &_, call: &mut ChildCall| call.get_parent().is_none();
         self.has_stock_client && self.interests.extract_if(.., is_orphan).count() > 0
+    }
+
+    /// Returns a Nack for each call that has lost its edge router.
+    fn fail_pending_calls(&mut self) -> Vec<Vec<u8>> {
+        let calls = std::mem::take(&mut self.interests).into_iter();
+        Vec::from_iter(calls.map(|((token, name, _), call)| {
+            let message = "the connection to the edge router has failed";
+            let failure = call.fail(Failure::new(ErrorCode::Unavailable, message));
+            encode_nack(&token, &name, &failure)
+        }))
     }
 
     /// Marks the calls that a native client may have failed while the edge router was silent.
@@ -459,12 +499,14 @@ async fn read_frames(
 async fn write_frames(
     mut writer: impl AsyncWrite + Unpin,
     queue: &mut mpsc::Receiver<Vec<u8>>,
+    record_write: impl Fn(),
 ) -> io::Result<()> {
     while let Some(frame) = queue.recv().await {
         writer.write_all(&frame).await?;
         if queue.is_empty() {
             writer.flush().await?;
         }
+        record_write();
     }
     Ok(())
 }

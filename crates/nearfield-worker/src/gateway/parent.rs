@@ -33,6 +33,8 @@ const _: () = assert!(4 * crate::run::REPORT_INTERVAL.as_nanos() < MIN_PAUSE.as_
 /// One execution, or one batch of them.
 pub struct ParentRun {
     function: FunctionName,
+    /// With its binding.
+    pub(crate) version: Bytes,
     /// The bound version of each function in `calls`.
     callees: Vec<(FunctionName, Result<String, Failure>)>,
     lineage: Lineage,
@@ -47,7 +49,7 @@ pub struct ParentRun {
     pub(crate) error_delay: OnceCell<ErrorDelay>,
     last_live_at: Cell<Instant>,
     longest_pause: Cell<Duration>,
-    pending_call_count: Cell<usize>,
+    pub(crate) pending_call_count: Cell<usize>,
     last_settled_at: Cell<Option<Instant>>,
     /// Of the process that has made its calls.
     run_ends: OnceCell<watch::Sender<()>>,
@@ -105,6 +107,7 @@ impl ParentRun {
         });
         Self {
             function: config.name.clone(),
+            version: Bytes::copy_from_slice(version),
             callees: callees.collect(),
             lineage,
             max_runtime: config.max_runtime,

@@ -93,7 +93,7 @@ impl Drop for ReplyReceipt {
 }
 
 /// Returns the length of the receive queue of `socket`'s local IPv4 peer. See `sock_diag(7)`.
-fn query_peer_unread_bytes(socket: &TcpStream) -> Option<u32> {
+pub(crate) fn query_peer_unread_bytes(socket: &TcpStream) -> Option<u32> {
     const SOCK_DIAG_BY_FAMILY: [u8; 2] = 20_u16.to_ne_bytes();
     const REQUEST_BYTES: u32 = 72;
     const RQUEUE_OFFSET: usize = 72;

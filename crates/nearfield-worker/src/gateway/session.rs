@@ -3,12 +3,14 @@
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 
+use bytes::Bytes;
 use nearfield_transport::{BoxedStream, LoopbackTls};
 use nearfield_wire::{ErrorCode, Failure};
 use tokio::sync::watch;
 
 use super::edges::Edge;
 use super::parent::{CallRequest, ChildCall};
+use super::stock_replies::StockReplies;
 use super::{Gateway, ParentRun};
 
 /// Each leads to another edge router, so that a client can leave one that is silent or draining.
@@ -27,6 +29,12 @@ pub(crate) struct Session {
     pub forbidden_call: Cell<Option<Failure>>,
     /// The edge router of each NDN listener's latest connection.
     pub listener_edges: RefCell<[Weak<Edge>; NDN_LISTENER_COUNT]>,
+    /// One for each open NDN connection.
+    pub stock_replies: RefCell<Vec<Weak<StockReplies>>>,
+    /// Of the run that has made the latest call.
+    pub latest_version: RefCell<Bytes>,
+    /// Some run has had several calls pending at once.
+    pub has_concurrent_calls: Cell<bool>,
 }
 
 impl Session {
@@ -44,9 +52,11 @@ impl Session {
     }
 
     pub fn begin_call(&self, request: CallRequest) -> Result<ChildCall, Failure> {
-        let call = self
-            .get_run()
-            .and_then(|run| run.begin_call(request, &self.run_ends));
+        let call = self.get_run().and_then(|run| {
+            self.latest_version.replace(run.version.clone());
+            (self.has_concurrent_calls).update(|has| has || run.pending_call_count.get() > 0);
+            run.begin_call(request, &self.run_ends)
+        });
         call.inspect_err(|failure| {
             if failure.code == ErrorCode::Forbidden {
                 self.forbidden_call.set(Some(failure.clone()));

@@ -390,6 +390,11 @@ impl Worker {
         self.process.rule_snapshot.clone()
     }
 
+    /// Returns whether `run` could take a reply to an earlier run's call for its own.
+    pub fn may_have_stale_reply(&self, run: &Run) -> bool {
+        (self.endpoint.as_ref()).is_some_and(|endpoint| endpoint.may_have_stale_reply(run.id))
+    }
+
     /// Returns whether `slot` is empty afterwards.
     pub fn withdraw_successor(&self, slot: &SuccessorSlot) -> bool {
         let writer = self.writer.borrow().clone();

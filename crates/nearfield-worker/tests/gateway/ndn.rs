@@ -267,6 +267,64 @@ fn a_stock_client_gets_no_reply_to_an_earlier_runs_call() {
     });
 }
 
+/// Ends the run, and returns whether one that is bound to `callee_version` needs another process.
+fn needs_new_process(fixture: &Fixture, callee_version: &str) -> bool {
+    fixture.end_run();
+    fixture.begin_run(callee_version);
+    fixture.endpoint.may_have_stale_reply(EXECUTION_ID)
+}
+
+#[test]
+fn only_a_stock_clients_unread_reply_needs_a_new_process() {
+    for token in [None, Some(1)] {
+        run_test(async |fixture| {
+            let mut relay = Relay::connect(fixture, 0).await;
+            let interest = (relay.send_to_edge(encode_interest(token, LIFETIME_MS))).await;
+            let reply = encode_reply(&interest, None);
+            relay.edge.write_all(&reply).await.unwrap();
+            relay.function.peek(&mut [0]).await.unwrap();
+            assert_eq!(needs_new_process(fixture, "1"), token.is_none());
+            (read_frame(&mut relay.function, MAX_FRAME_BYTES).await).unwrap();
+            assert!(!needs_new_process(fixture, "2"));
+        });
+    }
+}
+
+#[test]
+fn a_stock_clients_concurrent_calls_need_a_new_process_for_another_binding_or_after_a_failure() {
+    for failure in [None, Some(Failure::new_busy("no slot", 1))] {
+        run_test(async |fixture| {
+            let mut relay = Relay::connect(fixture, 0).await;
+            let frame = encode_interest(None, LIFETIME_MS);
+            relay.send_to_edge(frame.clone()).await;
+            let interest = relay.send_to_edge(frame).await;
+            for failure in [None, failure.clone()] {
+                (relay.send_to_function(encode_reply(&interest, failure))).await;
+            }
+            assert_eq!(needs_new_process(fixture, "1"), failure.is_some());
+            assert!(needs_new_process(fixture, "2"));
+        });
+    }
+}
+
+#[test]
+fn a_stock_clients_connection_outlasts_its_edge_router() {
+    run_test(async |fixture| {
+        let mut relay = Relay::connect(fixture, 0).await;
+        let frame = encode_interest(None, LIFETIME_MS);
+        relay.send_to_edge(frame.clone()).await;
+        relay.edge.shutdown().await.unwrap();
+        assert!(read_is_nack(&mut relay).await);
+        fixture.assert_unsettled("got unavailable");
+
+        fixture.begin_run("1");
+        (relay.edge, _) = fixture.edges[0].accept().await.unwrap();
+        let interest = relay.send_to_edge(frame).await;
+        relay.send_to_function(encode_reply(&interest, None)).await;
+        fixture.assert_calls_settled();
+    });
+}
+
 #[test]
 fn a_result_does_not_erase_an_identical_calls_failure() {
     run_test(async |fixture| {

@@ -19,7 +19,7 @@ pub struct Fixture {
     pub gateway: Rc<Gateway>,
     /// Each is one edge router's NDN listener and its HTTP listener.
     pub edges: [TcpListener; 2],
-    endpoint: Endpoint,
+    pub endpoint: Endpoint,
 }
 
 pub fn describe_edge(listener: &TcpListener) -> NodeConfig {

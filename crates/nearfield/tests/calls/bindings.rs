@@ -321,3 +321,51 @@ fn a_batch_has_one_binding() -> Result<()> {
         Ok(())
     })
 }
+
+#[test]
+fn a_worker_with_an_unread_reply_is_replaced_before_its_next_run() -> Result<()> {
+    use nearfield_wire::{FunctionName, IdentityRef, OutgoingInterest, compute_parameters_digest};
+
+    let project = start_with_children(&[])?;
+    let function: FunctionName = "/child".parse()?;
+    let mut frame = Vec::new();
+    let stock_interest = OutgoingInterest {
+        token: &[],
+        flags: Default::default(),
+        options: Default::default(),
+        identity: IdentityRef {
+            function: function.as_bytes(),
+            version: b"",
+            params: b"{}",
+        },
+        digest: &compute_parameters_digest(b"{}"),
+        lifetime_ms: Some(60_000),
+    };
+    stock_interest.encode(&mut frame);
+    std::fs::write(project.get_shared_path("interest"), frame)?;
+    // Each run ends once its reply is in the socket, and returns the number of its worker's runs.
+    let script = r#"
+        exec bash -c '
+            address=${NEARFIELD_EDGES%%,*}
+            exec 3<> /dev/tcp/${address/://}
+            echo "{\"type\":\"ready\",\"protocol\":1}" >&0
+            while read -r request; do
+                id=$((id + 1))
+                cat $SHARED/interest >&3
+                until read -t 0 -u 3; do sleep 0.01; done
+                printf "{\"type\":\"result\",\"id\":$id,\"length\":1}\n$id" >&0
+            done'
+    "#;
+    let keys = format!("kind = 'worker'\nnodes = ['compute-0']\nconcurrency = 1\n{CALLS_CHILD}");
+    project.deploy_script("/parent", "1", &keys, script)?;
+    std::thread::scope(|scope| {
+        let calls = [0, 1, 2].map(|key| {
+            let project = &project;
+            scope.spawn(move || project.get_result("call/parent", &format!(r#"{{"key":{key}}}"#)))
+        });
+        for call in calls {
+            assert_eq!(call.join().unwrap()?.1, "1");
+        }
+        Ok(())
+    })
+}

@@ -29,6 +29,8 @@ use crate::sandbox::RuleSnapshot;
 use crate::{ExecutionResult, StartCause, WorkerStatus};
 
 const UNHEALTHY_REASON: &str = "it failed far more requests than its peers";
+const STALE_REPLY_REASON: &str =
+    "its NDN client may not have read a reply to an earlier request's call";
 pub(super) const WORKER_INDEX_VARIABLE: &str = "NEARFIELD_WORKER_INDEX";
 const MIN_RESTART_DELAY: Duration = Duration::from_millis(100);
 const MAX_RESTART_DELAY: Duration = Duration::from_secs(5);
@@ -330,6 +332,12 @@ impl WorkerPool {
             let batch = if let Some(run) = reserved_run.take() {
                 worker.encode_batch(vec![run]).await
             } else if let Some(successor) = self.take_successor(index) {
+                if successor.sent.is_none() && worker.may_have_stale_reply(&successor.run) {
+                    leave_service();
+                    successor.run.report_during(worker.retire()).await;
+                    *reserved_run = Some(successor.run);
+                    break Some(STALE_REPLY_REASON.into());
+                }
                 worker.encode_successor(successor).await
             } else {
                 worker.update_arena(&self.shared_memory);
@@ -352,6 +360,16 @@ impl WorkerPool {
                     self.resubmit_unread_batch(runs, RuleSnapshot::REPLACEMENT_REASON);
                     worker.retire().await;
                     break Some(RuleSnapshot::REPLACEMENT_REASON.into());
+                }
+                if worker.may_have_stale_reply(&runs[0]) {
+                    leave_service();
+                    let run = runs.remove(0);
+                    if !runs.is_empty() {
+                        self.resubmit_unread_batch(runs, STALE_REPLY_REASON);
+                    }
+                    run.report_during(worker.retire()).await;
+                    *reserved_run = Some(run);
+                    break Some(STALE_REPLY_REASON.into());
                 }
                 if worker.request_count > 0
                     && let Some(run) = runs.pop_if(|run| run.needs_new_worker)
