@@ -16,9 +16,7 @@ a callee or a download is slow.
 **Cost.** Such a rerun takes up to 1 s longer, and a parent's own timer may fire during that time, as for a slower callee. The remembered
 requests take at most about 2 MiB.
 
-**Still open.** An error in an event stream is not delayed, and a rerun whose other calls need over 1 s leaves them open. Such a parent stays
-`unavailable` unless it waits for all its calls before it fails. A longer delay would approach the client's progress timeout.
+**Later.** The limit of 1 s is gone, and event streams are delayed too. See `parent-reran-for-ever.md`.
 
 **Tests.** `a_rerun_gets_its_callees_errors_after_its_other_replies` and the two tests after it, and
-`a_rerun_gets_an_http_error_after_its_other_reply`, in `crates/nearfield-worker/tests/gateway`. The expected failure is
-`known_issues::a_rerun_settles_a_call_of_over_a_second_before_its_callees_errors`.
+`a_rerun_gets_an_http_error_after_its_other_reply`, in `crates/nearfield-worker/tests/gateway`.

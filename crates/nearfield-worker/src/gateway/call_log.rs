@@ -7,7 +7,7 @@ use std::rc::{Rc, Weak};
 use std::time::Instant;
 
 use nearfield_transport::LoopbackListener;
-use nearfield_wire::Failure;
+use nearfield_wire::{ErrorCode, Failure};
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 
 use crate::gateway::ChildRequest;
@@ -18,7 +18,7 @@ use crate::gateway::reply_receipt::ReplyReceipt;
 pub struct UnsettledCall {
     /// Completes "the error is not saved, because".
     pub description: String,
-    /// The function has been sent a failure. Otherwise it may still have been waiting.
+    /// The function has been sent a failure that is no refusal.
     pub has_failed: bool,
 }
 
@@ -54,6 +54,8 @@ pub(crate) struct CallLog {
     pub http_listener: RefCell<Weak<LoopbackListener>>,
     /// No later reply clears it, since the function may already have acted on it.
     unsettled_call: RefCell<Option<UnsettledCall>>,
+    /// The latest failure that no outage causes, but that another run might not get.
+    refusal: RefCell<Option<UnsettledCall>>,
     /// Of a connection that has been closed.
     unread_reply: RefCell<Option<UnsettledCall>>,
     receipts: RefCell<Vec<Weak<ReplyReceipt>>>,
@@ -97,11 +99,26 @@ impl CallLog {
     }
 
     pub fn record_failure(&self, callee: &str, failure: &Failure) {
-        let failure = failure.to_string();
+        use ErrorCode::{Forbidden, MissingBlob, NotFound};
+        let description = format!(
+            "its call of {callee:.200} got {:.1000}",
+            failure.to_string()
+        );
+        if matches!(failure.code, Forbidden | MissingBlob | NotFound) {
+            return self.record_refusal(description);
+        }
         self.record_unsettled_call(UnsettledCall {
-            description: format!("its call of {callee:.200} got {failure:.1000}"),
+            description,
             has_failed: true,
         });
+    }
+
+    pub fn record_refusal(&self, description: String) {
+        self.refusal.replace(Some(UnsettledCall::new(description)));
+    }
+
+    pub fn find_refusal(&self) -> Option<UnsettledCall> {
+        self.refusal.borrow().clone()
     }
 
     /// Keeps the latest failure, or else the latest call.

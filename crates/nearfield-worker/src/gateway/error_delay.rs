@@ -15,9 +15,7 @@ use tokio::sync::watch;
 
 use crate::gateway::parent::{ChildCall, ParentRun, is_repeatable};
 
-/// From the start of the call. It is well below a client's progress timeout.
-const MAX_DELAY: Duration = Duration::from_secs(1);
-/// A delay also ends after this fraction of the call's timeout.
+/// A delay ends after this fraction of the call's timeout.
 const TIMEOUT_DIVISOR: u32 = 4;
 /// A function has this long after its last reply to make another call, as a thread pool does.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -51,7 +49,7 @@ impl InterruptedRequests {
 /// The delayed errors of one run.
 #[derive(Default)]
 pub(crate) struct ErrorDelay {
-    /// It never advances, so all delays of the run take at most `MAX_DELAY` together.
+    /// It never advances, so all delays of the run together take no longer than the first may.
     deadline: Cell<Option<Instant>>,
     /// Each delayed error has a receiver. All are sent together, since the first may end the run.
     releases: watch::Sender<()>,
@@ -64,7 +62,7 @@ pub(crate) fn delay_error(
 ) -> Option<impl Future<Output = ()> + use<>> {
     let parent = call.get_parent()?;
     let delay = parent.error_delay.get()?;
-    let deadline = call.started_at + MAX_DELAY.min(call.timeout / TIMEOUT_DIVISOR);
+    let deadline = call.started_at + call.timeout / TIMEOUT_DIVISOR;
     let deadline = deadline.min(delay.deadline.get().unwrap_or(deadline));
     if !is_repeatable(failure) || deadline <= Instant::now() {
         return None;
@@ -74,6 +72,8 @@ pub(crate) fn delay_error(
         return None;
     }
     delay.deadline.set(Some(deadline));
+    // The client's own timer may end the run during the delay.
+    parent.calls.has_callee_error.set(true);
     let (parent, sender) = (Weak::clone(&call.parent), delay.releases.clone());
     let mut receiver = sender.subscribe();
     Some(async move {

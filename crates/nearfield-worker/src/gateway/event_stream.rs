@@ -3,6 +3,7 @@
 use bytes::{Bytes, BytesMut};
 use nearfield_wire::Failure;
 
+use crate::gateway::error_delay::delay_error;
 use crate::gateway::parent::ChildCall;
 
 const ERROR_PREFIX: &[u8] = b"event: error\ndata: ";
@@ -34,7 +35,7 @@ impl EventFilter {
     }
 
     /// Returns the bytes to send to the function.
-    pub fn filter_chunk(&mut self, chunk: Bytes) -> Option<Bytes> {
+    pub async fn filter_chunk(&mut self, chunk: Bytes) -> Option<Bytes> {
         if self.last_result_byte.is_some() {
             self.follow_result(&chunk);
             return Some(chunk);
@@ -50,7 +51,11 @@ impl EventFilter {
             if let Some(body) = event.strip_prefix(ERROR_PREFIX)
                 && let Some(call) = self.call.take()
             {
-                let body = call.fail(Failure::from_json(body)).to_json();
+                let failure = Failure::from_json(body);
+                if let Some(delay) = delay_error(&call, &failure) {
+                    delay.await;
+                }
+                let body = call.fail(failure).to_json();
                 output.extend([ERROR_PREFIX, &body, EVENT_END].concat());
             } else {
                 output.extend(event);

@@ -250,9 +250,13 @@ impl Connection {
 
     /// Settles `call` with the last byte, since the edge router may fail in the middle of a result.
     fn relay_result(self: &Rc<Self>, response: EdgeResponse, call: ChildCall) -> Response {
-        let length = response.body().get_length();
-        let mut filter = Filter::Result(Some(call), length.unwrap_or(u64::MAX));
-        filter.filter_chunk(Bytes::new());
+        let filter = match response.body().get_length() {
+            Some(0) => {
+                call.settle();
+                Filter::None
+            }
+            length => Filter::Result(Some(call), length.unwrap_or(u64::MAX)),
+        };
         self.relay_body(response, filter)
     }
 
@@ -282,7 +286,7 @@ enum Filter {
 
 impl Filter {
     /// Returns `None` if `chunk` is held back.
-    fn filter_chunk(&mut self, chunk: Bytes) -> Option<Bytes> {
+    async fn filter_chunk(&mut self, chunk: Bytes) -> Option<Bytes> {
         match self {
             Self::None => {}
             Self::Result(call, remaining_bytes) => {
@@ -291,7 +295,7 @@ impl Filter {
                     call.settle();
                 }
             }
-            Self::Events(filter, _) => return filter.filter_chunk(chunk),
+            Self::Events(filter, _) => return filter.filter_chunk(chunk).await,
         }
         Some(chunk)
     }
@@ -334,7 +338,7 @@ impl BodyRelay {
                 connection.truncation.notify_one();
                 return std::future::pending().await;
             };
-            if let Some(mut chunk) = self.filter.filter_chunk(chunk?) {
+            if let Some(mut chunk) = self.filter.filter_chunk(chunk?).await {
                 let is_last = connection.latest_call.borrow().strong_count() == 0;
                 if is_last && connection.session.get_credentials().is_some() {
                     self.last_part = Some(chunk.split_off(chunk.len() / 2));

@@ -112,8 +112,13 @@ impl Gateway {
         let run = self.runs.borrow_mut().remove(&execution_id)?;
         let identity =
             (self.identities.borrow_mut().remove(&execution_id)).expect("each run has an identity");
-        let unsettled_call = run.find_unsettled_call(|| {
-            (self.suspected_timeouts.borrow_mut()).record_run(&identity, run.calls.call_count.get())
+        let unsettled_call = run.find_unsettled_call(|recurrence_count| {
+            let call_count = run.calls.call_count.get();
+            (self.suspected_timeouts.borrow_mut()).record_run(
+                &identity,
+                call_count,
+                recurrence_count,
+            )
         });
         if run.calls.has_callee_error.get() && run.calls.has_open_call() {
             self.interrupted_requests.borrow_mut().insert(&identity);

@@ -12,7 +12,7 @@ use futures_util::stream::{self, StreamExt};
 use nearfield_transport::{BoxedStream, YieldingStream, read_frame};
 use nearfield_wire::limits::{MAX_BLOB_BYTES, MAX_FRAME_BYTES, PROGRESS_TIMEOUT};
 use nearfield_wire::link::{
-    InterestUpdate, LinkMessage, RangeRequest, TransferMessage, decode_token,
+    InterestUpdate, LinkMessage, ProgressReport, RangeRequest, TransferMessage, decode_token,
 };
 use nearfield_wire::transfer::serve_shared_range;
 use nearfield_wire::{
@@ -31,6 +31,7 @@ const QUEUE_LENGTH: usize = 16;
 const REDIAL_INTERVAL: Duration = Duration::from_millis(200);
 /// A native client fails its calls after `PROGRESS_TIMEOUT` of silence, which it measures itself.
 const MAX_EDGE_SILENCE: Duration = PROGRESS_TIMEOUT.saturating_sub(Duration::from_secs(1));
+const DELAY_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// An unmodified NDN client gets the largest result in one Data.
 pub(crate) const MAX_RELAYED_FRAME_BYTES: usize = MAX_BLOB_BYTES + MAX_FRAME_BYTES;
 
@@ -139,11 +140,21 @@ pub(crate) async fn relay_connection(
         // A delayed Nack's call stays in `calls`, where its client or its run's end may abandon it.
         let (to_delay, mut delay_queue) = mpsc::unbounded_channel();
         let read_edge = read_frames(edge_reader, async |frame| {
-            let Some(delay) = calls.borrow().delay_nack(&session, &frame) else {
+            let Some((delay, token)) = calls.borrow().delay_nack(&session, &frame) else {
                 return relay_edge_frame(frame).await;
             };
-            _ = to_delay.send(async {
-                delay.await;
+            let send_frames = &send_frames;
+            _ = to_delay.send(async move {
+                let mut delay = std::pin::pin!(delay);
+                // A native client fails a call after `PROGRESS_TIMEOUT` without progress.
+                while tokio::time::timeout(DELAY_REPORT_INTERVAL, &mut delay)
+                    .await
+                    .is_err()
+                {
+                    if let Some(token) = token {
+                        _ = send_frames((Destination::Function, encode_progress(token))).await;
+                    }
+                }
                 frame
             });
             Ok(())
@@ -364,12 +375,13 @@ impl PendingCalls {
         Some(frames)
     }
 
-    /// Returns the result of `delay_error`, if `frame` is the Nack of a pending call.
+    /// Returns the result of `delay_error`, if `frame` is the Nack of a pending call, and a native
+    /// client's PIT token.
     fn delay_nack(
         &self,
         session: &Session,
         frame: &[u8],
-    ) -> Option<impl Future<Output = ()> + use<>> {
+    ) -> Option<(impl Future<Output = ()> + use<>, Option<u64>)> {
         session.run.borrow().upgrade()?.error_delay.get()?;
         let Ok(Packet::Nack(nack)) = Packet::parse(frame) else {
             return None;
@@ -378,7 +390,8 @@ impl PendingCalls {
             .interests
             .range(create_key_range(nack.token, nack.name)))
         .next()?;
-        delay_error(call, &nack.parse_failure())
+        let token = decode_token(nack.token).filter(|_| !self.has_stock_client);
+        Some((delay_error(call, &nack.parse_failure())?, token))
     }
 
     /// Removes the earliest call with `token` and `name` that `is_match` accepts.
@@ -471,6 +484,17 @@ impl PendingCalls {
 
 fn create_key_range(token: &[u8], name: &[u8]) -> RangeInclusive<InterestKey> {
     (token.into(), name.into(), 0)..=(token.into(), name.into(), u64::MAX)
+}
+
+fn encode_progress(token: u64) -> Vec<u8> {
+    let report = ProgressReport {
+        token,
+        age_ms: 0,
+        fraction: None,
+    };
+    let mut frame = Vec::new();
+    LinkMessage::Progress(vec![report]).encode(&mut frame);
+    frame
 }
 
 fn encode_nack(token: &[u8], name: &[u8], failure: &Failure) -> Vec<u8> {

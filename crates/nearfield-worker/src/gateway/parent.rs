@@ -18,6 +18,7 @@ use tokio::sync::watch;
 use crate::gateway::ChildRequest;
 use crate::gateway::call_log::{CallId, CallLog, UnsettledCall};
 use crate::gateway::error_delay::ErrorDelay;
+use crate::gateway::suspected_timeouts::{REFUSAL_RECURRENCE_COUNT, TIMEOUT_RECURRENCE_COUNT};
 
 const BUSY_RETRY_AFTER_MS: u32 = 1000;
 
@@ -149,31 +150,43 @@ impl ParentRun {
         self.longest_pause.update(|longest| longest.max(pause));
     }
 
-    /// `is_recurring` is called for a suspected timeout, and dismisses it.
+    /// An outage, which may last for any number of runs, always leaves a call unsettled. Any other
+    /// suspicion is dismissed if `is_recurring` finds that it has occurred in so many runs.
     pub(crate) fn find_unsettled_call(
         &self,
-        is_recurring: impl FnOnce() -> bool,
+        is_recurring: impl FnOnce(u8) -> bool,
     ) -> Option<UnsettledCall> {
         (self.calls.find_unsettled_call())
             .or_else(|| {
-                self.calls
-                    .find_suspected_timeout()
-                    .filter(|_| !is_recurring())
+                let (call, recurrence_count) = self.find_suspicion()?;
+                (!is_recurring(recurrence_count)).then_some(call)
             })
-            .or_else(|| Some(UnsettledCall::new(self.describe_delay()?)))
+            .or_else(|| self.find_pause())
     }
 
-    /// Describes a delay that may have failed the run although its calls are settled.
-    fn describe_delay(&self) -> Option<String> {
+    fn find_suspicion(&self) -> Option<(UnsettledCall, u8)> {
+        let timeout = (self.calls.find_suspected_timeout()).or_else(|| self.find_slow_calls());
+        let recurrence_count = match timeout {
+            Some(_) => TIMEOUT_RECURRENCE_COUNT,
+            None => REFUSAL_RECURRENCE_COUNT,
+        };
+        Some((self.calls.find_refusal().or(timeout)?, recurrence_count))
+    }
+
+    fn find_slow_calls(&self) -> Option<UnsettledCall> {
         let wait_duration = self.wait_duration.get();
-        if wait_duration > self.max_runtime / NEGLIGIBLE_WAIT_DIVISOR
-            && self.get_remaining_time().is_zero()
-        {
-            return Some(format!("its calls took {wait_duration:.1?}"));
-        }
+        (wait_duration > self.max_runtime / NEGLIGIBLE_WAIT_DIVISOR
+            && self.get_remaining_time().is_zero())
+        .then(|| UnsettledCall::new(format!("its calls took {wait_duration:.1?}")))
+    }
+
+    fn find_pause(&self) -> Option<UnsettledCall> {
         let pause = (self.longest_pause.get()).max(self.last_live_at.get().elapsed());
-        (pause >= MIN_PAUSE && !self.callees.is_empty())
-            .then(|| format!("it was paused for {pause:.1?}, which can fail a call"))
+        (pause >= MIN_PAUSE && !self.callees.is_empty()).then(|| {
+            UnsettledCall::new(format!(
+                "it was paused for {pause:.1?}, which can fail a call"
+            ))
+        })
     }
 
     /// A call fails once its work has stalled for 3 s, so a pending one stands for progress.
@@ -262,8 +275,7 @@ impl ParentRun {
     pub(crate) fn record_early_call(&self, failure: &Failure) {
         if self.callees.is_empty() {
             let description = format!("a call of its worker got {failure}");
-            self.calls
-                .record_unsettled_call(UnsettledCall::new(description));
+            self.calls.record_refusal(description);
         }
     }
 
@@ -282,8 +294,11 @@ impl ParentRun {
 
 /// Returns whether every run of a parent would get `failure` for the same call.
 pub(crate) fn is_repeatable(failure: &Failure) -> bool {
-    use ErrorCode::{FunctionError, InvalidParams, TooLarge};
-    matches!(failure.code, FunctionError | InvalidParams | TooLarge)
+    use ErrorCode::{AttemptsExhausted, FunctionError, InvalidParams, TooLarge};
+    matches!(
+        failure.code,
+        FunctionError | AttemptsExhausted | InvalidParams | TooLarge
+    )
 }
 
 impl Drop for ParentRun {
@@ -378,7 +393,11 @@ impl ChildCall {
                 failure = parent.create_busy_failure(&self.function);
             }
             (parent.wait_duration).update(|duration| duration + self.started_at.elapsed());
-            parent.calls.close_call(&self.id);
+            match failure.code {
+                // It also answers the offer that has preceded an upload.
+                ErrorCode::MissingBlob => parent.calls.close_repeated_calls(&self.id),
+                _ => parent.calls.close_call(&self.id),
+            }
             parent.calls.record_failure(&self.function, &failure);
         }
         failure

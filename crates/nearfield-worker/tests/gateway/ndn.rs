@@ -14,7 +14,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::sleep;
 
-use crate::http::{accept_call, read_until, send_call};
+use crate::http::{EVENT_STREAM_START, accept_call, read_until, send_call};
 use crate::support::*;
 
 const INPUT: &[u8] = b"input";
@@ -483,9 +483,17 @@ fn a_refused_offer_stays_unsettled_without_a_timely_outcome() {
 
 /// Makes three calls from `first_token` on, answers two with saved errors, and returns the third.
 async fn fail_two_of_three_calls(relay: &mut Relay, first_token: u64) -> Vec<u8> {
+    fail_two_of_three_calls_with_lifetime(relay, first_token, LIFETIME_MS).await
+}
+
+async fn fail_two_of_three_calls_with_lifetime(
+    relay: &mut Relay,
+    first_token: u64,
+    lifetime_ms: u64,
+) -> Vec<u8> {
     let mut interests = Vec::new();
     for token in first_token..first_token + 3 {
-        let frame = encode_interest(Some(token), LIFETIME_MS);
+        let frame = encode_interest(Some(token), lifetime_ms);
         interests.push(relay.send_to_edge(frame).await);
     }
     let failure = Failure::new(ErrorCode::FunctionError, "invalid image");
@@ -495,11 +503,15 @@ async fn fail_two_of_three_calls(relay: &mut Relay, first_token: u64) -> Vec<u8>
     interests.pop().unwrap()
 }
 
+/// Reads the next reply, and skips reports of progress.
 async fn read_is_nack(relay: &mut Relay) -> bool {
-    let frame = read_frame(&mut relay.function, MAX_FRAME_BYTES)
-        .await
-        .unwrap();
-    matches!(Packet::parse(&frame), Ok(Packet::Nack(_)))
+    loop {
+        let frame = read_frame(&mut relay.function, MAX_FRAME_BYTES).await;
+        match Packet::parse(&frame.unwrap()).unwrap() {
+            Packet::Message(..) => {}
+            packet => return matches!(packet, Packet::Nack(_)),
+        }
+    }
 }
 
 /// Ends a run at its callees' errors, and begins the next one.
@@ -542,7 +554,8 @@ fn a_call_without_a_reply_stays_unsettled_in_every_rerun() {
     run_test(async |fixture| {
         let mut relay = interrupt_run(fixture).await;
         for first_token in [4, 7, 10] {
-            fail_two_of_three_calls(&mut relay, first_token).await;
+            // The errors are delayed for a quarter of this lifetime.
+            fail_two_of_three_calls_with_lifetime(&mut relay, first_token, 4000).await;
             assert!(read_is_nack(&mut relay).await && read_is_nack(&mut relay).await);
             fixture.assert_unsettled("no outcome");
             read_frame(&mut relay.edge, MAX_FRAME_BYTES).await.unwrap();
@@ -604,28 +617,81 @@ fn a_rerun_gets_an_http_error_after_its_other_reply() {
     });
 }
 
-mod known_issues {
-    use super::*;
+#[test]
+fn a_rerun_settles_a_call_of_over_a_second_before_its_callees_errors() {
+    run_test(async |fixture| {
+        let mut relay = interrupt_run(fixture).await;
+        let interest = fail_two_of_three_calls(&mut relay, 4).await;
+        // Each of the two delayed calls gets a report every second, so this outlasts a client's progress timeout.
+        for _ in 0..8 {
+            let frame = (read_frame(&mut relay.function, MAX_FRAME_BYTES).await).unwrap();
+            let Ok(Packet::Message(_, payload)) = Packet::parse(&frame) else {
+                panic!("the error precedes the result");
+            };
+            assert!(matches!(
+                LinkMessage::decode(payload),
+                Ok(LinkMessage::Progress(reports)) if [4, 5].contains(&reports[0].token)
+            ));
+        }
+        let reply = encode_reply(&interest, None);
+        relay.edge.write_all(&reply).await.unwrap();
+        assert!(!read_is_nack(&mut relay).await);
+        assert!(read_is_nack(&mut relay).await && read_is_nack(&mut relay).await);
+    });
+}
 
-    #[test]
-    #[should_panic(expected = "the error precedes the result")]
-    fn a_rerun_settles_a_call_of_over_a_second_before_its_callees_errors() {
+#[test]
+fn a_rerun_gets_an_event_streams_error_after_its_other_reply() {
+    let body = Failure::new(ErrorCode::FunctionError, "invalid image").to_json();
+    let event = format!("event: error\ndata: {}\n\n", String::from_utf8_lossy(&body));
+    let chunk = format!("{:x}\r\n{event}\r\n0\r\n\r\n", event.len());
+    run_test(async |fixture| {
+        let mut relay = interrupt_run(fixture).await;
+        let interest = (relay.send_to_edge(encode_interest(Some(4), LIFETIME_MS))).await;
+        let mut function = send_call(fixture, "").await;
+        let mut edge = accept_call(&fixture.edges[0]).await;
+        edge.write_all(EVENT_STREAM_START).await.unwrap();
+        read_until(&mut function, "{}\n\n\r\n").await;
+        edge.write_all(chunk.as_bytes()).await.unwrap();
+        let timeout = Duration::from_millis(200);
+        let arrival = tokio::time::timeout(timeout, function.peek(&mut [0])).await;
+        assert!(arrival.is_err(), "the error precedes the result");
+        relay.send_to_function(encode_reply(&interest, None)).await;
+        let text = read_until(&mut function, "\r\n0\r\n\r\n").await;
+        assert!(text.contains("invalid image"), "{text}");
+    });
+}
+
+#[test]
+fn only_an_outage_leaves_the_same_call_unsettled_in_every_run() {
+    use ErrorCode::*;
+    for (code, expected_count) in [
+        (AttemptsExhausted, 0),
+        (Forbidden, 1),
+        (MissingBlob, 1),
+        (NotFound, 1),
+        (Busy, 5),
+        (Unavailable, 5),
+        (ProgressTimeout, 5),
+    ] {
         run_test(async |fixture| {
-            let mut relay = interrupt_run(fixture).await;
-            let interest = fail_two_of_three_calls(&mut relay, 4).await;
-            let timeout = Duration::from_secs(10);
-            _ = tokio::time::timeout(timeout, relay.function.peek(&mut [0])).await;
-            relay
-                .edge
-                .write_all(&encode_reply(&interest, None))
-                .await
-                .unwrap();
-            assert!(
-                !read_is_nack(&mut relay).await,
-                "the error precedes the result"
-            );
+            let mut relay = Relay::connect(fixture, 0).await;
+            let mut unsettled_count = 0;
+            for token in 0..5 {
+                (relay.refuse_interest(encode_interest(Some(token), LIFETIME_MS), code)).await;
+                if !fixture.end_run().is_some_and(|text| text.contains("got")) {
+                    break;
+                }
+                unsettled_count += 1;
+                fixture.begin_run("1");
+            }
+            assert_eq!(unsettled_count, expected_count, "{code:?}");
         });
     }
+}
+
+mod known_issues {
+    use super::*;
 
     /// A client whose connections both drain fails new calls until the gateway closes one.
     #[test]

@@ -394,7 +394,7 @@ fn explicit_error_retention_ends_the_error_of_a_job() -> Result<()> {
 }
 
 #[test]
-fn parent_of_an_exhausted_callee_stays_pending_until_the_attempts_are_cleared() -> Result<()> {
+fn parent_of_an_exhausted_callee_keeps_its_error_until_both_are_cleared() -> Result<()> {
     let project = Project::start(&[])?;
     let script = "[ -e $SHARED/repaired ] || kill -KILL $$; printf done";
     project.deploy_program("/child", "1", "", script)?;
@@ -404,15 +404,30 @@ fn parent_of_an_exhausted_callee_stays_pending_until_the_attempts_are_cleared() 
         let code = project.send_request("call/child", "{}")?.get_error_code();
         Ok(code.as_deref() == Some("attempts-exhausted"))
     })?;
-    project.run_command("submit /parent --params {}")?;
-    wait_until("the job is retried", TIMEOUT, || {
-        Ok(project.count_lines("runs") > 1)
-    })?;
-    assert_eq!(project.send_request("lookup/parent", "{}")?.status, 202);
+    project.send_request("submit/parent", "{}")?;
+    wait_for_job_error(&project, "attempts-exhausted")?;
 
     fs::write(project.get_shared_path("repaired"), "")?;
     let output = project.run_command("delete /child --params {} --yes")?;
     assert!(output.starts_with("deleted 1 "), "{output}");
+    project.run_command("delete /parent --params {} --yes")?;
+    project.send_request("submit/parent", "{}")?;
     assert_eq!(wait_for_result(&project, "/parent", "{}")?, "done");
     Ok(())
+}
+
+#[test]
+fn parent_of_an_undeclared_callee_ends_with_its_error() -> Result<()> {
+    let project = Project::start(&[])?;
+    project.deploy_serial_program("/parent", "call_http /child {}")?;
+    project.send_request("submit/parent", "{}")?;
+    wait_for_job_error(&project, "does not list /child")
+}
+
+fn wait_for_job_error(project: &Project, expected_text: &str) -> Result<()> {
+    wait_until("the job has ended with its error", TIMEOUT, || {
+        let reply = project.send_request("lookup/parent", "{}")?;
+        Ok(reply.get_error_code().as_deref() == Some("function-error")
+            && reply.get_text().contains(expected_text))
+    })
 }
