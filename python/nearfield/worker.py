@@ -60,6 +60,8 @@ _PROTOCOL_VERSION = 1
 _SOCKET_DESCRIPTOR = 0
 _MAX_MESSAGE_LENGTH = 2048
 _MAX_CHECKPOINT_BYTES = 512 << 10
+# Its Base64 and the name of its field fit that limit.
+_MAX_PICKLE_BYTES = 380 << 10
 _READ_BUFFER_BYTES = 128 << 10
 # The largest block that adjusts glibc's thresholds, with a margin.
 _MALLOC_THRESHOLD_BYTES = 31 << 20
@@ -113,8 +115,6 @@ _SCALAR_TYPES = (str, bytes, int, bool, float, Decimal, type(None))
 _CONTAINER_TYPES = {dict, list, tuple}
 _PLAIN_TYPES = {*_CONTAINER_TYPES, *_SCALAR_TYPES}
 _JSON_TYPES = {dict, list, str, int, bool, float, type(None)}
-# Starts the JSON string that holds a checkpoint which JSON itself would change.
-_PICKLE_PREFIX = "nearfield-pickle:"
 # A compute node sets this variable for its functions.
 _IS_ON_NODE = "NEARFIELD_FUNCTION" in os.environ
 
@@ -625,7 +625,7 @@ def _encode_value(value: object) -> bytes:
 
 
 def _encode_checkpoint(checkpoint: object) -> bytes | None:
-    """Returns JSON from which a rerun gets the same values and types, or `None` to discard it."""
+    """Returns a field that gives a rerun the same values and types, or `None` to discard it."""
     if _is_json_tree(checkpoint):
         text = _encode_json(checkpoint)
         if len(text) > _MAX_CHECKPOINT_BYTES:
@@ -634,26 +634,25 @@ def _encode_checkpoint(checkpoint: object) -> bytes | None:
                 f"got {len(text)}"
             )
         # JSON joins adjacent surrogates.
-        has_equal_text = "\\ud" not in text or json.loads(text) == checkpoint
-        if has_equal_text and not text.startswith(_PICKLE_PREFIX, 1):
-            return text.encode()
+        if "\\ud" not in text or json.loads(text) == checkpoint:
+            return b'"checkpoint":%b' % text.encode()
     try:
-        content = b'"%b%b"' % (_PICKLE_PREFIX.encode(), b64encode(pickle.dumps(checkpoint, 5)))
+        content = pickle.dumps(checkpoint, 5)
     except Exception as error:
         _log_once(f"discarding checkpoints that fail to pickle with {type(error).__name__}")
         return None
-    if len(content) > _MAX_CHECKPOINT_BYTES:
-        _log_once(f"discarding checkpoints above {_MAX_CHECKPOINT_BYTES} bytes as a Base64 pickle")
+    if len(content) > _MAX_PICKLE_BYTES:
+        _log_once(f"discarding checkpoints whose pickle exceeds {_MAX_PICKLE_BYTES} bytes")
         return None
-    return content
+    return b'"encoded_checkpoint":"%b"' % b64encode(content)
 
 
-def _decode_checkpoint(value: object) -> object:
+def _decode_checkpoint(fields: dict[str, Any]) -> object:
     """The host that has reported the checkpoint may have other versions of its libraries."""
-    if not (isinstance(value, str) and value.startswith(_PICKLE_PREFIX)):
-        return value
+    if "encoded_checkpoint" not in fields:
+        return fields.get("checkpoint")
     try:
-        return pickle.loads(b64decode(value.removeprefix(_PICKLE_PREFIX)))
+        return pickle.loads(b64decode(fields["encoded_checkpoint"]))
     except Exception as error:
         _log_once(f"discarding checkpoints that fail to unpickle with {type(error).__name__}")
         return None
@@ -982,7 +981,9 @@ def _create_message(
     line: str, header: dict[str, Any], blobs: dict[str, bytes] | _SharedBlobs
 ) -> _RequestMessage:
     params, traceparent = header.get("params"), header.get("traceparent")
-    return _RequestMessage(header["id"], line, blobs, params, traceparent, header.get("checkpoint"))
+    return _RequestMessage(
+        header["id"], line, blobs, params, traceparent, _decode_checkpoint(header)
+    )
 
 
 class _SendLock:
@@ -1301,7 +1302,7 @@ class _Connection:
             request._shared_blobs = message.blobs
         else:
             request = Request(params, _Blobs(message.blobs), on_progress, message.traceparent)
-        request.checkpoint, message.checkpoint = _decode_checkpoint(message.checkpoint), None
+        request.checkpoint, message.checkpoint = message.checkpoint, None
         self._requests[message.request_id] = request
         return request
 
@@ -1319,7 +1320,7 @@ class _Connection:
             return _parse_fraction(text)
 
         fields = json.loads(message.line, parse_float=parse_fraction)
-        message.checkpoint = fields.get("checkpoint")
+        message.checkpoint = _decode_checkpoint(fields)
         return fields["params"]
 
     def release_requests(self) -> None:
@@ -1385,7 +1386,7 @@ class _Connection:
                 message["heartbeat_ms"] = round(request.heartbeat_timeout * 1000)
                 line = _encode_line(message)
                 if checkpoint is not None:
-                    line = b'%b,"checkpoint":%b}\n' % (line[:-2], checkpoint)
+                    line = b"%b,%b}\n" % (line[:-2], checkpoint)
                 self._send_bytes(line)
 
 

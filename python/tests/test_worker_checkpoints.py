@@ -38,10 +38,9 @@ def node() -> Iterator[Node]:
 def run_twice(node: Node, code: str) -> tuple[bytes | str, bytes | str]:
     """Returns the replies of a run that reports the value of `code`, and of its rerun."""
     node._send_request({}, params={"code": code})
-    _, _, checkpoint = node._reader.readline().partition(b'"checkpoint":')
+    _, _, fields = node._reader.readline().partition(b'"heartbeat_ms":0')
     _, reply = node.read_next_reply()
-    header = b'{"id":0,"blobs":[],"params":{},"checkpoint":'
-    node._connection.sendall(header + (checkpoint or b"null}\n"))
+    node._connection.sendall(b'{"id":0,"blobs":[],"params":{}' + fields)
     return reply, node.read_next_reply()[1]
 
 
@@ -51,7 +50,6 @@ def run_twice(node: Node, code: str) -> tuple[bytes | str, bytes | str]:
         "[1.0, -0.0, 0.1, 1e22, 5e-324, 2**127, True]",
         "[chr(0xD83D), chr(0x1F600)]",
         "chr(0xD83D) + chr(0xDE00)",
-        "'nearfield-pickle:text'",
         "{'heights': [{1: 1, '1': 2}]}",
         "{None: 1}",
         "[(1, 2), b'bytes']",

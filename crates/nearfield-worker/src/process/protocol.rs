@@ -66,7 +66,7 @@ pub(super) struct Progress {
     pub id: Option<u64>,
     pub fraction: Option<f32>,
     pub heartbeat_ms: Option<u64>,
-    /// JSON text, which [`parse_message`] sets.
+    /// Text for a request line, which [`parse_message`] sets.
     #[serde(skip)]
     pub checkpoint: Option<Bytes>,
 }
@@ -81,14 +81,27 @@ struct CheckpointLine<'a> {
     heartbeat_ms: Option<u64>,
     #[serde(borrow)]
     checkpoint: Option<&'a RawValue>,
+    #[serde(borrow)]
+    encoded_checkpoint: Option<&'a RawValue>,
+}
+
+impl CheckpointLine<'_> {
+    /// Returns what follows `"checkpoint":` in the rerun's request. Every release inserts that unchanged,
+    /// so a worker that does not know `encoded_checkpoint` gets no checkpoint, on any node.
+    fn format_checkpoint(&self) -> Option<String> {
+        match self.encoded_checkpoint {
+            Some(value) => Some(format!(r#"null,"encoded_checkpoint":{value}"#)),
+            None => self.checkpoint.map(|value| value.get().into()),
+        }
+    }
 }
 
 fn parse_message(line: &[u8]) -> serde_json::Result<WorkerMessage> {
-    if memchr::memmem::find(line, br#""checkpoint""#).is_some()
+    if memchr::memmem::find(line, br#"checkpoint""#).is_some()
         && let Ok(line) = serde_json::from_slice::<CheckpointLine<'_>>(line)
         && line.r#type == "progress"
     {
-        let checkpoint = line.checkpoint.map(RawValue::get).filter(|text| {
+        let checkpoint = line.format_checkpoint().filter(|text| {
             let is_allowed = text.len() <= MAX_CHECKPOINT_BYTES;
             if !is_allowed {
                 static WARNING: Once = Once::new();
@@ -102,7 +115,7 @@ fn parse_message(line: &[u8]) -> serde_json::Result<WorkerMessage> {
             id: line.id,
             fraction: line.fraction,
             heartbeat_ms: line.heartbeat_ms,
-            checkpoint: checkpoint.map(|text| Bytes::copy_from_slice(text.as_bytes())),
+            checkpoint: checkpoint.map(Bytes::from),
         }));
     }
     serde_json::from_slice(line)

@@ -33,7 +33,17 @@ def handle_request(request):
 async def handle_async(request):
     return handle_request(request)
 
+def handle_pickle(request):
+    if request.checkpoint is None:
+        request.report_progress(0.5, {0: (1, 2)})
+        os._exit(1)
+    return {"decoded": repr(request.checkpoint), "field": headers[-1]["checkpoint"]}
+
 match os.environ["MODE"]:
+    case "pickle":
+        headers, decode_header = [], worker._decode_header
+        worker._decode_header = lambda line: headers.append(decode_header(line)) or headers[-1]
+        worker.function(handle_pickle).serve()
     case "async":
         worker.function(handle_async).serve()
     case "batch":
@@ -122,4 +132,14 @@ fn a_rerun_gets_the_checkpoint_of_a_node_that_has_crashed() -> Result<()> {
     })?;
     assert!(checkpoint == create_checkpoint(&params));
     wait_until("no copy is left", TIMEOUT, || Ok(measure_copies()? == 0.0))
+}
+
+#[test]
+fn a_pickled_checkpoint_reaches_only_a_worker_that_can_decode_it() -> Result<()> {
+    let cluster = start_cluster(&[])?;
+    deploy_worker(&cluster, "1", "pickle", "nodes = ['compute-0']")?;
+    let reply = call_function(&cluster, &json!({}))?;
+    // Release 0.7.0 gives the field `checkpoint` to its handler.
+    assert_eq!(reply, json!({"decoded": "{0: (1, 2)}", "field": null}));
+    Ok(())
 }
