@@ -23,6 +23,7 @@ use super::environment::restore_variables;
 use super::groups::{self, ProcessGroups};
 use super::helper::HelperProcess;
 use super::output_pipe::{OutputPipe, PipeState};
+use super::priority::lower_priority;
 use super::reaper::{
     CLEANUP_TIMEOUT, KILL_REQUEST, STOP_REQUEST, exit_after_start_failure, print_error,
     read_children,
@@ -34,9 +35,6 @@ use crate::file_limit::set_soft_limit;
 use crate::sandbox::{ModeGuard, ReplacementGuard, SANDBOX_VARIABLE, Sandbox};
 
 const FUNCTION_OOM_SCORE_ADJUSTMENT: &str = "1000";
-/// Added to the node's nice value. On a shared core, a thread of the node then gets twice the time.
-const NICE_INCREMENT: i32 = 3;
-const MAX_NICE_VALUE: i32 = 19;
 /// How long descendants may keep stdout open after their program has succeeded.
 const STDOUT_CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 /// That timeout counts ticks, so that a pause of the host costs only one.
@@ -53,9 +51,9 @@ enum End {
 
 #[derive(clap::Args)]
 pub struct ResourceOptions {
-    /// Give the command only the CPU time that no other process wants
+    /// Give the command the priority of a long function
     #[arg(long)]
-    idle_priority: bool,
+    low_priority: bool,
     /// The command's soft limit on open files
     #[arg(long)]
     file_limit: Option<u64>,
@@ -341,19 +339,6 @@ fn format_signal(number: i32) -> String {
     Signal::try_from(number).map_or_else(|_| format!("signal {number}"), |name| name.to_string())
 }
 
-/// A host that forbids these calls can still run the function. See `journal/function-resources.md`.
-fn lower_priority(has_idle_priority: bool) {
-    if !has_idle_priority {
-        let _ = rustix::process::nice(NICE_INCREMENT);
-        return;
-    }
-    // The policy ignores this value, but the autogroup of a new session gets it.
-    let _ = rustix::process::setpriority_process(None, MAX_NICE_VALUE);
-    // Unlike any nice value, this policy makes the core count as idle for a thread that wakes.
-    // SAFETY: an all-zero `sched_param` is valid, and the call only reads it.
-    unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed()) };
-}
-
 /// Replaces this process with the function's.
 fn execute_command(
     command: &[OsString],
@@ -387,7 +372,7 @@ fn execute_command(
         // The guard may have covered the working directory.
         std::env::set_current_dir(std::env::current_dir()?)?;
     }
-    lower_priority(resources.idle_priority);
+    lower_priority(resources.low_priority);
     resources.file_limit.map(set_soft_limit).transpose()?;
     let error = function_command
         .env_remove(SANDBOX_VARIABLE)

@@ -66,7 +66,7 @@ pub(super) fn build_command(function: &FunctionContext) -> Command {
         .arg(reaper::SUBCOMMAND)
         .arg(format!("--node-pid={}", std::process::id()))
         .arg(format!("--process-group={}", getpgrp()))
-        .args((config.class == FunctionClass::Long).then_some("--idle-priority"))
+        .args((config.class == FunctionClass::Long).then_some("--low-priority"))
         .args(get_original_limit().map(|limit| format!("--file-limit={limit}")))
         .arg("--directory")
         .arg(&directory)

@@ -20,6 +20,7 @@ mod output_pipe;
 mod output_reader;
 mod pool;
 mod pool_usage;
+mod priority;
 mod process_table;
 mod program;
 mod protocol;

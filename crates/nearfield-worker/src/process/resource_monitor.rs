@@ -1,10 +1,11 @@
-//! Adds up the CPU time and memory of each function's process trees, and enforces `memory_bytes`.
-//! It needs no cgroup. See `journal/function-resources.md`.
+//! Adds up the CPU time and memory of each function's process trees, and enforces `memory_bytes` and
+//! a long function's share of the CPU. It needs no cgroup. See `journal/function-resources.md`.
 
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
+use nearfield_membership::function::FunctionClass;
 use nearfield_transport::spawn_task;
 use nix::unistd::Pid;
 use tokio::sync::Notify;
@@ -98,6 +99,15 @@ impl TreeUsage {
     fn get_limit(&self) -> Option<u64> {
         self.function.config.memory_bytes
     }
+
+    fn is_long(&self) -> bool {
+        self.function.config.class == FunctionClass::Long
+    }
+
+    /// Returns whether the tree's memory or its share of the CPU is limited.
+    fn has_limit(&self) -> bool {
+        self.get_limit().is_some() || self.is_long()
+    }
 }
 
 #[derive(Default)]
@@ -110,7 +120,7 @@ pub(crate) struct ResourceMonitor {
 impl ResourceMonitor {
     fn add_tree(self: &Rc<Self>, usage: &Rc<TreeUsage>) {
         self.trees.borrow_mut().push(Rc::downgrade(usage));
-        if usage.get_limit().is_some() {
+        if usage.has_limit() {
             self.limited_tree_added.notify_one();
         }
         if !self.is_started.replace(true) {
@@ -166,8 +176,9 @@ impl ResourceMonitor {
             let target = SampleTarget {
                 reaper_pid: tree.reaper_pid.get()?.as_raw(),
                 max_bytes: tree.get_limit(),
+                is_long: tree.is_long(),
             };
-            (!needs_limit || target.max_bytes.is_some()).then_some((tree, target))
+            (!needs_limit || tree.has_limit()).then_some((tree, target))
         };
         trees
             .iter()

@@ -38,7 +38,11 @@ fn long_functions_have_a_lower_priority_than_short_ones_and_their_reapers_have_t
             (node_value + 3).min(19),
             libc::SCHED_OTHER,
         ),
-        (FunctionClass::Long, 19, libc::SCHED_IDLE),
+        (
+            FunctionClass::Long,
+            (node_value + 6).min(19),
+            libc::SCHED_OTHER,
+        ),
     ] {
         let script = "exec cut -d' ' -f19,41 /proc/self/stat /proc/$PPID/stat";
         let mut runner = TestRunner::new(Program, script, |function| function.class = class);
@@ -47,6 +51,38 @@ fn long_functions_have_a_lower_priority_than_short_ones_and_their_reapers_have_t
             libc::SCHED_OTHER
         );
         assert_eq!(runner.run_execution("{}"), Ok(expected));
+    }
+}
+
+#[test]
+fn the_further_processes_of_a_long_function_share_the_weight_of_one() {
+    let node_value = read_own_nice_value();
+    let format_priority =
+        |increment: i32, policy: i32| format!("{} {policy}", (node_value + increment).min(19));
+    for (child_count, expected) in [
+        (8, format_priority(15, libc::SCHED_OTHER)),
+        (24, format_priority(20, libc::SCHED_IDLE)),
+    ] {
+        let script = format!(
+            "for _ in $(seq {child_count}); do (while :; do :; done) & done
+             echo $! > child.pid; echo $$ > parent.pid; while :; do :; done"
+        );
+        let mut runner = TestRunner::new(Program, &script, |function| {
+            function.class = FunctionClass::Long
+        });
+        runner.start_execution("{}", Vec::new());
+        let [child_pid, parent_pid] =
+            ["child.pid", "parent.pid"].map(|name| runner.wait_for_pid(name));
+        let read_priority = |pid| {
+            let stat = fs::read_to_string(format!("/proc/{pid}/stat")).unwrap();
+            let fields = Vec::from_iter(stat.split(' '));
+            format!("{} {}", fields[18], fields[40])
+        };
+        runner.wait_until(|_| read_priority(child_pid) == expected);
+        assert_eq!(
+            read_priority(parent_pid),
+            format_priority(6, libc::SCHED_OTHER)
+        );
     }
 }
 
