@@ -84,7 +84,7 @@ async fn measure_overhead(kind: FunctionKind, command: &[&str], blob_bytes: usiz
         {
             let _ = sender.send((execution_result, Instant::now()));
         }
-    })?;
+    });
     runner.add_function(0, function)?;
     let params = json!({"chunks": vec!["ab".repeat(32); 4], "model_version": "2027-01-08"});
     let params = Bytes::from(nearfield_wire::canonical::canonicalize_json(

@@ -6,6 +6,7 @@
 
 mod activity;
 mod context;
+mod directory_removal;
 mod event;
 mod file_limit;
 pub mod gateway;
@@ -17,6 +18,7 @@ mod stand_in;
 mod startup;
 
 pub use context::RunnerOptions;
+pub use directory_removal::remove_directory_tree;
 pub use event::{Event, ExecutionResult, FunctionCounters, StartError, WorkerStatus};
 pub use file_limit::{raise_file_limit, restore_file_limit};
 pub use process::launch::NOTIFY_SOCKET_VARIABLE;

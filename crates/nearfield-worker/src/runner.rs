@@ -15,7 +15,7 @@ use crate::process::{IdleWorkers, Program, RerunPool, WorkerPool, maintain_secre
 use crate::run::{Execution, Run};
 use crate::stand_in::{self, StandIn, StandInHost};
 use crate::startup::StartupLimiter;
-use crate::{Event, FunctionCounters, WorkerStatus};
+use crate::{Event, FunctionCounters, WorkerStatus, remove_directory_tree};
 
 #[derive(Debug, thiserror::Error)]
 #[error("cannot prepare {}: {error}", path.display())]
@@ -77,18 +77,15 @@ pub struct Runner {
 
 impl Runner {
     /// `on_event` is only ever called from the runner's own tasks.
-    pub fn new(
-        options: RunnerOptions,
-        on_event: impl Fn(Event) + 'static,
-    ) -> Result<Self, RunnerError> {
+    pub fn new(options: RunnerOptions, on_event: impl Fn(Event) + 'static) -> Self {
         let scratch_directory = &options.scratch_directory;
-        if scratch_directory.exists() {
-            std::fs::remove_dir_all(scratch_directory).map_err(|error| RunnerError {
-                path: scratch_directory.clone(),
-                error,
-            })?;
+        // Each run has a new name there, so what an earlier one has left only takes space.
+        if scratch_directory.exists()
+            && let Err(error) = remove_directory_tree(scratch_directory)
+        {
+            tracing::warn!(path = %scratch_directory.display(), %error, "cannot empty the scratch directory");
         }
-        Ok(Self {
+        Self {
             context: Rc::new(RunnerContext {
                 gpu_users: RefCell::new(vec![Vec::new(); options.gpus.len()]),
                 idle_workers: IdleWorkers::new(options.memory_reserve_percent),
@@ -100,7 +97,7 @@ impl Runner {
                 sandbox_mechanism: Default::default(),
             }),
             functions: HashMap::new(),
-        })
+        }
     }
 
     /// Starts the function's workers. The caller chooses `function_index`, and never reuses it.

@@ -52,7 +52,7 @@ fn run_stand_in(function_index: usize, cpu_share: f64, params: Value) -> Observa
     let (sender, mut events) = unbounded_channel();
     let mut fractions = Vec::new();
     let (result, runtime) = create_runtime().unwrap().block_on(async {
-        let mut runner = Runner::new(options, move |event| sender.send(event).unwrap()).unwrap();
+        let mut runner = Runner::new(options, move |event| sender.send(event).unwrap());
         let function = functions.swap_remove(function_index);
         runner.add_function(0, function).unwrap();
         let start_time = Instant::now();

@@ -60,7 +60,7 @@ pub(crate) async fn run_process(
     let runner = Runner::new(runner_options, {
         let get_reactor = get_reactor.clone();
         move |event| handle_runner_event(&get_reactor(), event)
-    })?;
+    });
     let copies = ResultCopies::new(context.clone());
     let on_result_copy = Box::new({
         let (copies, get_reactor) = (copies.clone(), get_reactor.clone());

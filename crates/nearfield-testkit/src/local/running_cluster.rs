@@ -238,7 +238,7 @@ fn erase_directory(directory: &Path) -> std::io::Result<()> {
     let entries = WalkDir::new(directory).into_iter().flatten();
     let files = entries.filter_map(|entry| RetainedFile::open(entry.path()));
     let files = Vec::from_iter(files.take(MAX_RETAINED_FILE_COUNT));
-    std::fs::remove_dir_all(directory)?;
+    nearfield_worker::remove_directory_tree(directory)?;
     std::thread::spawn(|| files.into_iter().for_each(RetainedFile::free_blocks));
     Ok(())
 }

@@ -66,7 +66,7 @@ struct BlobDirectory(PathBuf);
 
 impl Drop for BlobDirectory {
     fn drop(&mut self) {
-        let _ = fs::remove_dir_all(&self.0);
+        let _ = crate::remove_directory_tree(&self.0);
     }
 }
 

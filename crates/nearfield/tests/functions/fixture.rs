@@ -109,7 +109,7 @@ impl TestRunner {
         configure_runner(&mut options);
         let (sender, events) = unbounded_channel();
         let runtime = nearfield_transport::create_runtime().unwrap();
-        let mut runner = Runner::new(options, move |event| _ = sender.send(event)).unwrap();
+        let mut runner = Runner::new(options, move |event| _ = sender.send(event));
         (runtime.block_on(async { runner.add_function(0, function) })).unwrap();
         Self {
             fractions: Vec::new(),

@@ -26,7 +26,7 @@ pub(super) async fn run_sandboxed_command(
         {
             let _ = sender.try_send(execution_result);
         }
-    })?;
+    });
     runner.add_function(0, config)?;
     let execution = Execution {
         traceparent: None,
