@@ -22,7 +22,7 @@ pub use directory_removal::remove_directory_tree;
 pub use event::{Event, ExecutionResult, FunctionCounters, StartError, WorkerStatus};
 pub use file_limit::{raise_file_limit, restore_file_limit};
 pub use process::launch::NOTIFY_SOCKET_VARIABLE;
-pub use process::reaper::{CLEANUP_TIMEOUT, Command, kill_descendants};
+pub use process::reaper::{CLEANUP_TIMEOUT, Command, kill_descendants, list_children};
 pub use run::Execution;
 pub use runner::{Runner, RunnerError, StartCause};
 pub use sandbox::{Redirections, Sandbox, SandboxMechanism, SharedAncestor};

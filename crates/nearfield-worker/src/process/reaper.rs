@@ -115,7 +115,7 @@ fn probe_sandbox() -> anyhow::Result<ExitCode> {
     if install_listener(&sandbox)?.is_none() {
         println!(
             "the node has inherited a seccomp listener, so a function's processes that leave its \
-             process group can outlive a killed reaper"
+             process group can outlive a killed reaper and supervisor"
         );
     }
     sandbox.enter()?;
@@ -196,7 +196,8 @@ pub fn kill_descendants(exit_timeout: Duration) {
     }
 }
 
-fn list_children() -> Vec<Pid> {
+/// Includes the children that have exited, until they are reaped.
+pub fn list_children() -> Vec<Pid> {
     read_children(getpid()).unwrap_or_else(|_| find_children().collect())
 }
 

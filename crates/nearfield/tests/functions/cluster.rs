@@ -24,6 +24,21 @@ struct Deployment {
 
 impl Deployment {
     fn start(script: &str, extra_keys: &str) -> Result<Self> {
+        Self::start_with_arguments(script, extra_keys, &[])
+    }
+
+    /// The worker writes `daemon.pid` and then `reaper.pid`.
+    fn start_without_sandbox() -> Result<Self> {
+        let startup = format!("[ -e daemon.pid ] || {{ {START_DAEMON} echo $PPID > reaper.pid; }}");
+        let script = build_worker_script(&startup, ":");
+        Self::start_with_arguments(&script, "", &["--set=compute.sandbox=false"])
+    }
+
+    fn start_with_arguments(
+        script: &str,
+        extra_keys: &str,
+        extra_arguments: &[&str],
+    ) -> Result<Self> {
         let directory = TempDir::new()?;
         // The worker runs from a read-only copy, and exchanges files with the test here.
         let script = format!("cd {:?}\n{script}", directory.path());
@@ -44,6 +59,7 @@ impl Deployment {
             "--functions",
             functions_path.to_str().unwrap(),
         ];
+        let arguments = [&arguments[..], extra_arguments].concat();
         let cluster = LocalCluster::start(env!("CARGO_BIN_EXE_nearfield"), &arguments)?;
         Ok(Self { cluster, directory })
     }
@@ -195,6 +211,15 @@ fn no_descendant_outlives_a_killed_reaper() -> Result<()> {
         })?;
     }
     Ok(())
+}
+
+#[test]
+fn a_daemon_does_not_outlive_its_killed_reaper_without_a_sandbox() -> Result<()> {
+    let deployment = Deployment::start_without_sandbox()?;
+    kill(deployment.wait_for_pid("reaper.pid")?, Signal::SIGKILL)?;
+    wait_until("the daemon is gone", TIMEOUT, || {
+        Ok(!is_process_alive(&deployment.get_path("daemon.pid")))
+    })
 }
 
 #[test]
@@ -471,5 +496,60 @@ mod known_issues {
         restart.kill().unwrap();
         restart.wait().unwrap();
         assert!(!has_failed(), "the restart has failed");
+    }
+
+    /// Returns whether the daemon dies within `timeout`, and kills it otherwise.
+    fn wait_for_daemon_exit(deployment: &Deployment, timeout: Duration) -> bool {
+        let is_dead = || Ok(!is_process_alive(&deployment.get_path("daemon.pid")));
+        let has_exited = wait_until("the daemon is gone", timeout, is_dead).is_ok();
+        if !has_exited {
+            let _ = kill(
+                deployment.wait_for_pid("daemon.pid").unwrap(),
+                Signal::SIGKILL,
+            );
+        }
+        has_exited
+    }
+
+    /// Returns the reaper and the supervisor, which has stopped.
+    fn stop_supervisor(deployment: &Deployment) -> Result<[Pid; 2]> {
+        let reaper_pid = deployment.wait_for_pid("reaper.pid")?;
+        let supervisor_pid =
+            Pid::from_raw(deployment.cluster.get_node("compute-0")?.pid.try_into()?);
+        kill(supervisor_pid, Signal::SIGSTOP)?;
+        Ok([reaper_pid, supervisor_pid])
+    }
+
+    #[test]
+    #[should_panic(expected = "the daemon has survived")]
+    fn a_daemon_does_not_outlive_its_killed_reaper_and_supervisor_without_a_sandbox() {
+        let deployment = Deployment::start_without_sandbox().unwrap();
+        for pid in stop_supervisor(&deployment).unwrap() {
+            kill(pid, Signal::SIGKILL).unwrap();
+        }
+        let has_exited = wait_for_daemon_exit(&deployment, Duration::from_secs(3));
+        assert!(has_exited, "the daemon has survived");
+    }
+
+    /// A tracer holds the reaper in the kernel, as the cgroup v1 freezer does.
+    #[test]
+    #[should_panic(expected = "the daemon has survived")]
+    fn a_function_is_killed_at_the_end_of_its_lease_while_its_reaper_cannot_run() {
+        let deployment = Deployment::start_without_sandbox().unwrap();
+        let [reaper_pid, supervisor_pid] = stop_supervisor(&deployment).unwrap();
+        let stat = fs::read_to_string(format!("/proc/{reaper_pid}/stat")).unwrap();
+        let node_pid = Pid::from_raw(stat.split(' ').nth(3).unwrap().parse().unwrap());
+        let has_exited = std::thread::scope(|scope| {
+            // The tracing ends with its thread.
+            let tracer = scope.spawn(|| {
+                ptrace::seize(reaper_pid, ptrace::Options::empty()).unwrap();
+                ptrace::interrupt(reaper_pid).unwrap();
+                kill(node_pid, Signal::SIGKILL).unwrap();
+                wait_for_daemon_exit(&deployment, Duration::from_secs(12))
+            });
+            tracer.join().unwrap()
+        });
+        kill(supervisor_pid, Signal::SIGCONT).unwrap();
+        assert!(has_exited, "the daemon has survived");
     }
 }

@@ -123,15 +123,29 @@ pub fn run(arguments: &NodeArguments) -> anyhow::Result<ExitCode> {
     }
 }
 
-/// Returns whether `node` was asked to terminate. Meanwhile it reaps the orphans of killed reapers.
+/// Returns whether `node` was asked to terminate. Meanwhile it kills the orphans of killed reapers.
 fn forward_signals_until_exit(node: &Child, signals: &SigSet) -> anyhow::Result<bool> {
     let node_pid = Pid::from_raw(node.id().cast_signed());
     let flags = WaitPidFlag::WEXITED | WaitPidFlag::WNOHANG | WaitPidFlag::WNOWAIT;
     let mut is_terminating = false;
+    let mut may_have_orphans = false;
     loop {
         match waitid(Id::All, flags)?.pid() {
             Some(pid) if pid == node_pid => return Ok(is_terminating),
-            Some(orphan_pid) => _ = waitpid(orphan_pid, None)?,
+            // A reaper's helper dies with it, and an orphan's death may leave further ones.
+            Some(orphan_pid) => {
+                waitpid(orphan_pid, None)?;
+                may_have_orphans = true;
+            }
+            None if std::mem::take(&mut may_have_orphans) => {
+                let pids = nearfield_worker::list_children();
+                // After the node's exit the list has its reapers, which must clean up.
+                if waitid(Id::Pid(node_pid), flags)?.pid().is_none() {
+                    for pid in pids.into_iter().filter(|pid| *pid != node_pid) {
+                        let _ = kill(pid, Signal::SIGKILL);
+                    }
+                }
+            }
             None => {
                 if let Signal::SIGTERM | Signal::SIGINT = signals.wait()? {
                     is_terminating = true;
