@@ -18,6 +18,12 @@ Serializing each value before the handler continues is possible only for a gener
 tell from one that does not. A local object that is overwritten and then returned for a single member looks exactly like a new one, so
 that remains the handler's error.
 
+**A later attempt at that case failed.** A prototype also reran each result that alone in its batch had a mutable part at some path. It caught
+`buffer if found else None`, but not `buffer if found else []` or a copy for the others. It also reran correct results: in 38% of simulated batches of
+eight in which a tenth of the results have a box, and in 18% of batches of two with a tenth of errors. That repeats the side effects of handlers that
+return their errors, as the manual tells them to. No test of the results can be exact, since a correct handler can return the same objects with the same
+reference counts. Only running every request alone is. `test_a_local_buffer_that_only_one_result_holds_is_found` is expected to fail.
+
 **Cost.** A batch of eight small results takes 266 to 312 µs of worker CPU, against 142 to 178 (three alternating runs of 10,000, on a
 busy machine). Handlers that return tensors, memoryviews or rows of a global buffer now run once more for each request, until they copy.
 

@@ -521,6 +521,27 @@ def test_a_reused_buffer_is_found_in_a_single_result(buffer: str, view: str) -> 
         assert replies == {value: node.run_batch(value)[0] for value in (1, 2)}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a new object")
+def test_a_local_buffer_that_only_one_result_holds_is_found() -> None:
+    script = """
+from nearfield import worker
+
+def handle_batch(requests):
+    buffer, results = [0], []
+    for request in requests:
+        buffer[0] = request.params["value"]
+        results.append(buffer if buffer[0] == 1 else [])
+    return results
+
+worker.batch_function(handle_batch).serve()
+"""
+    with start_worker(script) as node:
+        for value in (1, 2):
+            node._send_request({}, params={"value": value}, batch_size=2)
+        replies = dict(node.read_next_reply() for _ in range(2))
+    assert replies == {1: b"[1]", 2: b"[]"}
+
+
 def test_new_objects_parameters_and_caught_errors_keep_their_batch() -> None:
     script = """
 import collections, numpy
