@@ -888,6 +888,30 @@ fn cancel_of_unknown_work_is_not_found_beside_a_lost_node() {
     }
 }
 
+/// The third replica may have taken the shard over, and have saved the outcome.
+#[test]
+fn two_replicas_without_a_lease_deny_no_request() {
+    let mut cluster = Cluster::new();
+    cluster.renews_leases = false;
+    cluster.advance_time(20_000);
+    for (is_cut_off, code) in [(false, ErrorCode::NotFound), (true, ErrorCode::Unavailable)] {
+        cluster.hosts[0].is_paused = is_cut_off;
+        for method in [Method::Lookup, Method::Cancel] {
+            let call = Call {
+                method,
+                ..Call::new()
+            };
+            let token = cluster.send_call(2, &create_plain_identity(1), call);
+            cluster.advance_time(1000);
+            assert_eq!(
+                cluster.get_reply(token),
+                Some(Reply::Failure(code)),
+                "{method:?}"
+            );
+        }
+    }
+}
+
 #[test]
 fn call_on_a_silent_node_does_not_run_after_its_cancel_was_not_found() {
     let (mut cluster, _) = create_busy_cluster();
