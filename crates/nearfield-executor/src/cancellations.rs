@@ -7,12 +7,17 @@ use nearfield_replication::{Engine, Storage, StorageError};
 use nearfield_wire::link::convert_cutoff;
 use nearfield_wire::{FaceId, Key, Outbox, Time};
 
-use crate::peer_message::{Answer, Cancellation, Fence, JobQuery, PeerMessage, QueryKind};
+use crate::peer_message::{
+    Answer, Cancellation, Fence, JobQuery, LockedJob, PeerMessage, QueryKind, QueryResult,
+};
 use crate::recent_map::{MAX_ENTRY_COUNT, RecentMap};
 
 /// A lock ends this long after its last renewal, in case its coordinator has failed. If the rounds take longer and a run
 /// starts, the commit finds it and the cancellation fails.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Bounds the memory of an identity that many devices cancel.
+const MAX_EARLIER_CUTOFF_COUNT: usize = 8;
 
 /// A time on this node's clock at which the cancellation of a fence had not yet been answered.
 /// The calls that started before it are cancelled.
@@ -21,8 +26,10 @@ pub(crate) enum Cutoff {
     Unknown,
     /// This node is asking the replicas.
     Requested,
-    /// The cancellation fails no call, or no replica knows its time.
+    /// The cancellation fails no call.
     Absent,
+    /// No replica knows its time, which precedes this one. An earlier call may have followed it.
+    Bounded(Time),
     Known(Time),
 }
 
@@ -44,6 +51,8 @@ struct FenceEntry {
     recorded_at: Time,
     /// Moves `cutoff` back, to before the call that has restarted the work.
     cutoff_margin: Duration,
+    /// The known cutoffs of the earlier fences, by their callers.
+    earlier_cutoffs: BTreeMap<Option<u64>, Time>,
 }
 
 #[derive(Debug, Default)]
@@ -56,7 +65,7 @@ pub(crate) struct CancellationTable {
 
 impl CancellationTable {
     /// Restores a fence for each recent cancellation on the disk, since a router may still repeat
-    /// its call. The cutoffs are lost, so the fences fail no call, and any other one replaces them.
+    /// its call. They have the epoch 0, so any other one replaces them.
     pub fn load(now: Time, engine: &Engine<impl Storage>) -> Result<Self, StorageError> {
         let mut table = Self::default();
         let cancellation = Cancellation {
@@ -90,7 +99,18 @@ impl CancellationTable {
         Some((entry.cancellation.fence, cutoff))
     }
 
+    /// Returns the latest cutoff that applies to the calls of `caller`, with the caller of its fence.
+    pub fn find_caller_cutoff(&self, key: Key, caller: u64) -> Option<(Option<u64>, Cutoff)> {
+        let (fence, cutoff) = self.find_cutoff(key)?;
+        let earlier = self.fences.get(key)?.earlier_cutoffs.iter();
+        (earlier.map(|(caller, time)| (*caller, Cutoff::Known(*time))))
+            .chain([(fence.caller, cutoff)])
+            .filter(|(other, _)| other.is_none_or(|other| other == caller))
+            .max_by_key(|(_, cutoff)| *cutoff)
+    }
+
     /// The query can precede the commit. The answer is then this node's lock time in `cancellation`.
+    /// Without either, `jobs` has the time since which this node has had the fence.
     pub fn answer_cutoff_query(
         &self,
         now: Time,
@@ -98,14 +118,23 @@ impl CancellationTable {
         cancellation: &Cancellation,
         sent_at_ns: u64,
         process_id: u64,
-    ) -> Answer {
+    ) -> QueryResult {
         let cutoff = match self.find_cutoff(key) {
             Some((fence, Cutoff::Known(cutoff))) if fence == cancellation.fence => Some(cutoff),
             _ => cancellation.find_lock_time(process_id),
         };
-        cutoff.map_or(Answer::Absent, |cutoff| Answer::Cutoff {
-            time_ns: convert_cutoff(now, cutoff, sent_at_ns),
-        })
+        if let Some(cutoff) = cutoff {
+            let time_ns = convert_cutoff(now, cutoff, sent_at_ns);
+            return Answer::Cutoff { time_ns }.into();
+        }
+        let bound = self.fences.get(key).map(|entry| LockedJob {
+            id: process_id,
+            locked_at_ns: convert_cutoff(now, entry.recorded_at, sent_at_ns),
+        });
+        QueryResult {
+            jobs: Vec::from_iter(bound),
+            ..QueryResult::default()
+        }
     }
 
     /// Moves the cutoff of `key` to `time` or earlier, on this node and on `peers`.
@@ -162,16 +191,27 @@ impl CancellationTable {
         let get_rank = |other: &Cancellation| (other.fence.epoch, !other.is_for_orphan);
         let is_new = Some(get_rank(cancellation)) > self.find_cancellation(key).map(get_rank);
         if is_new {
+            let previous = self.find_cutoff(key);
+            let mut earlier_cutoffs = (self.fences.get_mut(key))
+                .map(|entry| std::mem::take(&mut entry.earlier_cutoffs))
+                .unwrap_or_default();
+            if let Some((fence, Cutoff::Known(time))) = previous {
+                earlier_cutoffs.insert(fence.caller, time);
+            }
+            if earlier_cutoffs.len() > MAX_EARLIER_CUTOFF_COUNT {
+                earlier_cutoffs.pop_last();
+            }
             let entry = FenceEntry {
                 cancellation: cancellation.clone(),
                 cutoff: Cutoff::Unknown,
                 recorded_at: now,
                 cutoff_margin: Duration::ZERO,
+                earlier_cutoffs,
             };
             self.fences.insert(key, entry);
         }
         let cutoff = match cancellation.is_for_orphan {
-            true => is_new.then_some(Cutoff::Absent),
+            true => (is_new && cancellation.fence.epoch > 0).then_some(Cutoff::Absent),
             false => cancellation.find_lock_time(process_id).map(Cutoff::Known),
         };
         if let Some(cutoff) = cutoff {

@@ -254,7 +254,7 @@ impl Device {
                 self.handle_probe_reply(now, source.edge, Time::from_nanos(sent_at), out)
             }
             LinkMessage::Probe(value) => LinkMessage::ProbeReply(value).send(source.face, out),
-            LinkMessage::CheckWaiter(id) => {
+            LinkMessage::CheckWaiter(id) | LinkMessage::CheckCall(id, _) => {
                 if let Some(call) = self.calls.get_mut(&id)
                     && call.edge == source.edge
                 {
@@ -271,6 +271,10 @@ impl Device {
                     let pending_call = PendingCall {
                         started_at_ns: call.started_at.as_nanos(),
                         confirmed_at_ns: now.as_nanos(),
+                        check_id: match message {
+                            LinkMessage::CheckCall(_, check_id) => check_id,
+                            _ => 0,
+                        },
                         ..PendingCall::default()
                     };
                     LinkMessage::ConfirmCall(id, pending_call).send(source.face, out)

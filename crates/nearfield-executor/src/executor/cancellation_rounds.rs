@@ -117,6 +117,7 @@ impl<S: Storage> Executor<S> {
             }
             // A lock stores a record, which a cancel of unknown work must not.
             (Round::Prepare, answer) => {
+                request.prepared_at = now;
                 let is_locking = request.may_end_work(answer);
                 return self.query_register(now, request, result, is_locking);
             }
@@ -280,6 +281,9 @@ impl<S: Storage> Executor<S> {
             Some((Answer::Absent, _)) if !may_hide_work => Err(Answer::Absent),
             _ => request.plan_rounds(&self.engine, now < self.claim_deadline, result),
         };
+        request
+            .cancellation
+            .postpone_locks(now - request.prepared_at);
         let Some((_, identity)) = other_work.filter(|_| !may_hide_work) else {
             return match plan {
                 Ok(()) => self.start_next_round(now, request, out),

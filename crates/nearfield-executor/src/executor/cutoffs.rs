@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use nearfield_replication::Storage;
 use nearfield_wire::link::{CallCutoff, PendingCall, convert_cutoff};
-use nearfield_wire::{FaceId, Key, Outbox, Time};
+use nearfield_wire::{ErrorCode, FaceId, Failure, Key, Outbox, Time};
 
 use super::Executor;
 use crate::cancellations::Cutoff;
@@ -84,7 +84,12 @@ impl<S: Storage> Executor<S> {
     ) {
         let cutoff = match result.answer {
             Answer::Cutoff { time_ns } => Cutoff::Known(Time::from_nanos(time_ns)),
-            _ if has_replica_quorum(&self.engine, key, result) => Cutoff::Absent,
+            _ if has_replica_quorum(&self.engine, key, result) => {
+                let bound_ns = result.jobs.iter().map(|job| job.locked_at_ns).min();
+                bound_ns.map_or(Cutoff::Absent, |time_ns| {
+                    Cutoff::Bounded(Time::from_nanos(time_ns))
+                })
+            }
             _ => Cutoff::Unknown,
         };
         self.cancellations.record_cutoff(key, fence, cutoff);
@@ -106,25 +111,30 @@ impl<S: Storage> Executor<S> {
         let Some(key) = self.jobs.find_key(face, token) else {
             return;
         };
-        let (fence, cutoff) = match self.cancellations.find_cutoff(key) {
-            // It answers a check under an earlier fence.
-            Some((_, Cutoff::Unknown | Cutoff::Requested)) => return,
-            Some((fence, Cutoff::Known(cutoff)))
-                if fence.caller.is_none_or(|caller| caller == call.caller) =>
-            {
-                (fence, cutoff)
-            }
-            _ => return self.handle_confirmation(now, face, token, out),
-        };
         let is_sender = |waiter: &Waiter| (waiter.face, waiter.token) == (face, token);
-        let sender = (self.jobs.get_job(key).waiters.iter_calls()).find(|waiter| is_sender(waiter));
-        let Some(checked_at) = sender.and_then(|waiter| waiter.checked_at) else {
+        let job = self.jobs.get_job(key);
+        let sender = job.waiters.iter_calls().find(|waiter| is_sender(waiter));
+        let checked_at = sender.and_then(|waiter| waiter.checked_at);
+        // It answers the check of another node, or one under an earlier fence.
+        if call.check_id != 0 && checked_at != Some(Time::from_nanos(call.check_id))
+            || matches!(
+                self.cancellations.find_cutoff(key),
+                Some((_, Cutoff::Unknown | Cutoff::Requested))
+            )
+        {
+            return;
+        }
+        let is_confirmed = job.has_confirmed_caller;
+        let (caller, cutoff, is_known) =
+            match self.cancellations.find_caller_cutoff(key, call.caller) {
+                Some((caller, Cutoff::Known(cutoff))) => (caller, cutoff, true),
+                Some((caller, Cutoff::Bounded(bound))) if !is_confirmed => (caller, bound, false),
+                _ => return self.handle_confirmation(now, face, token, out),
+            };
+        let Some(checked_at) = checked_at else {
             return;
         };
-        let (delay, is_confirmed) = (
-            now - checked_at,
-            self.jobs.get_job(key).has_confirmed_caller,
-        );
+        let delay = now - checked_at;
         // This call may be the one that has resumed the job, after a slower confirmation.
         let cutoff = match is_confirmed {
             true => cutoff - delay.max(MAX_CONFIRMATION_DELAY),
@@ -136,7 +146,7 @@ impl<S: Storage> Executor<S> {
             && checked_at < cutoff + RECHECK_PERIOD
             && call.compute_latest_start(checked_at) < cutoff;
         if call.started_at_ns >= time_ns && !needs_recheck {
-            if !is_confirmed {
+            if !is_confirmed && let Some(fence) = self.cancellations.find_fence(key) {
                 // No node may cancel the call that restarts the work. After a failover it may meet a later
                 // cutoff, a faster confirmation, or an edge router that dates it more precisely.
                 let time = call.compute_latest_start(checked_at) - MAX_CONFIRMATION_DELAY;
@@ -150,7 +160,17 @@ impl<S: Storage> Executor<S> {
             edge: call.edge.into(),
             time_ns,
         };
-        let reply = Reply::new_cancelled(fence.caller, Some(call_cutoff));
+        let reply = match is_known {
+            true => Reply::new_cancelled(caller, Some(call_cutoff)),
+            false => Reply::Failure(Failure {
+                cancelled_caller: caller,
+                call_cutoff: Some(call_cutoff.into()),
+                ..Failure::new(
+                    ErrorCode::Unavailable,
+                    "the request was cancelled before its replicas restarted, and this call may be older",
+                )
+            }),
+        };
         self.answer_waiters(now, key, is_sender, &reply, out);
         let job = self.jobs.get_job_mut(key);
         if !job.has_confirmed_caller {

@@ -106,15 +106,17 @@ impl<S: Storage> Executor<S> {
         let mut checks = Vec::new();
         for waiter in job.waiters.iter_mut().filter(|waiter| waiter.is_call()) {
             if !was_confirmed || waiter.checked_at.is_none() && !waiter.is_handoff {
-                waiter.checked_at.get_or_insert(now);
-                checks.push((waiter.face, waiter.token, waiter.is_handoff));
+                let check_id = waiter.checked_at.get_or_insert(now).as_nanos();
+                checks.push((waiter.face, waiter.token, waiter.is_handoff, check_id));
             }
         }
-        for (face, token, is_handoff) in checks {
+        for (face, token, is_handoff, check_id) in checks {
             if is_handoff {
                 self.cancellations.send_fence(key, face, out);
+                LinkMessage::CheckWaiter(token).send(face, out);
+            } else {
+                LinkMessage::CheckCall(token, check_id).send(face, out);
             }
-            LinkMessage::CheckWaiter(token).send(face, out);
         }
     }
 

@@ -50,6 +50,10 @@ impl<S: Storage> Executor<S> {
         query: JobQuery,
         out: &mut impl Outbox,
     ) {
+        // The requester may have only the fence from its disk.
+        if matches!(query.kind, QueryKind::Cutoff { .. }) {
+            self.cancellations.send_fence(query.key, face, out);
+        }
         let requester = Requester {
             face: Some(face),
             query_id,
@@ -101,14 +105,8 @@ impl<S: Storage> Executor<S> {
             QueryKind::Commit => Some(self.commit_cancellation(now, key, cancellation, out)),
             QueryKind::Cutoff { sent_at_ns } => {
                 let process_id = self.jobs.get_process_id();
-                let answer = (self.cancellations).answer_cutoff_query(
-                    now,
-                    key,
-                    cancellation,
-                    sent_at_ns,
-                    process_id,
-                );
-                Some(answer.into())
+                let table = &self.cancellations;
+                Some(table.answer_cutoff_query(now, key, cancellation, sent_at_ns, process_id))
             }
             QueryKind::Abort => {
                 self.release_cancellation_lock(now, key, cancellation, out);

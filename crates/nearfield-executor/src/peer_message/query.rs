@@ -1,7 +1,9 @@
 //! The queries and answers that compute nodes exchange.
 
+use std::time::Duration;
+
 use nearfield_membership::Incarnation;
-use nearfield_wire::link::RequestState;
+use nearfield_wire::link::{RequestState, subtract_drift};
 use nearfield_wire::{Identity, Key, Time};
 use serde::{Deserialize, Serialize};
 
@@ -46,6 +48,14 @@ impl Cancellation {
 
     pub fn is_privileged(&self) -> bool {
         self.fence.caller.is_none()
+    }
+
+    /// Moves the cutoffs on by `duration`, which has passed since the last lock and before the
+    /// canceller's confirmation. An earlier call's own confirmation may then take that much longer.
+    pub fn postpone_locks(&mut self, duration: Duration) {
+        for job in &mut self.jobs {
+            job.locked_at_ns += subtract_drift(duration).as_nanos() as u64;
+        }
     }
 
     pub fn find_lock_time(&self, job_id: u64) -> Option<Time> {

@@ -74,6 +74,8 @@ pub(crate) struct CancellationRequest {
     /// `None` for an orphan.
     pub waiter: Option<Waiter>,
     pub cancellation: Cancellation,
+    /// When the first round ended.
+    pub prepared_at: Time,
     /// The latest request to the job's register locks it, and is no mere read.
     pub is_locking: bool,
     /// That of the job's register, once the cancellation has locked it. That precedes the confirmation.
@@ -108,6 +110,7 @@ impl CancellationRequest {
             identity,
             waiter,
             cancellation,
+            prepared_at: Time::MAX,
             is_locking: false,
             generation: None,
             has_stopped_job: false,

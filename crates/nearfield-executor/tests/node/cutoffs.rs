@@ -101,6 +101,7 @@ fn push_confirmation(
         confirmed_at_ns: (cluster.now + EDGE_OFFSET).as_nanos(),
         edge: "edge",
         caller,
+        check_id: cluster.hosts[node_index].last_check_id,
     };
     let message = LinkMessage::ConfirmCall(token, call);
     cluster.hosts[node_index].push_frame(ROUTER, |buffer| message.encode(buffer));
@@ -338,19 +339,25 @@ fn commit_cancels_only_the_calls_that_joined_before_the_lock() {
     ));
 }
 
+/// Returns the cutoff with which node 0 cancels a call from `called_at`, in whole milliseconds.
+fn measure_cutoff(cluster: &mut Cluster, called_at: Time) -> Time {
+    let token = send_detached_call(cluster, 0);
+    confirm_call(cluster, 0, token, 1, called_at);
+    match cluster.hosts[0].failures[&token].call_cutoff.as_deref() {
+        Some(&CallCutoff::EdgeTime { time_ns, .. }) => {
+            (Time::from_nanos(time_ns) - EDGE_OFFSET).round_up(Duration::from_millis(1))
+        }
+        cutoff => panic!("{cutoff:?} is no edge time"),
+    }
+}
+
 #[test]
 fn call_that_has_started_a_run_is_not_cancelled_by_a_more_precise_confirmation() {
     let (mut cluster, called_at, _) = cancel_request();
+    let cutoff = measure_cutoff(&mut cluster, called_at);
     let token = send_detached_call(&mut cluster, 0);
-    // The lock followed the call by 50 ms.
-    for offset_ms in [50, 45] {
-        confirm_call(
-            &mut cluster,
-            0,
-            token,
-            1,
-            called_at + Duration::from_millis(offset_ms),
-        );
+    for started_at in [cutoff, cutoff - Duration::from_millis(5)] {
+        confirm_call(&mut cluster, 0, token, 1, started_at);
     }
     assert_eq!(
         (cluster.count_executions(), cluster.get_reply(token)),
@@ -361,8 +368,8 @@ fn call_that_has_started_a_run_is_not_cancelled_by_a_more_precise_confirmation()
 #[test]
 fn call_that_has_started_a_run_is_not_cancelled_after_a_failover() {
     let (mut cluster, called_at, _) = cancel_request();
-    // The call precedes the lock by 5 ms, and its first confirmation is delayed by 15 ms.
-    let started_at = called_at + Duration::from_millis(45);
+    // The call precedes the cutoff by 5 ms, and its first confirmation is delayed by 15 ms.
+    let started_at = measure_cutoff(&mut cluster, called_at) - Duration::from_millis(5);
     let token = send_detached_call(&mut cluster, 0);
     cluster.hosts[0].is_paused = true;
     confirm_call(&mut cluster, 0, token, 1, started_at);
@@ -396,4 +403,113 @@ fn earlier_call_starts_no_run_after_every_replica_has_restarted() {
     let started_at = cluster.now;
     confirm_call(&mut cluster, 2, token, 1, started_at);
     assert_eq!(cluster.count_executions(), 1, "a later call has not run");
+}
+
+fn restart_replicas(cluster: &mut Cluster) {
+    let disks = std::array::from_fn(|index| cluster.get_disk(index).clone());
+    cluster.restart_with_disks(disks);
+    (cluster.hosts.iter_mut()).for_each(|host| host.confirms_cancellations = false);
+    cluster.advance_time(2000);
+}
+
+#[test]
+fn earlier_call_whose_device_still_waits_starts_no_run_after_every_replica_has_restarted() {
+    for node_index in 0..NODE_COUNT {
+        let (mut cluster, called_at, _) = cancel_request();
+        restart_replicas(&mut cluster);
+        let token = send_detached_call(&mut cluster, node_index);
+        confirm_call(&mut cluster, node_index, token, 1, called_at);
+        assert_eq!(cluster.count_executions(), 0);
+        let failure = &cluster.hosts[node_index].failures[&token];
+        assert_eq!(failure.code, ErrorCode::Unavailable);
+        assert!(failure.call_cutoff.is_some());
+    }
+}
+
+#[test]
+fn restarted_replica_takes_the_cutoff_from_the_others() {
+    for is_earlier in [false, true] {
+        let (mut cluster, called_at, cancelled_at) = cancel_request();
+        let disk = cluster.get_disk(0).clone();
+        cluster.start_next_incarnation(0, disk);
+        cluster.hosts[0].confirms_cancellations = false;
+        cluster.advance_time(2000);
+        let token = send_detached_call(&mut cluster, 0);
+        let started_at = if is_earlier { called_at } else { cancelled_at };
+        confirm_call(&mut cluster, 0, token, 1, started_at);
+        let expected = is_earlier.then_some(Reply::Failure(ErrorCode::Cancelled));
+        assert_eq!(cluster.get_reply(token), expected);
+        cluster.advance_time(100);
+        let mut executions = cluster.hosts.iter().flat_map(|host| &host.executions);
+        let has_run = executions.any(|run| run.identity == create_plain_identity(3));
+        assert_eq!(has_run, !is_earlier);
+    }
+}
+
+/// The confirmation spends 300 ms on a stalled link, while the call moves to node 2.
+#[test]
+fn answer_to_the_check_of_another_node_starts_no_run() {
+    let (mut cluster, called_at, _) = cancel_request();
+    send_detached_call(&mut cluster, 0);
+    let call = PendingCall {
+        started_at_ns: (called_at + EDGE_OFFSET).as_nanos(),
+        confirmed_at_ns: (cluster.now + EDGE_OFFSET).as_nanos(),
+        edge: "edge",
+        caller: 1,
+        check_id: cluster.hosts[0].last_check_id,
+    };
+    cluster.advance_time(300);
+    let token = send_detached_call(&mut cluster, 2);
+    let message = LinkMessage::ConfirmCall(token, call);
+    cluster.hosts[2].push_frame(ROUTER, |buffer| message.encode(buffer));
+    confirm_call(&mut cluster, 2, token, 1, called_at);
+    assert_eq!(cluster.count_executions(), 3);
+    let expected = Reply::Failure(ErrorCode::Cancelled);
+    assert_eq!(cluster.get_reply(token), Some(expected));
+}
+
+fn send_cancel(cluster: &mut Cluster, caller: u64) -> Option<Reply> {
+    let call = Call {
+        method: Method::Cancel,
+        caller,
+        ..Call::new()
+    };
+    cluster.hosts[2].confirms_cancellations = true;
+    let token = cluster.send_call(2, &create_plain_identity(3), call);
+    cluster.advance_time(100);
+    cluster.get_reply(token)
+}
+
+#[test]
+fn earlier_call_is_cancelled_although_another_device_has_cancelled_since() {
+    let (mut cluster, called_at, _) = cancel_request();
+    let expected = Reply::Failure(ErrorCode::NotFound);
+    assert_eq!(send_cancel(&mut cluster, 2), Some(expected));
+    let token = send_detached_call(&mut cluster, 0);
+    confirm_call(&mut cluster, 0, token, 1, called_at);
+    let expected = Reply::Failure(ErrorCode::Cancelled);
+    assert_eq!(cluster.get_reply(token), Some(expected));
+}
+
+/// The call precedes the cancel by 1 ms, and its confirmation takes 5 ms.
+#[test]
+fn call_that_precedes_its_cancel_by_less_than_a_network_delay_is_cancelled() {
+    let mut cluster = Cluster::with_slots(1);
+    for number in 0..4 {
+        cluster.send_interest(number as usize % 3, &create_plain_identity(number));
+    }
+    (cluster.hosts.iter_mut()).for_each(|host| host.sync_delay = Duration::from_millis(5));
+    let called_at = cluster.now;
+    cluster.advance_time(1);
+    let expected = Reply::Status(RequestState::Cancelled, None);
+    assert_eq!(send_cancel(&mut cluster, 1), Some(expected));
+    cluster.hosts[0].confirms_cancellations = false;
+    let token = send_detached_call(&mut cluster, 0);
+    cluster.hosts[0].is_paused = true;
+    push_confirmation(&mut cluster, 0, token, 1, called_at);
+    cluster.advance_time(5);
+    cluster.hosts[0].is_paused = false;
+    cluster.advance_time(10);
+    let expected = Reply::Failure(ErrorCode::Cancelled);
+    assert_eq!(cluster.get_reply(token), Some(expected));
 }

@@ -60,6 +60,7 @@ pub struct Host {
     pub confirms_cancellations: bool,
     /// How often the node has asked for a confirmation.
     pub check_count: usize,
+    pub last_check_id: u64,
     /// That of the latest status.
     pub status_version: String,
     /// The tasks that were started while `are_tasks_paused`.
@@ -155,6 +156,7 @@ impl Host {
             confirms_cancellations: true,
             status_version: String::new(),
             check_count: 0,
+            last_check_id: 0,
             tasks: Vec::new(),
             are_tasks_paused: false,
             are_syncs_paused: false,
@@ -330,6 +332,13 @@ impl Host {
     }
 
     fn record_link_message(&mut self, message: LinkMessage<'_>) {
+        let message = match message {
+            LinkMessage::CheckCall(token, check_id) => {
+                self.last_check_id = check_id;
+                LinkMessage::CheckWaiter(token)
+            }
+            message => message,
+        };
         self.check_count += usize::from(matches!(message, LinkMessage::CheckWaiter(_)));
         match message {
             LinkMessage::Announcement(announcement) => self.announcement = announcement,

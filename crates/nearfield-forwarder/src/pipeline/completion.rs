@@ -127,7 +127,9 @@ impl<O: Observer> Forwarder<O> {
             self.mark_admitted_entry(id);
         }
         match failure.code {
-            _ if is_pinned => self.finish_entry(now, id, Reply::Failure(&failure), out),
+            _ if is_pinned || failure.call_cutoff.is_some() => {
+                self.finish_entry(now, id, Reply::Failure(&failure), out)
+            }
             // The node dropped abandoned work before it heard of a new waiter.
             ErrorCode::DeadlineExceeded if is_current_hop && !is_stale => {
                 self.send_interest(now, id, &digest, hop, out);
@@ -278,7 +280,9 @@ impl<O: Observer> Forwarder<O> {
             self.waiter_count -= 1;
             waiter.face.remove_request(waiter.get_key(id));
             let cancellation = match reply {
-                Reply::Failure(failure) if failure.code == ErrorCode::Cancelled => {
+                Reply::Failure(failure)
+                    if failure.code == ErrorCode::Cancelled || failure.call_cutoff.is_some() =>
+                {
                     Some(self.limit_cancellation(created_at, &waiter, failure))
                 }
                 _ => None,

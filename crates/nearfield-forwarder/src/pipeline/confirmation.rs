@@ -24,6 +24,7 @@ impl<O: Observer> Forwarder<O> {
         now: Time,
         hop: HopIndex,
         token: u64,
+        check_id: u64,
         out: &mut impl Outbox,
     ) {
         let Some(id) = self.find_awaiting_entry(hop, token) else {
@@ -45,6 +46,9 @@ impl<O: Observer> Forwarder<O> {
             let can_ask =
                 !waiter.face.is_device() || waiter.flags.contains(InterestFlags::CONFIRMS_CALL);
             match waiter.get_link().filter(|_| can_ask) {
+                Some((face, token)) if check_id != 0 => {
+                    LinkMessage::CheckCall(token, check_id).send(face, out)
+                }
                 Some((face, token)) => LinkMessage::CheckWaiter(token).send(face, out),
                 None => {
                     let oldest = oldest_by_caller.entry(waiter.caller).or_insert(waiter);
@@ -53,7 +57,8 @@ impl<O: Observer> Forwarder<O> {
             }
         }
         for waiter in oldest_by_caller.into_values() {
-            self.send_confirmation(id, describe_call(now, &self.config.name, waiter), out);
+            let call = describe_call(now, &self.config.name, waiter, check_id);
+            self.send_confirmation(id, call, out);
         }
     }
 
@@ -81,7 +86,8 @@ impl<O: Observer> Forwarder<O> {
         if let Some(call) = call {
             waiter.lower_start_time(call.compute_latest_start(now));
         }
-        let call = describe_call(now, &self.config.name, waiter);
+        let check_id = call.map_or(0, |call| call.check_id);
+        let call = describe_call(now, &self.config.name, waiter, check_id);
         self.send_confirmation(id, call, out);
     }
 
@@ -100,7 +106,7 @@ impl<O: Observer> Forwarder<O> {
         message.send(hop.face, out);
     }
 
-    /// Returns the `cancelled` for `waiter`, or `None` if `failure` is limited to other calls. The
+    /// Returns the failure for `waiter`, or `None` if `failure` is limited to other calls. The
     /// entry sent its Interest at or after `created_at`.
     #[cold]
     pub(super) fn limit_cancellation(
@@ -133,11 +139,17 @@ impl<O: Observer> Forwarder<O> {
     }
 }
 
-fn describe_call<'a>(now: Time, edge: &'a str, waiter: &Waiter) -> Option<PendingCall<'a>> {
+fn describe_call<'a>(
+    now: Time,
+    edge: &'a str,
+    waiter: &Waiter,
+    check_id: u64,
+) -> Option<PendingCall<'a>> {
     (waiter.face.is_device() && waiter.method.may_start_work()).then(|| PendingCall {
         started_at_ns: waiter.get_start_time().as_nanos(),
         confirmed_at_ns: now.as_nanos(),
         edge,
         caller: waiter.caller,
+        check_id,
     })
 }

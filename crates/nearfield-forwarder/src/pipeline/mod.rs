@@ -306,7 +306,12 @@ impl<O: Observer> Forwarder<O> {
                 self.record_link_activity(now, face, LinkActivity::PeerReport, out)
             }
             (LinkMessage::Status(status), Some(hop)) => self.handle_status(now, hop, status, out),
-            (LinkMessage::CheckWaiter(token), Some(hop)) => self.check_waiter(now, hop, token, out),
+            (LinkMessage::CheckWaiter(token), Some(hop)) => {
+                self.check_waiter(now, hop, token, 0, out)
+            }
+            (LinkMessage::CheckCall(token, check_id), Some(hop)) => {
+                self.check_waiter(now, hop, token, check_id, out)
+            }
             (LinkMessage::ConfirmWaiter(token), _) => {
                 self.confirm_waiter(now, face, token, None, out)
             }

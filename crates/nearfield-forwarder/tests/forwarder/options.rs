@@ -378,7 +378,11 @@ fn delayed_cancellation_spares_calls_that_have_merged_since() {
 
 #[test]
 fn cancellation_with_a_cutoff_spares_later_calls() {
-    for has_moved in [false, true] {
+    for (has_moved, code) in [
+        (false, ErrorCode::Cancelled),
+        (true, ErrorCode::Cancelled),
+        (false, ErrorCode::Unavailable),
+    ] {
         let (mut network, zone) = create_zone(1, 1);
         network.advance_ms(100);
         let job = network.start_job(&zone, &Call::new(1));
@@ -405,16 +409,51 @@ fn cancellation_with_a_cutoff_spares_later_calls() {
         }
         let failure = nearfield_wire::Failure {
             call_cutoff: Some(take_earliest_cutoff(&mut network, &job).into()),
-            ..nearfield_wire::Failure::new(ErrorCode::Cancelled, "scripted")
+            ..nearfield_wire::Failure::new(code, "scripted")
         };
         network.send_nack(&job, &failure, None);
-        network.assert_failure(devices[0], ErrorCode::Cancelled);
+        network.assert_failure(devices[0], code);
         let job = expect_one(network.take_jobs(&zone.computes));
         network.send_result(&job);
         for device in &devices[1..] {
             assert_eq!(network.take_replies(*device), [Ok(encode_params(1))]);
         }
         network.assert_tables_empty();
+    }
+}
+
+#[test]
+fn confirmation_names_the_check_that_it_answers() {
+    for flag in [InterestFlags::empty(), InterestFlags::CONFIRMS_CALL] {
+        let (mut network, zone) = create_zone(1, 1);
+        let mut call = Call::new(1);
+        call.flags |= flag;
+        let job = network.start_job(&zone, &call);
+        network.send_frame(job.face, |buffer| {
+            LinkMessage::CheckCall(job.token, 7).encode(buffer)
+        });
+        let checks =
+            network.take_frames(zone.devices[0], |face, frame| {
+                match parse_link_message(frame)? {
+                    LinkMessage::CheckCall(token, check_id) => Some((face, token, check_id)),
+                    _ => None,
+                }
+            });
+        for (face, token, check_id) in checks {
+            let call = PendingCall {
+                check_id,
+                ..PendingCall::default()
+            };
+            network.send_frame(face, |buffer| {
+                LinkMessage::ConfirmCall(token, call).encode(buffer)
+            });
+        }
+        let check_ids =
+            network.take_frames(job.node, |_, frame| match parse_link_message(frame)? {
+                LinkMessage::ConfirmCall(_, call) => Some(call.check_id),
+                _ => None,
+            });
+        assert_eq!(check_ids, [7]);
     }
 }
 

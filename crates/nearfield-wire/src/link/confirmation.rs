@@ -20,6 +20,9 @@ pub struct PendingCall<'a> {
     /// The edge router's name. This and `caller` are ignored in a device's message.
     pub edge: &'a str,
     pub caller: u64,
+    /// That of the check which this answers, or zero. An answer to an earlier check has an unknown delay.
+    #[serde(skip)]
+    pub check_id: u64,
 }
 
 impl PendingCall<'_> {
@@ -48,7 +51,8 @@ impl CallCutoff {
     }
 }
 
-fn subtract_drift(duration: Duration) -> Duration {
+/// Returns the least that another host can have measured for `duration`.
+pub fn subtract_drift(duration: Duration) -> Duration {
     duration - duration / DRIFT_DIVISOR
 }
 

@@ -13,7 +13,7 @@ mod transfer;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::confirmation::{CallCutoff, PendingCall, convert_cutoff};
+pub use self::confirmation::{CallCutoff, PendingCall, convert_cutoff, subtract_drift};
 pub use self::lineage::RouteLineage;
 pub use self::load::{
     CANNOT_SERVE, FunctionLoad, FunctionShares, LoadReport, STARTS_ON_DEMAND, ZoneLoad,
@@ -96,6 +96,8 @@ pub enum LinkMessage<'a> {
         /// The sender counts towards the majority of its zone.
         has_vote: bool,
     },
+    /// A [`LinkMessage::CheckWaiter`] and its [`PendingCall::check_id`], which travels as an optional trailer.
+    CheckCall(u64, u64),
 }
 
 impl<'a> LinkMessage<'a> {
@@ -106,7 +108,15 @@ impl<'a> LinkMessage<'a> {
         match &mut message {
             _ if trailer.is_empty() => {}
             Self::ConfirmWaiter(token) => {
-                message = Self::ConfirmCall(*token, crate::decode_message(trailer)?)
+                let (mut call, trailer): (PendingCall, _) =
+                    postcard::take_from_bytes(trailer).map_err(invalid)?;
+                if !trailer.is_empty() {
+                    call.check_id = crate::decode_message(trailer)?;
+                }
+                message = Self::ConfirmCall(*token, call)
+            }
+            Self::CheckWaiter(token) => {
+                message = Self::CheckCall(*token, crate::decode_message(trailer)?)
             }
             Self::Announcement(announcement) => {
                 announcement.sites = crate::decode_message(trailer)?
@@ -128,7 +138,10 @@ impl<'a> LinkMessage<'a> {
     /// Appends the message to `buffer` as one frame.
     pub fn encode(&self, buffer: &mut Vec<u8>) {
         if let Self::ConfirmCall(token, call) = self {
-            let message = (Self::ConfirmWaiter(*token), call);
+            let message = (Self::ConfirmWaiter(*token), call, call.check_id);
+            return crate::encode_message(buffer, Channel::Link, &message);
+        } else if let Self::CheckCall(token, check_id) = self {
+            let message = (Self::CheckWaiter(*token), check_id);
             return crate::encode_message(buffer, Channel::Link, &message);
         }
         if let Self::Announcement(Announcement { sites, .. }) = self
