@@ -141,15 +141,16 @@ fn cancelling_a_running_request_spares_its_neighbours() -> Result<()> {
             let params = requests[11].to_string();
             let arguments = ["cancel", FUNCTION, "--params", &params];
             let run_cancel = || deployment.cluster.run_command(&arguments);
-            if is_drain_slow {
-                assert_fails_with(run_cancel(), "repeat the cancellation");
-                return deployment.create_file("released");
-            }
             thread::scope(|scope| {
                 let cancellation = scope.spawn(run_cancel);
                 wait_until("the request's task is cancelled", TIMEOUT, || {
                     Ok(deployment.project.get_path("output/cancelled").exists())
                 })?;
+                if is_drain_slow {
+                    // The cancel must outlast the progress timeout.
+                    thread::sleep(std::time::Duration::from_secs(4));
+                    assert!(!cancellation.is_finished());
+                }
                 deployment.create_file("released")?;
                 cancellation.join().unwrap().map(drop)
             })
