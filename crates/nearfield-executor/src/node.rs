@@ -216,7 +216,12 @@ impl<S: Storage> ComputeNode<S> {
                         self.exit(convert_open_error(error));
                     }
                 }
-                AgentAction::Drained => self.has_moved_shards = true,
+                AgentAction::Drained => {
+                    self.has_moved_shards = true;
+                    if let Some(executor) = self.get_executor_mut() {
+                        executor.engine.finish_drain(now);
+                    }
+                }
                 AgentAction::Exit(reason) => self.exit(reason.into()),
             }
         }
@@ -414,6 +419,7 @@ impl<S: Storage> Endpoint for ComputeNode<S> {
             self.agent
                 .report_synced_age(executor.engine.get_synced_age());
             self.agent.set_has_work(!executor.may_exit());
+            self.agent.set_has_runs(executor.has_executions());
             if self.has_moved_shards
                 && executor.may_exit()
                 && !executor.engine.has_dependent_holder()

@@ -162,6 +162,9 @@ pub struct Heartbeat {
     pub intent: LifecycleState,
     /// The sender has executions or transfers, which a drain must finish.
     pub has_work: bool,
+    /// The sender has executions, which the end of its lease would kill.
+    #[serde(default)]
+    pub has_runs: bool,
     /// The evicting incarnations that the sender, as their witness, has stopped renewing.
     pub refusals: Vec<Incarnation>,
     /// The completed steps of reconfigurations that are still pending.
@@ -240,4 +243,8 @@ pub enum ControlMessage {
         request: LeaseRequest,
         witness: Incarnation,
     },
+    /// The sender drains while no controller answers. Since protocol version 2.
+    WitnessDraining(Incarnation),
+    /// Answers that: without the draining witnesses, the sender's runs would lose their lease.
+    WitnessNeeded,
 }

@@ -10,7 +10,7 @@ use crate::message::*;
 use crate::{HEARTBEAT_INTERVAL, LEASE_DURATION};
 
 /// The period of registrations, and of heartbeats that renew no lease.
-const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+pub(super) const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// A draining node stops waiting for its shards to move when no controller answers for this long.
 const DRAIN_CONTROLLER_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -26,10 +26,11 @@ impl Agent {
         if std::mem::take(&mut self.has_new_controller) || controller_silence >= RETRY_INTERVAL {
             self.leader_index = None;
         }
+        self.announce_drain(now);
         if controller_silence >= DRAIN_CONTROLLER_TIMEOUT && !self.is_being_removed() {
             match self.intent {
-                LifecycleState::Serve => {}
-                LifecycleState::Drain => self.finish_drain(),
+                LifecycleState::Drain if now >= self.needed_until => self.finish_drain(),
+                LifecycleState::Serve | LifecycleState::Drain => {}
                 LifecycleState::Leave => return self.exit(ExitReason::Left),
             }
         }
@@ -47,6 +48,7 @@ impl Agent {
             needs_snapshot: self.needs_snapshot,
             intent: self.intent,
             has_work: self.has_work,
+            has_runs: self.has_runs,
             refusals: self.witness.list_refusals(now, holder, &map),
             steps: self.steps.iter().copied().collect(),
             is_copy_stalled: self.is_copy_stalled,
@@ -89,7 +91,7 @@ impl Agent {
     }
 
     /// Each node is one of its own witnesses.
-    fn send_to_peer(&mut self, now: Time, name: &str, message: ControlMessage) {
+    pub(super) fn send_to_peer(&mut self, now: Time, name: &str, message: ControlMessage) {
         if name == self.config.descriptor.name {
             self.handle_message(now, name, message);
         } else {

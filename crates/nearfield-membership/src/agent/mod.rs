@@ -2,6 +2,7 @@
 //! lease, acts as a witness and reports reconfiguration steps.
 
 mod age;
+mod draining_witnesses;
 mod follower;
 mod heartbeat;
 
@@ -87,6 +88,10 @@ pub struct Agent {
     witness: Witness,
     intent: LifecycleState,
     has_work: bool,
+    has_runs: bool,
+    draining_witnesses: BTreeSet<Incarnation>,
+    /// Until this time, a holder may need this draining node as a witness.
+    needed_until: Time,
     is_copy_stalled: bool,
     is_drained: bool,
     has_exited: bool,
@@ -125,6 +130,9 @@ impl Agent {
             witness: Witness::default(),
             intent: LifecycleState::Serve,
             has_work: false,
+            has_runs: false,
+            draining_witnesses: BTreeSet::new(),
+            needed_until: now,
             is_copy_stalled: false,
             is_drained: false,
             has_exited: false,
@@ -215,15 +223,18 @@ impl Agent {
         self.lease.get_kill_time(now, holds_claims, has_runs)
     }
 
-    /// Returns whether the node may send a new claim: it is not draining, and at least half of its
-    /// lease is left.
+    /// Returns whether the node may send a new claim: it is not draining, at least half of its
+    /// lease is left, and that lease does not depend on draining witnesses.
     pub fn may_claim(&self, now: Time) -> bool {
         now < self.get_claim_deadline()
     }
 
     /// Returns the time at which [`may_claim`](Self::may_claim) turns false without a renewal.
     pub fn get_claim_deadline(&self) -> Time {
-        if self.intent == LifecycleState::Serve && !self.has_exited {
+        if self.intent == LifecycleState::Serve
+            && !self.has_exited
+            && !self.needs_draining_witnesses()
+        {
             self.lease.get_claim_deadline()
         } else {
             Time::ZERO
@@ -237,6 +248,7 @@ impl Agent {
     /// Stops claiming, and asks the controllers when the node may exit for a restart.
     pub fn start_drain(&mut self, now: Time) {
         self.intent = self.intent.max(LifecycleState::Drain);
+        self.wait_for_holders(now);
         match self.membership {
             Some(_) => self.next_heartbeat_at = now,
             None => self.exit(ExitReason::Left),
@@ -248,6 +260,11 @@ impl Agent {
         if mem::replace(&mut self.has_work, has_work) && !has_work && self.is_draining() {
             self.next_heartbeat_at = self.last_heartbeat_at;
         }
+    }
+
+    /// Records whether the node has executions, which the end of its lease would kill.
+    pub fn set_has_runs(&mut self, has_runs: bool) {
+        self.has_runs = has_runs;
     }
 
     /// Records whether the node's disk is too full or too slow to receive shards.
@@ -331,6 +348,10 @@ impl Agent {
             ControlMessage::WitnessRenewal { request, witness } => {
                 self.handle_witness_renewal(now, from, request, witness);
             }
+            ControlMessage::WitnessDraining(witness) => {
+                self.handle_draining_witness(now, from, witness)
+            }
+            ControlMessage::WitnessNeeded => self.wait_for_holders(now),
             message => {
                 if let Some(controller_index) = self.find_controller(from) {
                     self.handle_controller_message(now, controller_index, message);

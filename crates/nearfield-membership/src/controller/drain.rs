@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use super::balancer::ShardBalancer;
 use super::recovery::Context;
+use crate::LifecycleState;
+use crate::lease::get_witness_quorum;
 use crate::map::*;
 
 /// How long a draining node stays for shards that cannot move and would lack a quorum without it.
@@ -20,8 +22,7 @@ impl Context<'_> {
     pub fn is_serving(&self, node: &Node) -> bool {
         !node.is_witness
             && node.is_active()
-            && self.observations.get_intent(node.get_latest_incarnation())
-                == crate::LifecycleState::Serve
+            && self.observations.get_intent(node.get_latest_incarnation()) == LifecycleState::Serve
     }
 }
 
@@ -39,10 +40,44 @@ pub(super) fn finish_drains(context: &Context, balancer: &ShardBalancer, draft: 
             Some(Liveness::Draining) if record.liveness == Liveness::Draining => false,
             _ => continue,
         };
-        if may_exit(context, record.incarnation, keeps_shards, balancer, draft) {
+        if may_exit(context, record.incarnation, keeps_shards, balancer, draft)
+            && !is_needed_witness(context, record, draft)
+        {
             draft.advance_liveness(record.incarnation, Liveness::Drained);
         }
     }
+}
+
+/// Returns whether a run could lose its lease if `witness` became drained and the controllers stopped next.
+/// Drained nodes then exit, but stay in the witness sets. So many nodes exit in rounds, as the sets shrink.
+fn is_needed_witness(context: &Context, witness: &IncarnationRecord, draft: &Draft) -> bool {
+    let (now, observations, witness_id) = (context.now, context.observations, witness.incarnation);
+    let is_staying = |member: &&Incarnation| {
+        **member != witness_id
+            && (draft.get_record(**member))
+                .is_some_and(|record| record.liveness < Liveness::Drained)
+    };
+    let is_overdue = observations.get_exit_delay(now, witness_id) >= Some(QUORUM_WAIT_TIMEOUT);
+    let group = witness
+        .witness_sets
+        .last()
+        .map_or(&[][..], |set| &set.members);
+    (group.iter().filter(is_staying))
+        .filter(|holder| observations.is_responsive(now, **holder))
+        .filter_map(|holder| draft.get_record(*holder))
+        .any(|holder| {
+            // A serving holder may start runs for ever, and a set of two cannot shrink to a quorum.
+            let may_wait = |set: &WitnessSet| match observations.get_intent(holder.incarnation) {
+                LifecycleState::Serve => !is_overdue && set.members.len() > QUORUM,
+                _ => observations.has_runs(holder.incarnation),
+            };
+            holder.witness_sets.iter().any(|set| {
+                may_wait(set)
+                    && set.members.contains(&witness_id)
+                    && set.members.iter().filter(is_staying).count()
+                        < get_witness_quorum(set.members.len())
+            })
+        })
 }
 
 fn may_exit(

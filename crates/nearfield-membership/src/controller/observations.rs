@@ -18,6 +18,7 @@ struct NodeObservation {
     last_lease_at: Time,
     intent: LifecycleState,
     is_copy_stalled: bool,
+    has_runs: bool,
     /// When the draining incarnation finished its work.
     idle_since: Option<Time>,
     /// When any incarnation of the node last reported a valid lease.
@@ -51,6 +52,7 @@ impl Observations {
         let node = self.observe_incarnation(now, heartbeat.request.holder);
         node.last_heartbeat_at = Some(now);
         node.is_copy_stalled = heartbeat.is_copy_stalled;
+        node.has_runs = heartbeat.has_runs;
         if heartbeat.has_lease {
             node.last_lease_at = now;
             node.last_working_at = now;
@@ -102,6 +104,11 @@ impl Observations {
     pub fn is_copy_stalled(&self, incarnation: Incarnation) -> bool {
         self.get_observation(incarnation)
             .is_some_and(|node| node.is_copy_stalled)
+    }
+
+    pub fn has_runs(&self, incarnation: Incarnation) -> bool {
+        self.get_observation(incarnation)
+            .is_some_and(|node| node.has_runs)
     }
 
     /// Returns for how long `incarnation` has waited to exit, or `None` while it serves or has work.

@@ -132,6 +132,7 @@ impl Planner {
             needs_snapshot: false,
             intent: LifecycleState::Serve,
             has_work: false,
+            has_runs: false,
             refusals: Vec::new(),
             steps: Vec::new(),
             is_copy_stalled,

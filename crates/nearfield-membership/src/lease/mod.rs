@@ -28,7 +28,7 @@ const STOP_MARGIN: Duration = Duration::from_millis(500);
 
 /// Returns how many of `witness_count` witnesses renew a lease together: a majority, and never only
 /// the holder itself.
-fn get_witness_quorum(witness_count: usize) -> usize {
+pub(crate) fn get_witness_quorum(witness_count: usize) -> usize {
     (witness_count / 2 + 1).max(2)
 }
 

@@ -127,6 +127,11 @@ impl<S: Storage> Engine<S> {
     ) -> StorageResult {
         self.coordinator.clock.observe_ballot(request.get_ballot());
         if matches!(request, Request::Claim { .. })
+            && self.drain.ignores_claim(&self.shared.topology, key)
+        {
+            return Ok(());
+        }
+        if matches!(request, Request::Claim { .. })
             && sender != self.shared.topology.local.node
             && self
                 .coordinator

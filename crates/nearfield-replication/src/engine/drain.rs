@@ -24,8 +24,7 @@ const LEAVE_FLUSH_DELAY: Duration = Duration::from_millis(1);
 #[derive(Default)]
 pub(super) struct ReplicaDrain {
     is_draining: bool,
-    /// The claims that this replica knew of when the map first showed it as drained, until their
-    /// holders have left them.
+    /// The claims that this replica knew of at the end of its drain, until their holders have left them.
     claims_at_drain: Option<BTreeSet<(Key, Ballot)>>,
     /// `Time::ZERO` until `claims_at_drain` is set.
     serving_holder_deadline: Time,
@@ -108,9 +107,17 @@ impl ReplicaDrain {
         }
     }
 
-    /// Lists the claims once the map shows this node as drained. Later ones could delay it for ever.
+    /// Returns whether to ignore a claim of `key`. This replica would not wait for it, and
+    /// without controllers, nothing keeps the other replicas from exiting too.
+    pub fn ignores_claim(&self, topology: &Topology, key: Key) -> bool {
+        (self.claims_at_drain.as_ref())
+            .is_some_and(|claims| claims.iter().all(|(other, _)| *other != key))
+            && !is_drained(topology, topology.local)
+    }
+
+    /// Lists the claims once, at the end of the drain. Later ones could delay the exit for ever.
     pub fn record_claims(&mut self, shared: &mut Shared, acceptor: &Acceptor<impl Storage>) {
-        if self.claims_at_drain.is_some() || !is_drained(&shared.topology, shared.topology.local) {
+        if self.claims_at_drain.is_some() {
             return;
         }
         let map = &shared.topology.map;
@@ -154,9 +161,13 @@ impl ReplicaDrain {
         claims.filter(move |(key, ballot)| {
             let members = topology.get_configuration(key.get_shard()).members.iter();
             let live_members = members.filter(|member| topology.map.is_live(**member));
+            // A drain that has ended without controllers cannot tell which other replicas will stay.
+            let staying_members = live_members.clone().filter(|member| {
+                is_drained(topology, topology.local) && !is_drained(topology, **member)
+            });
             topology.is_replica(key.get_shard())
-                && live_members.clone().count() >= QUORUM
-                && live_members.filter(|member| !is_drained(topology, **member)).count() < QUORUM
+                && live_members.count() >= QUORUM
+                && staying_members.count() < QUORUM
                 && !topology.is_dead(ballot.owner)
                 && !self.can_holder_store_alone(shared, *key, *ballot)
                 // Without controllers, no map would show the holder's death.

@@ -67,6 +67,14 @@ impl<S: Storage> Engine<S> {
         self.drain.start_drain();
     }
 
+    /// Records that no more shards will move away, which the map shows only if a controller has answered.
+    pub fn finish_drain(&mut self, now: Time) {
+        self.process_input(now, |engine| {
+            (engine.drain).record_claims(&mut engine.shared, &engine.acceptor);
+            Ok(())
+        });
+    }
+
     /// Like [`holds_claims`](Self::holds_claims), but a draining node disregards an outcome that it
     /// has synced, if the shard's only other replica has left. That replica may never return, and
     /// every quorum of the shard will read this disk.
@@ -101,7 +109,9 @@ impl<S: Storage> Engine<S> {
         if deletion.map(|deletion| deletion.number) > previous.map(ClusterMap::get_version) {
             self.next_deletion = self.shared.wakeup.schedule(self.shared.now);
         }
-        self.drain.record_claims(&mut self.shared, &self.acceptor);
+        if is_drained(&self.shared.topology, self.shared.topology.local) {
+            self.drain.record_claims(&mut self.shared, &self.acceptor);
+        }
         self.shared.links.update_dials(&self.shared.topology.map);
         self.resolve_faces()?;
         self.coordinator.handle_map_change(&mut self.shared);

@@ -5,7 +5,7 @@ use nearfield_replication::Event;
 use crate::harness::{Call, Cluster};
 use crate::node::compute_key;
 
-fn start_drain(cluster: &mut Cluster, node: usize) {
+pub fn start_drain(cluster: &mut Cluster, node: usize) {
     let process = cluster.nodes[node].process.as_mut().unwrap();
     process.agent.start_drain(cluster.now);
 }
@@ -17,7 +17,7 @@ fn start_parent(cluster: &mut Cluster, runtime_seconds: u64) {
 }
 
 /// Stops `nodes` as SIGTERM does, and waits until they have exited.
-fn stop_nodes(cluster: &mut Cluster, nodes: &[usize]) {
+pub fn stop_nodes(cluster: &mut Cluster, nodes: &[usize]) {
     nodes.iter().for_each(|node| start_drain(cluster, *node));
     cluster.wait_until(120, |cluster| {
         (nodes.iter()).all(|node| cluster.nodes[*node].process.is_none())

@@ -4,6 +4,7 @@ mod ages;
 mod bulk_copies;
 mod catch_up;
 mod claims;
+mod cluster_stops;
 mod cold_reads;
 mod committed_results;
 mod copied_disks;

@@ -134,7 +134,10 @@ impl Cluster {
                     .engine
                     .iter_mut()
                     .for_each(|engine| engine.set_map(self.now, get_map())),
-                AgentAction::Drained => process.is_drained = true,
+                AgentAction::Drained => {
+                    process.is_drained = true;
+                    (process.engine.iter_mut()).for_each(|engine| engine.finish_drain(self.now));
+                }
                 AgentAction::Exit(ExitReason::Evicted) => self.restart_node(index),
                 AgentAction::Exit(_) => self.kill_node(index),
                 _ => {}
@@ -210,6 +213,7 @@ impl Cluster {
             engine.start_drain();
         }
         process.agent.set_has_work(engine.has_unfinished_claims());
+        process.agent.set_has_runs(!process.executions.is_empty());
         process
             .agent
             .record_outcome_position(engine.get_outcome_position());
