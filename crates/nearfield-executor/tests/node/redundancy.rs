@@ -338,6 +338,29 @@ fn cancellation_outlasts_the_disks_that_committed_it() {
 }
 
 #[test]
+fn cancellation_that_a_later_job_has_replaced_outlasts_the_disks_that_committed_it() {
+    let mut cluster = Cluster::with_settings(create_settings());
+    cluster.submit_queued_job();
+    cluster.send_method(1, Method::Cancel, 1, 0);
+    cluster.submit_job(1, 1, 0);
+    cluster.cancel_queued_job();
+    let list_cancellations = |cluster: &Cluster, index: usize| {
+        let executor = cluster.hosts[index].node.get_executor().unwrap();
+        executor.get_engine().list_cancellations(10).unwrap()
+    };
+    cluster.advance_time(3000);
+    let expected = list_cancellations(&cluster, 1);
+    assert_eq!(expected.len(), 2);
+    for index in 0..NODE_COUNT {
+        cluster.restart_node(index, MemoryStorage::new());
+        cluster.advance_time(3000);
+    }
+    for index in 0..NODE_COUNT {
+        assert_eq!(list_cancellations(&cluster, index), expected);
+    }
+}
+
+#[test]
 fn former_replica_ends_a_copy_from_a_disk() {
     let mut cluster = Cluster::with_settings(create_settings());
     cluster.move_shards([0, 1]);

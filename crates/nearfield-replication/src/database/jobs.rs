@@ -2,14 +2,14 @@
 
 use std::ops::ControlFlow;
 
-use nearfield_wire::Key;
+use nearfield_wire::{IdentityRef, Key};
 use serde::{Deserialize, Serialize};
 
 use super::{Database, StorageResult};
 use crate::job::RemovalHorizon;
 use crate::job::convert_job_key;
-use crate::outcome::OutcomeRecord;
-use crate::{Ballot, CancellationRecord, JobEvent, JobState, Storage, Table};
+use crate::outcome::{OutcomeRecord, OutcomeTimes};
+use crate::{Ballot, CancellationRecord, JobEvent, JobRecord, JobState, Storage, Table};
 
 /// All follow the index of failures.
 const PENDING_PREFIX: [u8; 2] = [0xff, 0];
@@ -17,6 +17,13 @@ const CANCELLATION_PREFIX: [u8; 2] = [0xff, 1];
 /// The cancellations that found no pending job. They have the identifier 0.
 const CALL_CANCELLATION_PREFIX: [u8; 2] = [0xff, 2];
 const END_PREFIX: [u8; 2] = [0xff, 3];
+
+/// Marks the record of a cancelled job that has left its register. No function has an empty name.
+const REPLACED_JOB_IDENTITY: IdentityRef = IdentityRef {
+    function: &[],
+    version: b"replaced",
+    params: &[],
+};
 
 /// The outcome that this disk has had beside a pending job, without the content of a result.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -43,14 +50,26 @@ fn encode_cancellation_key(cancellation: &CancellationRecord) -> Vec<u8> {
     }
 }
 
+/// Converts the key of a register to that of its replaced job `id`, which is in the same shard, and back.
+fn convert_replaced_job_key(Key(mut bytes): Key, id: u64) -> Key {
+    (bytes.iter_mut().rev().zip(id.to_le_bytes())).for_each(|(byte, mask)| *byte ^= mask);
+    Key(bytes)
+}
+
 /// Returns the cancellation of the job of `record`, and that of later calls.
 fn find_cancellations(job_key: Key, record: &OutcomeRecord) -> [Option<CancellationRecord>; 2] {
+    let (job, saved_at) = (record.get_job(), record.header.times.saved_at);
+    let register_key = match job {
+        Some(job) if record.identity.as_ref() == REPLACED_JOB_IDENTITY => {
+            convert_replaced_job_key(job_key, job.id)
+        }
+        _ => job_key,
+    };
     let create_cancellation = |id, logical_time| CancellationRecord {
-        key: convert_job_key(job_key),
+        key: convert_job_key(register_key),
         id,
         logical_time,
     };
-    let (job, saved_at) = (record.get_job(), record.header.times.saved_at);
     [
         (job.filter(|job| job.state == JobState::Cancelled))
             .map(|job| create_cancellation(job.id, saved_at.unwrap_or(0))),
@@ -69,9 +88,16 @@ impl<S: Storage> Database<S> {
     ) -> StorageResult {
         let [job_cancellation, call_cancellation] =
             previous.map_or([None; 2], |record| find_cancellations(job_key, record));
-        // No quorum had that cancellation. One that a later job replaces stays, for older disks.
-        let job_cancellation = job_cancellation
-            .filter(|cancellation| record.get_job().map(|job| job.id) == Some(cancellation.id));
+        let has_same_id = |cancellation: &CancellationRecord| {
+            record.get_job().map(|job| job.id) == Some(cancellation.id)
+        };
+        if let Some((cancellation, previous)) = job_cancellation.zip(previous)
+            && !has_same_id(&cancellation)
+        {
+            self.write_replaced_cancellation(&cancellation, previous.header.ballot)?;
+        }
+        // No quorum had that cancellation.
+        let job_cancellation = job_cancellation.filter(has_same_id);
         let call_cancellation =
             call_cancellation.filter(|_| find_cancellations(job_key, record)[1].is_some());
         for cancellation in job_cancellation.iter().chain(&call_cancellation) {
@@ -140,7 +166,38 @@ impl<S: Storage> Database<S> {
         self.complete_job_write(job_key, Some(record), None)
     }
 
-    pub(super) fn add_cancellation(&mut self, cancellation: &CancellationRecord) -> StorageResult {
+    /// Stores a `cancellation` that its register no longer shows, for disks that still have the pending
+    /// job. It gets a record of its own, because repair copies no index.
+    pub(super) fn write_replaced_cancellation(
+        &mut self,
+        cancellation: &CancellationRecord,
+        ballot: Ballot,
+    ) -> StorageResult {
+        let key = convert_replaced_job_key(convert_job_key(cancellation.key), cancellation.id);
+        // The identifier 0 names no job, and converts to the register's own key.
+        if cancellation.id == 0 || self.read_outcome_header(key)?.is_some() {
+            return self.add_cancellation(cancellation);
+        }
+        let job = JobRecord {
+            generation: ballot,
+            id: cancellation.id,
+            state: JobState::Cancelled,
+            lock: None,
+            calls_cancelled_at: None,
+        };
+        let times = OutcomeTimes {
+            saved_at: Some(cancellation.logical_time),
+            ..OutcomeTimes::default()
+        };
+        let identity = REPLACED_JOB_IDENTITY.to_identity();
+        self.write_outcome(
+            key,
+            &OutcomeRecord::new_ended_job(ballot, times, &identity, job),
+            None,
+        )
+    }
+
+    fn add_cancellation(&mut self, cancellation: &CancellationRecord) -> StorageResult {
         let key = encode_cancellation_key(cancellation);
         self.write(Table::Expiry, &key, cancellation)
     }

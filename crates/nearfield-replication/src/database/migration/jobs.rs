@@ -202,9 +202,6 @@ impl<S: Storage> Database<S> {
         map_version: u64,
         local: Incarnation,
     ) -> StorageResult {
-        for cancellation in &history.cancellations {
-            self.add_cancellation(cancellation)?;
-        }
         // Nodes that accepted one identity at the same time created a submission each.
         (history.submissions).sort_by_key(|copy| (copy.header.map_version, copy.id));
         let mut pending: Option<(Submission, JobInputs, JobDescription)> = None;
@@ -227,6 +224,9 @@ impl<S: Storage> Database<S> {
             counter: event_count << MAP_VERSION_BITS | map_version.min((1 << MAP_VERSION_BITS) - 1),
             owner: local,
         };
+        for cancellation in &history.cancellations {
+            self.write_replaced_cancellation(cancellation, ballot)?;
+        }
         let create_job = |id, state| JobRecord {
             generation: ballot,
             id,
@@ -235,7 +235,7 @@ impl<S: Storage> Database<S> {
             calls_cancelled_at: None,
         };
         let Some((submission, inputs, description)) = pending else {
-            // A cancellation names no identity. Its entry in the index keeps its time.
+            // A cancellation names no identity.
             let identity = IdentityRef {
                 function: &[],
                 version: &[],
