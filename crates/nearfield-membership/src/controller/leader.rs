@@ -321,6 +321,7 @@ impl Leader {
             let mut draft = Draft::new(map);
             match verification.find_problem(Some(map)) {
                 None => {
+                    draft.skip_versions_after_upgrade();
                     self.plan_changes(now, settings, verification, &mut draft);
                     reports.protocol_versions.plan_version(&mut draft);
                     self.age_clock.plan_age(now, reports.ages, &mut draft);

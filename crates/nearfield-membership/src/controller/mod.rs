@@ -393,12 +393,17 @@ impl Controller {
         options: &RecoveryOptions,
     ) -> Result<(), RecoveryError> {
         let leader = self.leader.as_ref().ok_or(RecoveryError::NotLeader)?;
-        match self.find_map_problem() {
-            _ if self.map.is_some() && !leader.is_map_current() => {
-                return Err(RecoveryError::NotLeader);
+        match (&self.map, self.find_map_problem()) {
+            (Some(_), _) if !leader.is_map_current() => return Err(RecoveryError::NotLeader),
+            // Any member that has not reported may have a newer map.
+            (Some(map), None | Some(MapProblem::Unconfirmed { .. })) => {
+                let mut names = self.verification.list_unheard_members(map);
+                names.retain(|name| !options.offline_nodes.contains(name));
+                return match names.is_empty() {
+                    true => Ok(()),
+                    false => Err(RecoveryError::AwaitingNodes(names)),
+                };
             }
-            None if self.map.is_some() => return Ok(()),
-            Some(MapProblem::Unconfirmed { .. }) => return Ok(()),
             _ => {}
         }
         self.branch.0 = self.branch.0.wrapping_add(1);

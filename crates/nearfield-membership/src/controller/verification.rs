@@ -90,6 +90,16 @@ impl Verification {
             && Rule::CheckMapLineage.is_enforced()
     }
 
+    /// Lists the names of the members of `map` that have not reported to this process.
+    pub fn list_unheard_members(&self, map: &ClusterMap) -> Vec<String> {
+        (map.get_nodes().iter())
+            .filter(|node| {
+                node.state == NodeState::Member && !self.positions.contains_key(&node.name)
+            })
+            .map(|node| node.name.clone())
+            .collect()
+    }
+
     pub fn judge_position(&self, map: &ClusterMap, position: MapPosition) -> Verdict {
         if position.cluster_id != map.get_cluster_id()
             || map.includes_position(position)

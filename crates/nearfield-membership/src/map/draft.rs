@@ -33,6 +33,14 @@ impl<'a> Draft<'a> {
         }
     }
 
+    /// Skips version numbers after a release up to 0.6.0. Its disks do not record that they have outcomes
+    /// of a later map, and a deletion would take those for outcomes of the versions to come.
+    pub fn skip_versions_after_upgrade(&mut self) {
+        if self.base.awaits_upgrade() {
+            self.map.version = self.base.version + lineage::VERSION_GAP;
+        }
+    }
+
     /// Returns the committed map that this draft started from.
     pub fn get_base(&self) -> &'a ClusterMap {
         self.base

@@ -29,6 +29,11 @@ const MAX_BRANCH_COUNT: usize = 65_536;
 )]
 pub struct BranchId(pub u64);
 
+impl BranchId {
+    /// The branch of the versions that an upgrade has skipped. No map has any of them.
+    pub(super) const SKIPPED: Self = Self(u64::MAX);
+}
+
 /// Identifies the content of one map.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct MapPosition {
@@ -82,6 +87,7 @@ impl Lineage {
         let last_versions = (self.0.iter().skip(1)).map(|(start, _)| start - 1);
         (self.0.iter().zip(last_versions.chain([last_version])))
             .map(|(&(first, branch), last)| (first, last, branch))
+            .filter(|(.., branch)| *branch != BranchId::SKIPPED)
     }
 
     pub fn append_version(&mut self, version: u64, branch: BranchId, protocol_version: u32) {
@@ -97,6 +103,11 @@ impl Lineage {
 }
 
 impl ClusterMap {
+    /// Returns whether a release up to 0.6.0 has run a compute node, and no later one has started the age counter.
+    pub(super) fn awaits_upgrade(&self) -> bool {
+        self.age.is_none() && self.nodes.iter().any(|node| node.generation > 0)
+    }
+
     /// Iterates over the last version and the lineage of each recovery's base, and then of this map.
     pub(super) fn iter_lineages(&self) -> impl Iterator<Item = (u64, &Lineage)> {
         let bases = (self.recovery_bases.iter()).map(|(version, lineage)| (*version, lineage));

@@ -421,7 +421,9 @@ impl ClusterMap {
 
     /// Advances the map by one version. On an error the map is unchanged.
     pub fn apply_delta(&mut self, delta: &MapDelta) -> Result<(), MapError> {
-        if delta.version != self.version + 1 {
+        let skips_versions =
+            delta.version == self.version + lineage::VERSION_GAP && self.awaits_upgrade();
+        if delta.version != self.version + 1 && !skips_versions {
             return Err(MapError::VersionGap {
                 map_version: self.version,
                 delta_version: delta.version,
@@ -443,6 +445,13 @@ impl ClusterMap {
                     .all(|copyset| usize::from(copyset.shards.end) <= SHARD_COUNT);
         if !is_in_range {
             return Err(MapError::IndexOutOfRange(delta.version));
+        }
+        if skips_versions {
+            (self.lineage).append_version(
+                self.version + 1,
+                BranchId::SKIPPED,
+                self.protocol_version,
+            );
         }
         self.version = delta.version;
         self.predates_pinning &= !delta.ends_unpinned_outcomes;

@@ -57,6 +57,66 @@ fn restart_exited_hosts(cluster: &mut Cluster) {
 }
 
 #[test]
+fn a_recovery_succeeds_only_once_every_member_has_reported_or_is_offline() {
+    for running_count in [0, 5] {
+        let mut cluster = Cluster::start(6, 3);
+        let stale_map = copy_map(&cluster);
+        cluster.stop_hosts(&[0, 1, 2, 3, 4]);
+        activate_version(&mut cluster, "2");
+        cluster.stop_hosts(&[5]);
+        cluster.run_for(seconds(1));
+        cluster.restart_controller(stale_map);
+        cluster.hosts[5].side = 1;
+        (0..running_count).for_each(|index| cluster.restart_host(index));
+        let names = Vec::from_iter((running_count..6).map(|index| index.to_string()));
+        let expected = Err(RecoveryError::AwaitingNodes(names.clone()));
+        assert_eq!(recover_map(&mut cluster, &[]), expected);
+        assert_eq!(recover_map(&mut cluster, &names), Ok(()));
+    }
+}
+
+/// A copy of a running node of release 0.6.0 can have outcomes of later versions than any copied map.
+#[test]
+fn deletions_cover_the_versions_that_an_earlier_release_has_lost() {
+    let mut cluster = Cluster::start(3, 3);
+    let mut json = serde_json::to_value(cluster.get_map()).unwrap();
+    (json["age"], json["age_origin"]) = Default::default();
+    let copied_map: ClusterMap = serde_json::from_value(json).unwrap();
+    let lost_version = copied_map.get_version() + 50;
+    let selector = nearfield_wire::Selector::new("/f".parse().unwrap());
+    let record = DeletionRecord {
+        predates_age_counter: true,
+        ..DeletionRecord::new(
+            selector.clone(),
+            lost_version + 1,
+            &History::without_terms(copied_map.get_cluster_id()),
+        )
+    };
+    (0..3).for_each(|index| cluster.restart_host(index));
+    cluster.restart_controller(Some(Arc::new(copied_map.clone())));
+    cluster.run_until_healthy(seconds(2));
+    let upgrade_version = cluster.get_map().get_age_origin().unwrap().map_version;
+    for (selector, restoration) in cluster.get_map().list_missing_deletions([&record]) {
+        (cluster.submit_operation(Operation::RestoreDeletion {
+            selector,
+            restoration,
+        }))
+        .unwrap();
+    }
+    cluster.run_for(seconds(1));
+
+    let map = cluster.get_map();
+    assert!(map.find_deletion(&selector, lost_version).is_some());
+    assert!(map.find_deletion(&selector, upgrade_version).is_none());
+    assert!(map.has_ancestor(copied_map.get_position()));
+    let lost_position = MapPosition {
+        version: lost_version,
+        ..copied_map.get_position()
+    };
+    assert!(!map.has_ancestor(lost_position));
+}
+
+#[test]
 fn restarted_nodes_wait_for_the_recovery_of_a_stale_map() {
     let mut cluster = Cluster::start(6, 3);
     let stale_map = copy_map(&cluster);
