@@ -4,6 +4,7 @@
 //! in a file outside the nodes' directories, which each compute node reads at its start.
 
 use std::cmp::Reverse;
+use std::collections::HashSet;
 use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -11,7 +12,7 @@ use std::time::Duration;
 use anstream::eprintln;
 use anyhow::Context;
 use futures_util::{StreamExt, stream};
-use nearfield_membership::ClusterMap;
+use nearfield_membership::{ClusterMap, QUORUM};
 use nearfield_replication::CancellationRecord;
 use nearfield_transport::security::write_private_file;
 use nearfield_wire::config::NodeConfig;
@@ -81,25 +82,37 @@ impl CancelledJobs {
             .drain(..self.0.len().saturating_sub(MAX_CANCELLATION_RECORDS));
     }
 
-    /// Only warns of a live node that does not answer, since other replicas have its records.
+    /// Also returns the number of shards whose records may be missing, since a quorum of their disks
+    /// has not answered.
     pub async fn fetch_from_nodes(
         config: &ClusterConfig,
         map: &ClusterMap,
-    ) -> anyhow::Result<Self> {
+    ) -> anyhow::Result<(Self, usize)> {
         let client = config.create_admin_client()?.with_timeout(REQUEST_TIMEOUT);
         let mut responses = stream::iter(iter_live_nodes(config, map))
-            .map(|node| client.get_json::<Self>(node, CANCELLED_JOBS_PATH))
+            .map(async |node| {
+                (
+                    node,
+                    client.get_json::<Self>(node, CANCELLED_JOBS_PATH).await,
+                )
+            })
             .buffer_unordered(MAX_CONCURRENT_REQUESTS);
-        let mut jobs = Self::default();
-        while let Some(response) = responses.next().await {
-            match response {
-                Ok(response) => jobs.merge_records(&response.0),
-                Err(error) => {
-                    eprintln!("cannot list the cancelled jobs: {error}")
-                }
+        let (mut jobs, mut answered_names) = (Self::default(), HashSet::new());
+        while let Some((node, response)) = responses.next().await {
+            if let Ok(response) = response {
+                jobs.merge_records(&response.0);
+                answered_names.insert(&node.name);
             }
         }
-        Ok(jobs)
+        let unread_count = map.count_shards(|copyset| {
+            let read_voters = copyset.iter_voters().filter(|voter| {
+                map.is_live(*voter)
+                    && answered_names.contains(&map[voter.node].name)
+                    && !copyset.missing_disks.contains(&voter.node)
+            });
+            copyset.iter_disks().count() >= read_voters.count() + QUORUM
+        });
+        Ok((jobs, unread_count))
     }
 
     /// Returns why nodes have not confirmed the records. Those of `offline_nodes` are not asked.

@@ -115,8 +115,8 @@ fn describe_write_failure(path: &Path) -> String {
     format!("cannot write {}", path.display())
 }
 
-/// Verifies every byte of the backup at `path`. Returns its index and the locations of its chunks.
-pub fn read_archive(path: &Path) -> anyhow::Result<(Index, Vec<ChunkLocation>)> {
+/// Returns the index of the backup at `path`, and a reader of the chunks after it.
+pub fn read_index(path: &Path) -> anyhow::Result<(Index, BufReader<File>)> {
     let mut reader = BufReader::new(File::open(path)?);
     let version = read_version(&mut reader)?.context("it is not a Nearfield backup")?;
     ensure!(
@@ -124,6 +124,12 @@ pub fn read_archive(path: &Path) -> anyhow::Result<(Index, Vec<ChunkLocation>)> 
         "it has format version {version:?}, and this release reads versions up to {FORMAT_VERSION}"
     );
     let index = decode_index(&version, &read_line(&mut reader)?).context("its index is damaged")?;
+    Ok((index, reader))
+}
+
+/// Verifies every byte of the backup at `path`. Returns its index and the locations of its chunks.
+pub fn read_archive(path: &Path) -> anyhow::Result<(Index, Vec<ChunkLocation>)> {
+    let (index, mut reader) = read_index(path)?;
     for name in index.credentials.keys().chain(index.functions_files.keys()) {
         ensure!(
             is_inside_directory(name),

@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, HashSet};
 use std::path::Path;
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anstream::{eprintln, println};
-use anyhow::Context;
+use anyhow::{Context, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use nearfield_daemon::cancelled_jobs::CancelledJobs;
 use nearfield_daemon::config::ClusterConfig;
@@ -13,7 +13,7 @@ use nearfield_membership::migration::TimeMark;
 use nearfield_membership::{ClusterMap, Deletion};
 use nearfield_transport::security::{CredentialsDirectory, merge_recorded_revocations};
 
-use super::archive::{ArchiveWriter, Files, Index, SiteBackup, is_inside_directory};
+use super::archive::{ArchiveWriter, Files, Index, SiteBackup, is_inside_directory, read_index};
 use crate::control::{
     Catalog, ControllerClient, DatedDeletion, LogEntry, PackageDownloader, RestoreLog,
     create_clients,
@@ -22,14 +22,18 @@ use crate::revocations::fetch_revocations;
 use crate::sites::{SiteArguments, label_error, visit_sites};
 
 const CONCURRENT_DOWNLOADS: usize = 8;
+/// Covers the restart of compute nodes.
+const REPLICA_TIMEOUT: Duration = Duration::from_secs(15);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Writes nothing unless every selected site answers, since the file replaces a complete backup.
 pub async fn create_backup(path: &Path, selection: &SiteArguments) -> anyhow::Result<()> {
     let config = selection.cluster.load_config()?;
     let mut writer = ArchiveWriter::create(path)?;
     let clients = create_clients(selection.load_sites()?, &[])?;
-    let (maps, outcome) = visit_sites(&clients, ControllerClient::read_map).await;
+    let (maps, outcome) = visit_sites(&clients, ControllerClient::read_confirmed_map).await;
     outcome?;
+    check_previous_backup(path, &clients, &maps)?;
     let unix_seconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
     let mut log_entries = RestoreLog::read_entries(&config)?;
     for map in &maps {
@@ -43,7 +47,8 @@ pub async fn create_backup(path: &Path, selection: &SiteArguments) -> anyhow::Re
     let (mut sites, mut downloaders, mut manifests) = (BTreeMap::new(), Vec::new(), Vec::new());
     for (client, map) in clients.iter().zip(&maps) {
         let site = client.as_ref();
-        let mut cancelled_jobs = CancelledJobs::fetch_from_nodes(site, map).await?;
+        let mut cancelled_jobs =
+            (fetch_cancelled_jobs(client).await).map_err(|error| label_error(site, error))?;
         // `restore` writes the file too.
         if let Err(error) = cancelled_jobs.merge_with_file(site) {
             eprintln!("{error:#}");
@@ -105,6 +110,46 @@ pub async fn create_backup(path: &Path, selection: &SiteArguments) -> anyhow::Re
         println!("It contains the cluster's private keys.");
     }
     Ok(())
+}
+
+/// Fails if the backup at `path` has a package that the map of its site lacks. No command removes a
+/// published version from a map, so the cluster has not been restored yet.
+fn check_previous_backup(
+    path: &Path,
+    clients: &[ControllerClient],
+    maps: &[ClusterMap],
+) -> anyhow::Result<()> {
+    let Ok((previous, _)) = read_index(path) else {
+        return Ok(());
+    };
+    for (client, map) in clients.iter().zip(maps) {
+        if let Some(site) = previous.sites.get(client.as_ref().get_site())
+            && let Some(version) = site.catalog.find_lost_package(map)
+        {
+            bail!(
+                "{} has {version}, which the cluster lacks; run `nearfield restore` first, or back up to another path",
+                path.display()
+            );
+        }
+    }
+    Ok(())
+}
+
+/// Fails unless the answers of the compute nodes cover every shard within `REPLICA_TIMEOUT`.
+async fn fetch_cancelled_jobs(client: &ControllerClient) -> anyhow::Result<CancelledJobs> {
+    let deadline = Instant::now() + REPLICA_TIMEOUT;
+    loop {
+        let map = client.read_confirmed_map().await?;
+        let (jobs, unread_count) = CancelledJobs::fetch_from_nodes(client.as_ref(), &map).await?;
+        if unread_count == 0 {
+            return Ok(jobs);
+        }
+        ensure!(
+            Instant::now() < deadline,
+            "cannot list the cancelled jobs of {unread_count} shards, of which two replicas do not answer; see `nearfield status`"
+        );
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
 }
 
 /// Lists the deletions that were made on another machine, or by a release without the log.

@@ -97,13 +97,26 @@ impl Restoration<'_> {
     }
 
     async fn restore_cluster(mut self, mut has_new_files: bool) -> anyhow::Result<()> {
-        let (files, mut revocations) = (&self.index.credentials, None);
+        let no_files = Files::new();
+        let (mut files, mut revocations) = (&self.index.credentials, None);
         match &self.config.credentials {
             _ if files.is_empty() => {}
             None => println!("The cluster file has no `credentials`, so none are restored."),
             Some(path) => {
                 let directory = CredentialsDirectory::new(path);
-                if directory.has_other_keys(files)? {
+                let has_other_keys = directory.has_other_keys(files)?;
+                if has_other_keys && self.has_replaced_keys(path).await? {
+                    println!(
+                        "The cluster keeps its keys, which have replaced the backup's. To return to those, move {} away and repeat the command.",
+                        path.display()
+                    );
+                    // The current keys cannot verify the backup's revocations.
+                    self.log_entries
+                        .retain(|entry| entry.as_revocation().is_none());
+                    self.log_entries
+                        .extend(RestoreLog::read_entries(&self.config)?);
+                    files = &no_files;
+                } else if has_other_keys {
                     check_replaceable(path)?;
                     if !self.is_running_with_backup_keys(path).await? {
                         return self.replace_credentials(path).await;
@@ -211,6 +224,28 @@ impl Restoration<'_> {
             .any(|response| !matches!(response, Err(AdminError::Unreachable { .. }))))
     }
 
+    /// Returns whether the credentials at `path` serve the cluster of the backup, and not a new one. While
+    /// no controller runs, only their issued tokens show that.
+    async fn has_replaced_keys(&self, path: &Path) -> anyhow::Result<bool> {
+        if self.is_running_with_backup_keys(path).await? {
+            return Ok(false);
+        }
+        let clients = self.create_clients()?;
+        if !is_any_site_running(&clients).await {
+            return Ok(!CredentialsDirectory::new(path)
+                .read_issued_names()?
+                .has_only_default_names());
+        }
+        let (maps, outcome) = visit_sites(&clients, ControllerClient::read_map).await;
+        outcome?;
+        let mut cluster_ids = self
+            .index
+            .sites
+            .values()
+            .map(|site| site.catalog.get_cluster_id());
+        Ok(cluster_ids.any(|id| maps.iter().any(|map| map.get_cluster_id() == id)))
+    }
+
     /// Puts the backup's credentials at `path`, and returns the new path of those that were there.
     fn swap_credentials(&self, path: &Path) -> anyhow::Result<PathBuf> {
         let renamed_path = rename_credentials(path)?;
@@ -282,7 +317,7 @@ impl Restoration<'_> {
         client.clear_router_caches().await?;
         let mut deletions =
             Vec::from_iter(self.log_entries.iter().filter_map(LogEntry::as_deletion));
-        let map = client.read_map().await?;
+        let map = client.read_confirmed_map().await?;
         for pending in &self.pending_deletions {
             if pending.deletion.record.history.cluster_id == map.get_cluster_id()
                 && pending.is_newer_than(&map)

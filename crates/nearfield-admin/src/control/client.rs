@@ -8,7 +8,8 @@ use anyhow::{bail, ensure};
 use futures_util::future::select_ok;
 use nearfield_daemon::config::ClusterConfig;
 use nearfield_daemon::controller::{
-    BOOTSTRAP_PATH, BootstrapResponse, MAP_PATH, OPERATIONS_PATH, RECOVER_PATH, VOTERS_PATH,
+    BOOTSTRAP_PATH, BootstrapResponse, CONFIRMED_MAP_QUERY, MAP_PATH, OPERATIONS_PATH,
+    RECOVER_PATH, VOTERS_PATH,
 };
 use nearfield_membership::{ClusterMap, Operation, RecoveryOptions};
 use nearfield_transport::{AdminClient, AdminError};
@@ -124,6 +125,13 @@ impl ControllerClient {
     /// Returns the latest committed map.
     pub async fn read_map(&self) -> anyhow::Result<ClusterMap> {
         self.query_leader(async |controller| self.admin.get_json(controller, MAP_PATH).await)
+            .await
+    }
+
+    /// Like [`Self::read_map`], but fails if the compute nodes may have a newer map.
+    pub async fn read_confirmed_map(&self) -> anyhow::Result<ClusterMap> {
+        let path = format!("{MAP_PATH}?{CONFIRMED_MAP_QUERY}");
+        self.query_leader(async |controller| self.admin.get_json(controller, &path).await)
             .await
     }
 

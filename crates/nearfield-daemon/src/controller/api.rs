@@ -29,6 +29,8 @@ pub const BOOTSTRAP_PATH: &str = "/v1/admin/bootstrap";
 pub const RECOVER_PATH: &str = "/v1/admin/recover";
 pub const VOTERS_PATH: &str = "/v1/admin/voters";
 pub const MAP_PATH: &str = "/v1/admin/map";
+/// With this query, `MAP_PATH` fails unless the compute nodes have confirmed the map. Release 0.7.0 ignores it.
+pub const CONFIRMED_MAP_QUERY: &str = "confirmed";
 pub const OPERATIONS_PATH: &str = "/v1/admin/operations";
 /// `GET` returns what each running rollout waits for, by its identifier.
 pub const ROLLOUTS_PATH: &str = "/v1/admin/rollouts";
@@ -56,6 +58,9 @@ pub async fn handle_request(process: Rc<Process>, request: Request) -> Response 
         (&Method::POST, BOOTSTRAP_PATH) => create_response(bootstrap_cluster(&process).await),
         (&Method::POST, RECOVER_PATH) => create_response(recover_map(&process, request).await),
         (&Method::POST, VOTERS_PATH) => create_response(request_voters(&process, request).await),
+        (&Method::GET, MAP_PATH) if request.uri().query() == Some(CONFIRMED_MAP_QUERY) => {
+            create_response(read_confirmed_map(&process).await)
+        }
         (&Method::GET, MAP_PATH) => create_response(read_map(&process).await),
         (&Method::GET, ROLLOUTS_PATH) => create_response(describe_rollouts(&process)),
         (&Method::POST, OPERATIONS_PATH) => {
@@ -248,6 +253,14 @@ async fn read_map(process: &Process) -> Result<Arc<ClusterMap>, Failure> {
         .ok_or_else(|| create_unavailable_failure(process))
 }
 
+async fn read_confirmed_map(process: &Process) -> Result<Arc<ClusterMap>, Failure> {
+    let map = read_map(process).await?;
+    let problem = (process.reactor).inspect(|endpoint| endpoint.controller.find_map_problem());
+    problem.map_or(Ok(map), |problem| {
+        Err(convert_operation_error(OperationError::MapProblem(problem)))
+    })
+}
+
 fn describe_rollouts(process: &Process) -> Result<BTreeMap<u64, String>, Failure> {
     (process.reactor)
         .inspect(|endpoint| endpoint.controller.describe_rollouts(read_clock()))
@@ -260,12 +273,17 @@ async fn submit_operation(process: &Process, request: Request) -> Result<(), Fai
     let outcome = process
         .reactor
         .with(|endpoint, now, _| endpoint.controller.submit_operation(now, operation));
-    outcome.map_err(|error| match error {
+    outcome.map_err(convert_operation_error)
+}
+
+/// A command repeats a request that is `unavailable`.
+fn convert_operation_error(error: OperationError) -> Failure {
+    match error {
         OperationError::NotLeader | OperationError::MapProblem(MapProblem::Unconfirmed { .. }) => {
             Failure::new(ErrorCode::Unavailable, error.to_string())
         }
         error => Failure::new(ErrorCode::InvalidParams, error.to_string()),
-    })
+    }
 }
 
 /// Creates the Raft group and the first map. The catch-up has shown that no other controller has a

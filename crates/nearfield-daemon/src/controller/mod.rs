@@ -18,8 +18,8 @@ use std::process::ExitCode;
 use nearfield_wire::Role;
 
 pub use self::api::{
-    BOOTSTRAP_PATH, BootstrapResponse, MAP_PATH, OPERATIONS_PATH, RECOVER_PATH, ROLLOUTS_PATH,
-    VOTERS_PATH,
+    BOOTSTRAP_PATH, BootstrapResponse, CONFIRMED_MAP_QUERY, MAP_PATH, OPERATIONS_PATH,
+    RECOVER_PATH, ROLLOUTS_PATH, VOTERS_PATH,
 };
 use crate::config::NodeArguments;
 use crate::process::run_node;

@@ -4,6 +4,7 @@ mod backup;
 mod checkpoints;
 mod deployment;
 mod failed_deletions;
+mod incomplete_backups;
 mod multiplexing;
 mod pinning;
 mod removal;

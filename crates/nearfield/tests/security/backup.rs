@@ -169,3 +169,39 @@ fn restore_replaces_an_admin_certificate_that_only_the_nodes_know_as_revoked() -
     local.run_command(&["restore", &backup.to_string_lossy()])?;
     local.run_command(&["status", "--wait", "1m"]).map(drop)
 }
+
+#[test]
+fn restore_keeps_the_keys_that_have_replaced_those_of_the_backup() -> Result<()> {
+    let (mut cluster, directory) = (SecureCluster::start(&[])?, TempDir::new()?);
+    let backup = directory.path().join("backup");
+    issue_tokens(&cluster)?;
+    (cluster.local).run_command(&["credentials", "revoke", "crane-0"])?;
+    (cluster.local).run_command(&["backup", &backup.to_string_lossy()])?;
+    cluster.local.stop()?;
+    fs::remove_dir_all(cluster.local.get_directory().join("credentials"))?;
+    cluster.local.resume(&[])?;
+    let authority = cluster.credentials.read_authority()?;
+    (cluster.local).run_command(&["restore", &backup.to_string_lossy()])?;
+    assert_eq!(cluster.credentials.read_authority()?, authority);
+
+    issue_tokens(&cluster)?;
+    cluster.local.stop()?;
+    let result = (cluster.local).run_command(&["restore", &backup.to_string_lossy()]);
+    assert!(result.unwrap_err().to_string().contains("keeps its keys"));
+    assert_eq!(cluster.credentials.read_authority()?, authority);
+    Ok(())
+}
+
+#[test]
+fn restore_replaces_the_unused_keys_of_a_stopped_cluster() -> Result<()> {
+    let (original, directory) = (SecureCluster::start(&[])?, TempDir::new()?);
+    let backup = directory.path().join("backup");
+    (original.local).run_command(&["backup", &backup.to_string_lossy()])?;
+    let authority = original.credentials.read_authority()?;
+    drop(original);
+    let mut cluster = SecureCluster::start(&[])?;
+    cluster.local.stop()?;
+    (cluster.local).run_command(&["restore", &backup.to_string_lossy()])?;
+    assert_eq!(cluster.credentials.read_authority()?, authority);
+    Ok(())
+}

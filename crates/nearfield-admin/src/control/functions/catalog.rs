@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use anyhow::{Context, ensure};
 use futures_util::future::join_all;
 use nearfield_membership::{
-    Activation, ClusterMap, Deployment, FULL_SHARE_PPM, Function, FunctionChange, FunctionVersion,
-    MapPosition, Precondition, Traffic, VersionState,
+    Activation, ClusterId, ClusterMap, Deployment, FULL_SHARE_PPM, Function, FunctionChange,
+    FunctionVersion, MapPosition, Precondition, Traffic, VersionState,
 };
 use nearfield_package::{ChunkLocation, Manifest};
 use nearfield_wire::{FunctionName, Sha256Digest};
@@ -48,6 +48,22 @@ impl Catalog {
             functions,
             active_versions,
         }
+    }
+
+    pub fn get_cluster_id(&self) -> ClusterId {
+        self.map_position.cluster_id
+    }
+
+    /// Describes a published package whose version `map` does not know in any state.
+    pub fn find_lost_package(&self, map: &ClusterMap) -> Option<String> {
+        self.functions.iter().find_map(|(name, function)| {
+            let lost = function.versions.iter().find(|version| {
+                version.is_package()
+                    && version.state == VersionState::Published
+                    && map.find_version(name, &version.version).is_none()
+            });
+            lost.map(|version| describe_version(name, version))
+        })
     }
 
     /// Maps the digest of each package to a description of a published version that has it.
