@@ -15,9 +15,12 @@ with one address are unaffected.
 A router that has started since the site fell silent has no description, and refuses. Taking the destination's key there would keep the bug for
 each restart.
 
-**Cost.** After a site's loss, a router that restarts stops the failover for that site's devices. A device of an edge router that is in no cluster file
-gets `unavailable` even at the other edge routers of its own site, until it reaches that router or the file is installed. An ending of `failover`
+Refusing alone left the device of a new edge router with `unavailable` even in its own site, whose other files lacked the address too. So an edge router
+states its addresses to its zone routers, which pass on those that their file lacks. It uses the device's message, which routers of release 0.7.0 ignore.
+
+**Cost.** After a site's loss, a router that restarts stops the failover for that site's devices. An ending of `failover`
 during a cut is unknown to the routers on the other side until it heals.
 
 **Tests.** `the_devices_site_decides_whether_its_requests_leave`, `a_job_of_a_site_with_failover_does_not_move_to_a_home`,
-`a_device_of_an_unknown_edge_router_gets_only_what_every_site_allows` and `a_single_site_serves_a_device_of_an_unknown_edge_router`.
+`a_device_of_an_unknown_edge_router_gets_only_what_every_site_allows`,
+`routers_learn_the_site_of_an_edge_router_that_their_cluster_file_lacks` and `a_single_site_serves_a_device_of_an_unknown_edge_router`.

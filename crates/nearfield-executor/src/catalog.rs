@@ -7,7 +7,9 @@ use nearfield_membership::function::{FunctionClass, FunctionConfig, FunctionScop
 use nearfield_membership::{
     ClusterMap, CodeSource, Function, FunctionVersion, VersionProposal, VersionState,
 };
-use nearfield_wire::binding::{get_own_version, get_site, list_qualified_callees, strip_callees};
+use nearfield_wire::binding::{
+    get_binding, get_own_version, get_site, list_qualified_callees, strip_callees,
+};
 use nearfield_wire::link::{self, FunctionRoute, RouteLineage, VersionRoute};
 use nearfield_wire::{FunctionName, IdentityRef, Sha256Digest, format_name};
 
@@ -84,13 +86,21 @@ impl Catalog {
         catalog
     }
 
-    /// Returns the index of the served function and code that `identity` names. A run under another
-    /// site's identity would give it a second result.
+    /// Returns the index of the served function and code that `identity` names. Its site may be an earlier
+    /// name of this one, under which a job was accepted.
     pub fn find_installed(&self, identity: IdentityRef<'_>) -> Option<usize> {
         let index = self.find_served(identity.function, strip_callees(identity.version))?;
         let is_site_scoped = self.installed[index].config.scope == FunctionScope::Site;
         let site = get_site(str::from_utf8(identity.version).ok()?);
-        (site == is_site_scoped.then_some(&*self.site)).then_some(index)
+        (site.is_some() == is_site_scoped).then_some(index)
+    }
+
+    /// Returns whether `identity` names another site. New work under it would give it a second result.
+    #[inline]
+    pub fn is_of_other_site(&self, identity: IdentityRef<'_>) -> bool {
+        !get_binding(identity.version).is_empty()
+            && (str::from_utf8(identity.version).ok().and_then(get_site))
+                .is_some_and(|site| site != self.site)
     }
 
     /// Returns whether the map lets some node run the code that `identity` names.

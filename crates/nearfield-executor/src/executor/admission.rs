@@ -65,6 +65,13 @@ impl<S: Storage> Executor<S> {
         self.replier.counters.requests += 1;
         waiter.is_delayed = self.interest_ages.record_interest(now, face, interest);
         match waiter.method {
+            Method::Call | Method::Submit
+                if !is_handoff && self.catalog.is_of_other_site(identity) =>
+            {
+                let reply =
+                    Reply::new_failure(ErrorCode::Unavailable, "the request names another site");
+                self.answer_waiter(now, identity, waiter, &reply, out)
+            }
             Method::Call | Method::Submit => {
                 let key = identity.compute_key();
                 if waiter.is_submitter() {

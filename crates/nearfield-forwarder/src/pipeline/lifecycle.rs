@@ -33,6 +33,9 @@ impl<O: Observer> Forwarder<O> {
         let members = list_zone(Role::Compute).chain(list_zone(Role::ZoneRouter));
         (self.freshness).set_members(members.map(|node| &*node.name));
         if self.config.role == Role::Edge {
+            self.own_addresses = (nodes.iter().filter(|node| node.name == self.config.name))
+                .flat_map(|node| [node.ndn_address.clone(), node.http_address.clone()])
+                .collect();
             self.direct_links.configured_addresses = list_zone(Role::Compute)
                 .map(|node| (node.name.clone(), node.ndn_address.clone()))
                 .collect();

@@ -6,6 +6,7 @@ mod admission;
 mod authorization;
 mod completion;
 mod confirmation;
+mod edge_addresses;
 mod expiry;
 mod failover;
 mod forwarding;
@@ -73,6 +74,8 @@ pub struct Forwarder<O = ()> {
     freshness: FreshnessMonitor,
     withdrawals: WithdrawalMonitor,
     site_monitor: SiteMonitor,
+    /// This router's NDN and HTTP addresses in the cluster file.
+    own_addresses: Vec<String>,
     direct_links: DirectLinks,
     load: LoadReporter,
     announcer: Announcer,
@@ -114,6 +117,7 @@ impl<O: Observer> Forwarder<O> {
             freshness: FreshnessMonitor::new(config.role, config.zone_size),
             withdrawals: WithdrawalMonitor::default(),
             site_monitor: SiteMonitor::default(),
+            own_addresses: Vec::new(),
             direct_links: DirectLinks::new(config.max_direct_links),
             load: LoadReporter::new(&config),
             announcer: Announcer::new(config.role, &fib),
@@ -322,6 +326,9 @@ impl<O: Observer> Forwarder<O> {
                 let site = self.fib.sites.find_remote_site(origin);
                 face.device_site.replace(site.map(Box::from));
             }
+            (LinkMessage::DeviceOrigin(origin), _) if edge_addresses::is_router(face) => {
+                self.handle_edge_address(origin, out)
+            }
             (LinkMessage::Update(update), _) => self.handle_update(now, face, update, out),
             _ => self.replier.statistics.invalid_frames += 1,
         }
@@ -403,6 +410,7 @@ impl<O: Observer> Endpoint for Forwarder<O> {
         face.clock.replace(PeerClock::new(Some(now)));
         self.load.send_zone_load(&face, out);
         self.announcer.send_announcement(&face, out);
+        self.send_edge_addresses(&face, out);
     }
 
     fn handle_frame(&mut self, now: Time, id: FaceId, frame: &Frame, out: &mut impl Outbox) {

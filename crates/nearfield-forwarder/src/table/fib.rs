@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use hashbrown::{HashMap, HashSet};
 use nearfield_wire::binding::{
-    RouteTable, get_binding, get_own_version, get_site, is_within_size_limit,
+    RouteTable, get_binding, get_own_version, get_site, is_within_size_limit, replace_site,
 };
 use nearfield_wire::config::NodeConfig;
 use nearfield_wire::limits::{MAX_VERSION_BYTES, SHARD_COUNT};
@@ -286,8 +286,21 @@ impl Fib {
         {
             return Ok(Some(entry.active.clone()));
         }
-        let Some(entry) = (self.sites).select_entry(self.iter_entries(function), request)? else {
-            return self.check_absence(function, request.pattern).map(|()| None);
+        // The jobs from before a site's renaming keep their identities, so the device's site has them.
+        let is_local_query = !request.method.may_start_work() && request.device_site.is_none();
+        let current_pattern = (request.pattern)
+            .filter(|pattern| is_local_query && self.names_former_site(function, pattern))
+            .map(|pattern| replace_site(pattern, &self.sites.own));
+        let current_request = SiteRequest {
+            pattern: current_pattern.as_deref().or(request.pattern),
+            ..request
+        };
+        let Some(entry) =
+            (self.sites).select_entry(self.iter_entries(function), current_request)?
+        else {
+            return self
+                .check_absence(function, current_request.pattern)
+                .map(|()| None);
         };
         let Some(pattern) = request.pattern else {
             return Ok(Some(entry.active.clone()));
@@ -297,6 +310,12 @@ impl Fib {
             _ => Some(pattern).filter(|pattern| is_within_size_limit(pattern)),
         };
         Ok(version.and_then(|version| entry.find_target(&self.routes, version.as_bytes())))
+    }
+
+    #[inline]
+    fn names_former_site(&self, function: &[u8], version: &str) -> bool {
+        get_site(version)
+            .is_some_and(|site| (self.sites).is_former_site(site, self.iter_entries(function)))
     }
 
     /// Returns the target of the next version of `target`'s function, after `label`, whose home is not the site
@@ -375,11 +394,18 @@ impl Fib {
             return Ok(selected);
         }
         let params_sha256 = selected.to_identity(params).compute_params_sha256();
-        let version = SiteRoutes(self, remote_site).bind_request(
-            &selected.function,
-            &selected.qualified_version,
-            &params_sha256,
-        )?;
+        let (function, pattern) = (&selected.function, &*selected.qualified_version);
+        let routes = SiteRoutes(self, remote_site);
+        let version = match get_site(pattern).filter(|site| *site != entry.description.site) {
+            Some(former_site) if self.names_former_site(function.as_bytes(), pattern) => {
+                let pattern = replace_site(pattern, &entry.description.site);
+                replace_site(
+                    &routes.bind_request(function, &pattern, &params_sha256)?,
+                    former_site,
+                )
+            }
+            _ => routes.bind_request(function, pattern, &params_sha256)?,
+        };
         Ok(match is_named {
             true => selected.with_version(&version),
             false => self.bound_targets.find_or_add(&selected, version),
@@ -416,6 +442,9 @@ impl Fib {
         let mut entries = self.iter_entries(function);
         let text = str::from_utf8(version).ok()?;
         let entry = match get_site(text) {
+            Some(site) if self.sites.is_former_site(site, entries.clone()) => {
+                entries.find(|entry| !entry.is_remote())
+            }
             Some(site) => entries.find(|entry| entry.description.site == site),
             None if !self.has_sites() => entries.next(),
             None => entries.min_by_key(|entry| {

@@ -10,7 +10,7 @@ use nearfield_wire::{ErrorCode, Failure, Method, Role};
 use super::next_hop::{Locality, NextHop};
 use super::route::FunctionEntry;
 
-/// The site of a device whose first edge router is not in the cluster file. It is no valid name.
+/// The site of a device whose first edge router has an unknown address. It is no valid name.
 const UNKNOWN_SITE: &str = "?";
 
 /// What the choice of a site depends on, besides the function.
@@ -43,6 +43,8 @@ pub struct SiteList {
     pub(super) others: BTreeSet<String>,
     /// The site of each address of an edge router.
     sites_by_address: BTreeMap<String, String>,
+    /// The addresses that the cluster file lacks, each with the site that its edge router has stated.
+    stated_addresses: BTreeSet<(String, String)>,
     /// The sites whose list of functions no next hop has at present.
     silent_sites: Vec<String>,
     /// The sites whose list this router has had at some time.
@@ -76,9 +78,43 @@ impl SiteList {
             .split('/')
             .next()?;
         let site = (origin.site.filter(|site| is_valid_label(site)))
-            .or_else(|| Some(self.sites_by_address.get(address)?))
+            .or_else(|| self.find_address_site(address))
             .or((!self.others.is_empty()).then_some(UNKNOWN_SITE))?;
         (site != self.own).then_some(site)
+    }
+
+    fn find_address_site(&self, address: &str) -> Option<&str> {
+        let mut stated = (self.stated_addresses.iter()).filter(|(other, _)| other == address);
+        match (
+            self.sites_by_address.get(address),
+            stated.next(),
+            stated.next(),
+        ) {
+            (Some(site), ..) | (None, Some((_, site)), None) => Some(site),
+            _ => None,
+        }
+    }
+
+    /// Records the site of an edge router's `address`, and returns whether that is new.
+    pub fn add_stated_address(&mut self, address: &str, site: &str) -> bool {
+        !self.sites_by_address.contains_key(address)
+            && is_valid_label(site)
+            && self.stated_addresses.insert((address.into(), site.into()))
+    }
+
+    pub fn iter_stated_addresses(&self) -> impl Iterator<Item = (&str, &str)> {
+        (self.stated_addresses.iter()).map(|(address, site)| (&**address, &**site))
+    }
+
+    /// Returns whether `site` is in neither the cluster file nor `entries`, as after its renaming.
+    pub fn is_former_site<'a>(
+        &self,
+        site: &str,
+        mut entries: impl Iterator<Item = &'a FunctionEntry>,
+    ) -> bool {
+        site != self.own
+            && !self.others.contains(site)
+            && !entries.any(|entry| entry.is_listed && entry.description.site == site)
     }
 
     /// Takes the next `hops`, and the sites for which they list any function.
@@ -238,7 +274,7 @@ impl SiteList {
             Some(UNKNOWN_SITE) => (
                 ErrorCode::Unavailable,
                 format!(
-                    "{function} depends on the device's site, but the device has not reached its first edge router, whose address is not in the cluster file of this one"
+                    "{function} depends on the device's site, but the device has not reached its first edge router, whose address this one does not know; write it as the cluster file does"
                 ),
             ),
             _ if policy == SitePolicy::Unknown && scope != Some(VersionScope::Site) => (

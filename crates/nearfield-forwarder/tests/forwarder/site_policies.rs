@@ -1,10 +1,11 @@
 //! Requests between sites that have deployed different versions or keys of one function.
 
+use nearfield_wire::config::NodeConfig;
 use nearfield_wire::link::{
     Announcement, DeviceOrigin, LinkMessage, RequestState, StatusReply, VERSION_TTL, VersionRoute,
     VersionScope,
 };
-use nearfield_wire::{ErrorCode, InterestFlags, Method};
+use nearfield_wire::{ErrorCode, InterestFlags, Method, Peer, Role};
 
 use crate::network::{Network, parse_link_message};
 use crate::peers::*;
@@ -70,6 +71,51 @@ fn a_device_of_an_unknown_edge_router_gets_only_what_every_site_allows() {
         send_origin(&mut network, &north, site, address);
         let submit = create_named_call(id, "", Method::Submit);
         complete_call(&mut network, &north, &submit, &north, "1,site@north");
+    }
+}
+
+#[test]
+fn routers_learn_the_site_of_an_edge_router_that_their_cluster_file_lacks() {
+    let (mut network, [north, south]) = create_sites(VersionScope::Site);
+    let nodes = [("north", "north"), ("new-edge", "south")].map(|(name, site)| {
+        let [ndn_address, http_address] = [7400, 7401].map(|port| format!("{name}:{port}"));
+        NodeConfig {
+            site: site.into(),
+            ..NodeConfig::new(
+                name.into(),
+                Role::Edge,
+                site.into(),
+                ndn_address,
+                http_address,
+            )
+        }
+    });
+    let edge = network.add_peer(Peer::new_node("new-edge", Role::Edge, "south"), &[]);
+    network.run_handler(edge, |forwarder, now, out| {
+        forwarder.set_sites(now, &nodes, out)
+    });
+    network.connect_nodes(edge, south.routers[0]);
+    network.disconnect_node(edge);
+    for zone in [&north, &south] {
+        send_origin(&mut network, zone, None, "new-edge:7400");
+    }
+    assert_refused(&mut network, &north, &Call::new(1), ErrorCode::Unavailable);
+    complete_call(&mut network, &south, &Call::new(1), &south, "1,site@south");
+}
+
+#[test]
+fn a_former_name_of_the_site_finds_its_jobs_but_starts_no_work() {
+    let (mut network, [_, south]) = create_sites(VersionScope::Site);
+    let request = |method| create_named_call(1, "1,site@former", method);
+    complete_call(
+        &mut network,
+        &south,
+        &request(Method::Lookup),
+        &south,
+        "1,site@former",
+    );
+    for method in [Method::Call, Method::Submit] {
+        assert_refused(&mut network, &south, &request(method), ErrorCode::Forbidden);
     }
 }
 

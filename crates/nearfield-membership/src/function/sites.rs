@@ -6,6 +6,7 @@ use nearfield_wire::link::VersionScope;
 use serde::{Deserialize, Serialize};
 
 use super::FunctionConfig;
+use crate::FunctionVersion;
 
 /// The sites that run a function and store its outcomes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,6 +29,18 @@ impl FunctionConfig {
     /// Returns whether the version belongs in the map of `site`. `default_home` is the first site.
     pub fn runs_at_site(&self, site: &str, default_home: &str) -> bool {
         self.scope == FunctionScope::Site || self.home.as_deref().unwrap_or(default_home) == site
+    }
+
+    /// Spells `home` as the function's `versions` do, which are those in the map of that home. A digest covers
+    /// the text, and all of them name one site, so another text is its name from before a renaming.
+    pub fn with_pinned_home(mut self, versions: &[FunctionVersion]) -> Self {
+        if self.home.is_some() {
+            let same_label = (versions.iter()).filter(|pinned| pinned.version == self.version);
+            let pinned_home = (same_label.chain(versions))
+                .find_map(|pinned| Self::from_declaration(&pinned.declaration).ok()?.home);
+            self.home = pinned_home.or(self.home);
+        }
+        self
     }
 
     pub fn get_version_scope(&self) -> VersionScope {

@@ -15,7 +15,7 @@ pub use self::qualification::{
     create_exact_pattern, is_within_size_limit, qualify_label, qualify_version, strip_digests,
 };
 use self::site::SITE_PREFIX;
-pub use self::site::get_site;
+pub use self::site::{get_site, replace_site};
 use crate::limits::MAX_BOUND_VERSION_BYTES;
 use crate::link::{FunctionRoute, VersionScope};
 use crate::{ErrorCode, Failure, FunctionName, Sha256Digest};

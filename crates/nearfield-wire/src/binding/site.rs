@@ -13,6 +13,18 @@ pub fn get_site(version: &str) -> Option<&str> {
     parts.find_map(|part| part.strip_prefix(&SITE_PREFIX[1..]))
 }
 
+/// Returns `version` with `site` in place of the site that it names.
+pub fn replace_site(version: &str, site: &str) -> String {
+    match get_site(version) {
+        Some(named) => version.replacen(
+            &format!("{SITE_PREFIX}{named}"),
+            &format!("{SITE_PREFIX}{site}"),
+            1,
+        ),
+        None => version.into(),
+    }
+}
+
 pub(super) fn is_site(part: &str) -> bool {
     part.starts_with(&SITE_PREFIX[1..])
 }

@@ -46,7 +46,8 @@ pub struct EdgeSite<'a> {
     pub is_isolated: bool,
 }
 
-/// Tells an edge router the site of a device, which is that of the device's first edge router.
+/// Tells an edge router the site of a device, which is that of the device's first edge router. Between
+/// routers, it states the site of an edge router's address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DeviceOrigin<'a> {
     /// `None` until the first edge router has stated it.

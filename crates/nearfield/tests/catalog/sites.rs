@@ -2,7 +2,9 @@
 
 use anyhow::{Result, ensure};
 use nearfield_testkit::local::FaultAction;
-use nearfield_testkit::local::harness::{LocalCluster, send_get, wait_for_value, wait_until};
+use nearfield_testkit::local::harness::{
+    LocalCluster, send_get, send_post, wait_for_value, wait_until,
+};
 use serde_json::Value;
 
 use crate::support::{FUNCTION, Project, TIMEOUT, WORKER_KEYS, assert_fails_with};
@@ -349,6 +351,57 @@ fn a_callee_stays_in_every_site_of_its_caller() -> Result<()> {
     caller.deploy(&cluster)?;
     let deployment = deploy_version(&cluster, "2", "", &["--activate"]);
     assert_fails_with(deployment, "would not run in its site site-1");
+    Ok(())
+}
+
+/// Starts the stopped `cluster` with `site-1` renamed to `terminal`.
+fn resume_with_new_name(cluster: &mut LocalCluster) -> Result<()> {
+    let path = cluster.get_directory().join("cluster.toml");
+    let text = std::fs::read_to_string(&path)?;
+    std::fs::write(&path, text.replace("\"site-1\"", "\"terminal\""))?;
+    cluster.resume(&[])
+}
+
+#[test]
+fn a_renamed_site_runs_its_accepted_jobs_and_keeps_the_versions_of_its_home() -> Result<()> {
+    let mut cluster = start_sites(&[])?;
+    deploy_version(&cluster, "1", "home = 'site-1'", &[])?;
+    let before = call_in_sites(&cluster)?;
+    let blocker = tempfile::NamedTempFile::new()?;
+    let project = Project::new("")?;
+    let wait = format!(
+        "while [ -e {} ]; do sleep 0.1; done; id=",
+        blocker.path().display()
+    );
+    project.write_file("worker.sh", WORKER_SCRIPT.replace("id=", &wait))?;
+    let table = "[[function]]\nname = '/test/job'\nversion = '1'\nclass = 'long'\n";
+    project.write_file("functions.toml", [table, WORKER_KEYS, SITE_SCOPE].concat())?;
+    project.deploy(&cluster)?;
+    let send_request = |cluster: &LocalCluster, path: &str, id: usize| {
+        let params = format!(r#"{{"id": {id}}}"#);
+        send_post(
+            &cluster.get_node("edge-1")?.http_address,
+            path,
+            params.as_bytes(),
+        )
+    };
+    for id in 0..4 {
+        wait_until("the job is accepted", TIMEOUT, || {
+            Ok(send_request(&cluster, "/v1/submit/test/job", id)?.status == 202)
+        })?;
+    }
+
+    cluster.stop()?;
+    blocker.close()?;
+    resume_with_new_name(&mut cluster)?;
+    for id in 0..4 {
+        wait_until("the job has a result", TIMEOUT, || {
+            let path = "/v1/lookup/test/job?version=1,site@site-1";
+            Ok(send_request(&cluster, path, id)?.status == 200)
+        })?;
+    }
+    deploy_version(&cluster, "1", "home = 'terminal'\nretention = '1000d'", &[])?;
+    assert_eq!(call_in_sites(&cluster)?, before);
     Ok(())
 }
 

@@ -42,12 +42,11 @@ fn check_placement(
             "the home of {name} is site {site_name}, and its saved results cannot move. Keep `home = {site_name:?}`, \
              or give them up: retire every version with --force, and then deploy a new one"
         );
+        // The scan compares the digest, which covers both keys, in each site that runs the function.
         let has_same_placement = |pinned: &FunctionVersion| {
-            match FunctionConfig::from_declaration(&pinned.declaration) {
-                Ok(config) => (config.scope, &config.home) == (function.scope, &function.home),
-                // The scan compares a retired version's digest, which covers both keys.
-                Err(_) => site.runs_function(function),
-            }
+            site.runs_function(function)
+                && (pinned.state == VersionState::Retired
+                    || pinned.is_site_scoped() == (function.scope == FunctionScope::Site))
         };
         ensure!(
             (map.find_version(name, &function.version)).is_none_or(|pinned| pinned.state

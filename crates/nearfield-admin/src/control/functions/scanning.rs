@@ -21,6 +21,7 @@ fn scan_and_lock(
 ) -> anyhow::Result<LocalDeclaration> {
     let name = config.name.to_string();
     let versions = list_versions(map, &name);
+    let config = config.with_pinned_home(versions);
     let scan = |config| {
         let local = LocalDeclaration::rescan(config, scanner, versions);
         let version = local

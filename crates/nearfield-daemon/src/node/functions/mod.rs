@@ -114,16 +114,15 @@ impl FunctionHost {
         let (scanner, node) = (self.scanner.clone(), self.context.node.clone());
         let (functions, map) = (self.context.config.functions.clone(), self.get_map());
         run_blocking(move || {
-            let scan = |config: nearfield_membership::function::FunctionConfig| match config
-                .is_placed_on(&node)
-            {
-                true => {
-                    let function = (map.as_ref())
-                        .and_then(|map| map.get_functions().get(&config.name.to_string()));
-                    let versions = function.map_or(&[][..], |function| &function.versions);
-                    LocalDeclaration::rescan(config, &scanner, versions)
+            let scan = |config: nearfield_membership::function::FunctionConfig| {
+                let function = (map.as_ref())
+                    .and_then(|map| map.get_functions().get(&config.name.to_string()));
+                let versions = function.map_or(&[][..], |function| &function.versions);
+                let config = config.with_pinned_home(versions);
+                match config.is_placed_on(&node) {
+                    true => LocalDeclaration::rescan(config, &scanner, versions),
+                    false => LocalDeclaration::without_files(config),
                 }
-                false => LocalDeclaration::without_files(config),
             };
             functions.into_iter().map(scan).collect()
         })
