@@ -53,7 +53,7 @@ pub async fn create_backup(path: &Path, selection: &SiteArguments) -> anyhow::Re
         if let Err(error) = cancelled_jobs.merge_with_file(site) {
             eprintln!("{error:#}");
         }
-        let catalog = Catalog::from_map(map);
+        let catalog = Catalog::from_map(site, map)?;
         let (downloader, site_manifests) =
             (PackageDownloader::fetch_manifests(client, map, &catalog).await)
                 .map_err(|error| label_error(site, error))?;

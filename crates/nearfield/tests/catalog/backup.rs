@@ -505,3 +505,26 @@ fn restore_publishes_every_version_before_it_waits_for_a_stopped_router() -> Res
     assert_eq!(list_versions(&cluster)?.len(), 3);
     Ok(())
 }
+
+#[test]
+fn an_older_backup_undoes_no_rollback_of_one_that_followed_its_restoration() -> Result<()> {
+    const ARGUMENTS: [&str; 4] = ["--compute-nodes", "3", "--zone-routers", "1"];
+    let (project, cluster) = (Project::new(WORKER_KEYS)?, start_cluster(&[])?);
+    project.deploy_model(&cluster, "1", "first")?;
+    project.deploy_model(&cluster, "2", "second")?;
+    cluster.run_command(&["function", "activate", FUNCTION, "2"])?;
+    let older_backup = project.get_path("older").to_string_lossy().into_owned();
+    cluster.run_command(&["backup", &older_backup])?;
+
+    let cluster = cluster.start_beside(&ARGUMENTS)?;
+    cluster.run_command(&["restore", &older_backup])?;
+    cluster.run_command(&["function", "activate", FUNCTION, "1"])?;
+    let newer_backup = create_backup(&project, &cluster)?;
+
+    let cluster = cluster.start_beside(&ARGUMENTS)?;
+    for path in [newer_backup, older_backup] {
+        cluster.run_command(&["restore", &path])?;
+        assert_answers(&cluster, 0..3, "1", "first");
+    }
+    Ok(())
+}

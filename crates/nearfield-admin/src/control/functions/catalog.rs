@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, ensure};
 use futures_util::future::join_all;
+use nearfield_daemon::config::ClusterConfig;
 use nearfield_membership::{
     Activation, ClusterId, ClusterMap, Deployment, FULL_SHARE_PPM, Function, FunctionChange,
     FunctionVersion, MapPosition, Precondition, Traffic, VersionState,
@@ -22,11 +23,14 @@ pub struct Catalog {
     /// Has only published and retired versions.
     functions: BTreeMap<String, Function>,
     active_versions: BTreeMap<String, String>,
+    /// The backups that had been restored into the map, which does not descend from theirs.
+    #[serde(default)]
+    earlier_backups: Vec<BackupPosition>,
 }
 
 impl Catalog {
     /// Omits unfinished deployments.
-    pub fn from_map(map: &ClusterMap) -> Self {
+    pub fn from_map(config: &ClusterConfig, map: &ClusterMap) -> anyhow::Result<Self> {
         let (mut functions, mut active_versions) = (BTreeMap::new(), BTreeMap::new());
         for (name, function) in map.get_functions() {
             let mut function = Function::clone(function);
@@ -43,11 +47,12 @@ impl Catalog {
             let active = map.find_active_version(name);
             active_versions.extend(active.map(|active| (name.clone(), active.version.clone())));
         }
-        Self {
+        Ok(Self {
             map_position: map.get_position(),
             functions,
             active_versions,
-        }
+            earlier_backups: RestoreRecord::list_restored_backups(config, map)?,
+        })
     }
 
     pub fn get_cluster_id(&self) -> ClusterId {
@@ -91,6 +96,7 @@ struct FunctionRestoration<'a> {
     /// The map before the restoration.
     map: &'a ClusterMap,
     backup: BackupPosition,
+    earlier_backups: &'a [BackupPosition],
     /// The earlier restorations of the backup that `map` descends from.
     records: &'a [RestoreRecord],
     has_deployed_version: Cell<bool>,
@@ -124,6 +130,7 @@ impl ControllerClient {
                 chunks,
                 map,
                 backup,
+                earlier_backups: &catalog.earlier_backups,
                 records,
                 has_deployed_version: Cell::new(false),
             };
@@ -222,6 +229,7 @@ impl FunctionRestoration<'_> {
         }
         let record = RestoreRecord {
             backup: self.backup,
+            earlier_backups: self.earlier_backups.into(),
             function: self.name.into(),
             versions,
             map_position: self.client.read_map().await?.get_position(),
