@@ -5,7 +5,8 @@ use nearfield_replication::{
     CancellationRecord, JobEvent, JobInputs, JobRecord, JobRequest, JobState, JobUpdate,
     ResetResult, Storage,
 };
-use nearfield_wire::{ErrorCode, Failure, Identity, Key, Outbox, Time};
+use nearfield_wire::binding::{list_callees, strip_binding};
+use nearfield_wire::{ErrorCode, Failure, Identity, Key, Outbox, Time, format_name};
 
 use super::Executor;
 use super::admission::Preparation;
@@ -133,6 +134,9 @@ impl<S: Storage> Executor<S> {
                 self.finish_job_cancellation(now, request, result, out)
             }
             (Continuation::Grant { claim_id, attempt }, result) => {
+                let result = result.map(|record| {
+                    record.filter(|record| !self.end_retired_job(now, &identity, record))
+                });
                 let Some(job) = (self.jobs.find_job_mut(key)).filter(|job| {
                     job.claim_id == claim_id && matches!(job.phase, Phase::Claiming(_))
                 }) else {
@@ -219,6 +223,30 @@ impl<S: Storage> Executor<S> {
         (self.submissions.register).start_read(now, identity, continuation, &mut self.engine);
     }
 
+    /// Starts to end `record`, and returns true, if it is a pending job whose version or callee has been retired.
+    fn end_retired_job(&mut self, now: Time, identity: &Identity, record: &JobRecord) -> bool {
+        let (Some(description), name) = (record.get_description(), identity.as_ref()) else {
+            return false;
+        };
+        let (map, accepted_at) = (self.engine.get_map(), description.map_version);
+        let (function, version) = (format_name(name.function), String::from_utf8_lossy(name.version));
+        let label = String::from_utf8_lossy(strip_binding(name.version));
+        let mut versions = list_callees(&version).chain([(&*function, &*label)]);
+        // Routers refuse a lookup of a version that is not published with `unknown-function`.
+        let is_retired = versions.any(|(name, label)| map.was_retired_since(name, label, accepted_at))
+            || map.get_version() >= accepted_at
+                && (self.catalog.has_retired_callee(name)
+                    || !self.catalog.is_published(name)
+                        && self.find_runnable_function(now, name).is_err());
+        if is_retired {
+            let (generation, error) = (record.generation, None);
+            let update = JobUpdate::Finish { generation, error };
+            let (register, engine) = (&mut self.submissions.register, &mut self.engine);
+            register.start_update(now, identity.clone(), update, Continuation::Completion, engine);
+        }
+        is_retired
+    }
+
     /// Gives this node a job for the pending `record`. Without `inputs`, it loads them first, unless it
     /// `expects_outcome` or cannot run the function. Such a job only looks for the outcome.
     pub(super) fn start_submitted_job(
@@ -233,18 +261,13 @@ impl<S: Storage> Executor<S> {
         let (key, name) = (identity.compute_key(), identity.as_ref());
         let description = record.get_description().expect("the job is pending");
         let index = self.find_runnable_function(now, name).ok();
-        // Routers refuse a lookup of such a version with `unknown-function`.
-        let is_retired = !self.catalog.is_published(name) && index.is_none()
-            || self.catalog.has_retired_callee(name);
         let has_work = (self.jobs.find_job(key))
             .is_some_and(|job| !matches!(job.phase, Phase::LookingUp(None) | Phase::AwaitingBatch));
+        if self.end_retired_job(now, &identity, record) {
+            return;
+        }
         let register = &mut self.submissions.register;
-        if is_retired && self.engine.get_map_version() >= description.map_version {
-            let (generation, error) = (record.generation, None);
-            let update = JobUpdate::Finish { generation, error };
-            let continuation = Continuation::Completion;
-            return register.start_update(now, identity, update, continuation, &mut self.engine);
-        } else if index.is_some() && inputs.is_none() && !expects_outcome && !has_work {
+        if index.is_some() && inputs.is_none() && !expects_outcome && !has_work {
             if self.inputs.has_capacity(description.byte_count) {
                 let (request, continuation) =
                     (JobRequest::Load, Continuation::Start { expects_outcome });

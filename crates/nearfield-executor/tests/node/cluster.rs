@@ -131,7 +131,7 @@ fn create_map(descriptors: Vec<NodeDescriptor>) -> ClusterMap {
         let function = Function {
             bare_digests: [proposal.version.digest].into(),
             versions: vec![proposal.version],
-            canary: None,
+            ..Function::default()
         };
         delta.functions.insert(proposal.function, function.into());
     }

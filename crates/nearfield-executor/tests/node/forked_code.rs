@@ -47,7 +47,7 @@ fn create_function(code_index: usize, is_qualified: bool) -> Function {
     Function {
         bare_digests: BTreeSet::from_iter((!is_qualified).then_some(version.digest)),
         versions: [version, marker][..=code_index].into(),
-        canary: None,
+        ..Function::default()
     }
 }
 

@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use bytes::Bytes;
-use nearfield_membership::{AgeCounter, Deletion, Function};
+use nearfield_membership::{AgeCounter, Deletion, Function, FunctionChange};
 use nearfield_replication::{
     MemoryStorage, REMOVED_RULE, Rule, Storage, Table, repair_salvaged_outcomes,
 };
@@ -349,6 +349,42 @@ fn job_whose_submit_has_returned_its_outcome_does_not_run_again_after_a_deletion
     cluster.advance_time(10_000);
     assert_eq!(cluster.count_executions(), 1);
     assert_eq!(cluster.count_job_copies(), [0; 3]);
+}
+
+/// Job 0 waits for a retry, and job 1 in a queue, while their version is retired and deployed again.
+#[test]
+fn retirement_ends_the_earlier_jobs_although_their_version_is_deployed_again() {
+    let mut cluster = Cluster::new();
+    let jobs = [0, 1].map(create_plain_identity);
+    send_request(&mut cluster, 0, Method::Submit, &jobs[0]);
+    cluster.end_execution(0, &jobs[0], ExecutionResult::Transient("outage".into()));
+    for index in 0..NODE_COUNT {
+        cluster.send_interest(index, &create_plain_identity(100 + index as u32));
+    }
+    let reply = send_request(&mut cluster, 1, Method::Submit, &jobs[1]);
+    assert_eq!(reply, Reply::Status(RequestState::Queued, None));
+    let function = Function::clone(&cluster.copy_map().get_functions()[PLAIN]);
+    for change in [
+        FunctionChange::Retire {
+            version: "1".into(),
+            force: true,
+        },
+        FunctionChange::Deploy(function.versions[0].clone().into()),
+    ] {
+        cluster.edit_map(|map, delta| {
+            // The controllers apply a change to a draft, which has the next version.
+            let mut draft = map.clone();
+            draft.apply_delta(delta).unwrap();
+            let function = change.apply_to(&draft, PLAIN).unwrap();
+            delta.functions.insert(PLAIN.into(), function.into());
+        });
+    }
+    (0..NODE_COUNT).for_each(|index| cluster.finish_execution(index, Ok(b"")));
+    cluster.advance_time(20_000);
+    assert_eq!(cluster.count_executions(), 4);
+    assert_eq!(cluster.count_job_copies(), [0; 3]);
+    send_request(&mut cluster, 0, Method::Submit, &jobs[0]);
+    assert_eq!(cluster.count_executions(), 5, "a later job does not run");
 }
 
 /// The second submit meets the error that the replicas repeat.

@@ -12,7 +12,7 @@ use nearfield_wire::{Endpoint, ErrorCode, IdentityRef, InterestFlags, Method, Pe
 use crate::cluster::*;
 
 impl Cluster {
-    fn copy_map(&self) -> ClusterMap {
+    pub fn copy_map(&self) -> ClusterMap {
         let maps = (self.hosts.iter()).filter_map(|host| host.node.get_agent().get_map());
         ClusterMap::clone(maps.max_by_key(|map| map.get_version()).unwrap())
     }

@@ -368,7 +368,7 @@ fn every_job_of_a_hundred_queued_functions_starts_once_the_slot_is_free() {
             let function = Function {
                 bare_digests: [digest].into(),
                 versions: vec![proposal.version.clone()],
-                canary: None,
+                ..Function::default()
             };
             (delta.functions).insert(proposal.function.clone(), function.into());
         });

@@ -113,6 +113,9 @@ impl FunctionChange {
                 function
                     .canary
                     .take_if(|canary| is_active || canary.version == *version);
+                if map.get_protocol_version() >= 2 && function.find_published(version).is_some() {
+                    (function.retirements).insert(version.clone(), map.get_version());
+                }
                 let keeps_scope = map.get_protocol_version() >= 2;
                 retire_version(edit_version(&mut function, name, version)?, keeps_scope);
             }

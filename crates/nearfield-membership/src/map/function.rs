@@ -20,6 +20,9 @@ pub struct Function {
     /// The digests of the versions whose outcomes releases up to 0.6.0 saved under the bare label.
     #[serde(default)]
     pub bare_digests: BTreeSet<Sha256Digest>,
+    /// By version: the map version of its latest retirement, which ends the jobs that were accepted before.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub retirements: BTreeMap<String, u64>,
 }
 
 /// A version besides the active one that gets some of the requests.
@@ -128,6 +131,14 @@ impl ClusterMap {
     /// Returns `version` of the function `name`, in any state.
     pub fn find_version(&self, name: &str, version: &str) -> Option<&FunctionVersion> {
         self.functions.get(name)?.find_version(version)
+    }
+
+    /// Returns whether `version` of the function `name` has been retired after `map_version`, even if it
+    /// has been deployed again.
+    pub fn was_retired_since(&self, name: &str, version: &str, map_version: u64) -> bool {
+        (self.functions.get(name))
+            .and_then(|function| function.retirements.get(version))
+            .is_some_and(|retired_at| *retired_at > map_version)
     }
 
     /// Qualifies each label in the bound `version` of the function `name` that this map has, in any state.

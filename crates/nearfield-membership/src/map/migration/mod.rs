@@ -270,6 +270,7 @@ impl From<released::Function> for Function {
             (versions.iter()).filter(|version| version.state != VersionState::Staged);
         Self {
             bare_digests: with_outcomes.map(|version| version.digest).collect(),
+            retirements: Default::default(),
             versions,
             canary: old.canary.map(|canary| Canary {
                 version: canary.version,
