@@ -1,9 +1,10 @@
 //! A replica's record of the other nodes that have a job of one of its identities.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use nearfield_membership::{FENCING_DELAY, NodeId};
-use nearfield_wire::{IdentityRef, Key, Time};
+use nearfield_membership::{ClusterMap, FENCING_DELAY, NodeId};
+use nearfield_wire::{IdentityRef, Key, Shard, Time};
 use smallvec::SmallVec;
 
 use crate::HashMap;
@@ -30,6 +31,8 @@ pub(crate) struct JobDirectory {
     /// Each node, and when its registration expires.
     entries: HashMap<Key, SmallVec<[(NodeId, Time); 1]>>,
     next_purge: Time,
+    /// Each node that has recently lost some shards, and until when it may be the only one to know of a job.
+    former_replicas: Vec<(NodeId, Range<Shard>, Time)>,
 }
 
 impl JobDirectory {
@@ -41,6 +44,32 @@ impl JobDirectory {
         let nodes = self.entries.entry(key).or_default();
         nodes.retain(|(other, _)| *other != node);
         nodes.push((node, now + REGISTRATION_LIFETIME));
+    }
+
+    /// A job registers with new replicas only some time after its node has learned of them.
+    pub fn handle_map_change(&mut self, now: Time, previous: &ClusterMap, map: &ClusterMap) {
+        self.former_replicas.retain(|(.., expiry)| now < *expiry);
+        for copyset in map.get_copysets() {
+            let members = &previous
+                .get_shard_copyset(copyset.shards.start)
+                .current
+                .members;
+            let nodes = (members.iter().map(|member| member.node)).filter(|node| {
+                copyset
+                    .current
+                    .members
+                    .iter()
+                    .all(|member| member.node != *node)
+            });
+            let expiry = now + REGISTRATION_LIFETIME;
+            (self.former_replicas).extend(nodes.map(|node| (node, copyset.shards.clone(), expiry)));
+        }
+    }
+
+    pub fn iter_former_replicas(&self, now: Time, key: Key) -> impl Iterator<Item = NodeId> {
+        (self.former_replicas.iter())
+            .filter(move |(_, shards, expiry)| now < *expiry && shards.contains(&key.get_shard()))
+            .map(|(node, ..)| *node)
     }
 
     pub fn iter_nodes(&self, now: Time, key: Key) -> impl Iterator<Item = NodeId> {

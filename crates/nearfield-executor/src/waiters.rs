@@ -45,6 +45,8 @@ pub(crate) struct Waiter {
     pub reported_advance: Option<Time>,
     /// For a lookup: no other node has the work, so only a saved outcome can answer it.
     pub has_queried_peers: bool,
+    /// For a lookup: a node was silent, and the others have been asked again since its calls have moved.
+    pub has_repeated_query: bool,
     /// For a lookup: the replicas have had no saved outcome at some time since it arrived.
     pub was_found_unsaved: bool,
     /// For a lookup: what the register of its job gives it unless an outcome is saved.
@@ -75,6 +77,7 @@ impl Waiter {
             deadline: now + Duration::from_millis(interest.lifetime_ms),
             reported_advance: None,
             has_queried_peers: false,
+            has_repeated_query: false,
             was_found_unsaved: false,
             job_reply: None,
             checked_at: None,

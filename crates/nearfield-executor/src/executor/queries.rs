@@ -136,6 +136,9 @@ impl<S: Storage> Executor<S> {
             QueryContinuation::Lookup(identity, waiter) => {
                 self.finish_lookup(now, identity, waiter, result, out)
             }
+            QueryContinuation::Retry(identity, waiter) => {
+                self.start_request_query(now, identity, waiter, out)
+            }
             QueryContinuation::Submit(key, time) => {
                 self.finish_outcome_query(now, key, time, &result, out)
             }
@@ -191,6 +194,12 @@ impl<S: Storage> Executor<S> {
             );
         }
         let Some(reply) = describe_state(result.answer) else {
+            // A queued call is on one node only, and the others have answered before it could move.
+            if result.has_silent_node && !std::mem::replace(&mut waiter.has_repeated_query, true) {
+                let time = now.max(self.queries.failover_deadline);
+                return (self.queries)
+                    .start_timer(time, QueryContinuation::Retry(identity, waiter));
+            }
             let (continuation, register) = (
                 Continuation::Lookup(waiter, result),
                 &mut self.submissions.register,

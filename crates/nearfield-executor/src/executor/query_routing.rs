@@ -29,7 +29,7 @@ impl<S: Storage> Executor<S> {
         }
     }
 
-    /// Asks this node and the identity's replicas.
+    /// Asks this node, the identity's replicas, and the live nodes that have recently been replicas.
     pub(super) fn query_replicas(
         &mut self,
         now: Time,
@@ -37,7 +37,17 @@ impl<S: Storage> Executor<S> {
         query: JobQuery,
         out: &mut impl Outbox,
     ) {
-        let replicas = Vec::from_iter(self.engine.iter_other_replicas(query.key));
+        let (engine, local_node) = (&self.engine, self.engine.get_incarnation().node);
+        // The answer of a missing disk would count as proof that it has no submitted job.
+        let copyset = engine.get_map().get_shard_copyset(query.key.get_shard());
+        let former = (self.queries.directory.iter_former_replicas(now, query.key)).filter(|node| {
+            *node != local_node
+                && !copyset.missing_disks.contains(node)
+                && engine.find_face(*node).is_some()
+                && (engine.get_map().get_node(*node))
+                    .is_some_and(|node| node.get_live_incarnation().is_some())
+        });
+        let replicas = Vec::from_iter(engine.iter_other_replicas(query.key).chain(former));
         self.spread_query(now, continuation, query, &replicas, out);
     }
 

@@ -33,6 +33,7 @@ impl<S: Storage> Executor<S> {
         out: &mut impl Outbox,
     ) {
         let previous_version = self.engine.get_map_version();
+        (self.queries.directory).handle_map_change(now, self.engine.get_map(), map);
         self.engine.set_map(now, map.clone());
         if (map.get_deletions().last()).is_some_and(|deletion| deletion.number > previous_version) {
             self.discard_pending_results(now, out);
@@ -127,7 +128,7 @@ impl<S: Storage> Executor<S> {
         (self.inputs.fetcher).handle_close(now, face, &mut send_to(out));
         self.replier.offers.handle_close(face);
         self.work_stealer.remove_peer(face);
-        self.queries.remove_face(face, &self.engine);
+        self.queries.remove_face(now, face, &self.engine);
         self.packages.remove_peer(face);
         self.checkpoints.remove_face(face);
         self.engine.handle_close(face);

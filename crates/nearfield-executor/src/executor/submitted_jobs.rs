@@ -229,11 +229,15 @@ impl<S: Storage> Executor<S> {
             return false;
         };
         let (map, accepted_at) = (self.engine.get_map(), description.map_version);
-        let (function, version) = (format_name(name.function), String::from_utf8_lossy(name.version));
+        let (function, version) = (
+            format_name(name.function),
+            String::from_utf8_lossy(name.version),
+        );
         let label = String::from_utf8_lossy(strip_binding(name.version));
         let mut versions = list_callees(&version).chain([(&*function, &*label)]);
         // Routers refuse a lookup of a version that is not published with `unknown-function`.
-        let is_retired = versions.any(|(name, label)| map.was_retired_since(name, label, accepted_at))
+        let is_retired = versions
+            .any(|(name, label)| map.was_retired_since(name, label, accepted_at))
             || map.get_version() >= accepted_at
                 && (self.catalog.has_retired_callee(name)
                     || !self.catalog.is_published(name)
@@ -242,7 +246,13 @@ impl<S: Storage> Executor<S> {
             let (generation, error) = (record.generation, None);
             let update = JobUpdate::Finish { generation, error };
             let (register, engine) = (&mut self.submissions.register, &mut self.engine);
-            register.start_update(now, identity.clone(), update, Continuation::Completion, engine);
+            register.start_update(
+                now,
+                identity.clone(),
+                update,
+                Continuation::Completion,
+                engine,
+            );
         }
         is_retired
     }

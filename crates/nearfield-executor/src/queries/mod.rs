@@ -20,7 +20,7 @@ use crate::job_directory::JobDirectory;
 use crate::peer_message::{Answer, Fence, JobQuery, PeerMessage, QueryKind, QueryResult};
 use crate::waiters::Waiter;
 
-/// A node that has not answered by then counts as silent.
+/// A node that has not answered by then counts as silent. Routers move its calls within that time too.
 const QUERY_TIMEOUT: Duration = Duration::from_millis(300);
 
 /// Each node that relays a query answers this much earlier than the one that it has it from.
@@ -58,6 +58,8 @@ pub(crate) enum QueryContinuation {
     /// Ignores it.
     Notification,
     Lookup(Identity, Waiter),
+    /// Ignores it, and repeats the lookup's query.
+    Retry(Identity, Waiter),
     /// Tells the submitters that have arrived by this time whether an outcome is saved.
     Submit(Key, Time),
     Cutoff(Key, Fence),
@@ -84,6 +86,8 @@ pub(crate) struct Queries {
     last_id: u64,
     /// Until then, the latest reply to a confirmed cancellation may be in flight.
     reply_delivery_deadline: Option<Time>,
+    /// Until then, routers may still be moving the calls of a node whose link has closed.
+    pub failover_deadline: Time,
 }
 
 impl Queries {
@@ -263,7 +267,10 @@ impl Queries {
     }
 
     /// Must precede the engine's removal of `face`.
-    pub fn remove_face(&mut self, face: FaceId, engine: &Engine<impl Storage>) {
+    pub fn remove_face(&mut self, now: Time, face: FaceId, engine: &Engine<impl Storage>) {
+        if engine.find_node(face).is_some() {
+            self.failover_deadline = now + QUERY_TIMEOUT;
+        }
         let has_drained = (engine.find_node(face)).is_some_and(|node| is_drained(engine, node));
         let queries = self.pending.iter();
         let affected = queries.filter(|(_, query)| query.pending_faces.contains(&Some(face)));

@@ -913,6 +913,42 @@ fn two_replicas_without_a_lease_deny_no_request() {
 }
 
 #[test]
+fn queued_call_is_found_directly_after_its_shard_has_left_its_node() {
+    let (mut cluster, _) = create_busy_cluster();
+    cluster.move_shards([1, 2]);
+    cluster.advance_time(0);
+    let expected = Reply::Status(RequestState::Queued, None);
+    assert_eq!(
+        look_up(&mut cluster, &create_plain_identity(3)),
+        Some(expected)
+    );
+    let cancel = send_cancel(&mut cluster, 3, 1, InterestFlags::empty());
+    cluster.advance_time(10);
+    assert_eq!(cluster.get_reply(cancel), Some(CANCELLED));
+}
+
+#[test]
+fn lookup_finds_a_queued_call_that_leaves_a_failed_node() {
+    for is_closed in [false, true] {
+        let (mut cluster, _) = create_busy_cluster();
+        cluster.hosts[0].is_paused = true;
+        if is_closed {
+            cluster.close_faces_to_node(0);
+        }
+        let call = Call {
+            method: Method::Lookup,
+            ..Call::new()
+        };
+        let token = cluster.send_call(2, &create_plain_identity(3), call);
+        cluster.advance_time(200);
+        cluster.send_interest(1, &create_plain_identity(3));
+        cluster.advance_time(800);
+        let expected = Reply::Status(RequestState::Queued, None);
+        assert_eq!(cluster.get_reply(token), Some(expected));
+    }
+}
+
+#[test]
 fn call_on_a_silent_node_does_not_run_after_its_cancel_was_not_found() {
     let (mut cluster, _) = create_busy_cluster();
     cluster.hosts[0].is_paused = true;
