@@ -127,12 +127,7 @@ impl<S: Storage> Executor<S> {
             }
             (Round::Commit, answer) => {
                 let has_escaped = answer >= Answer::Started
-                    || may_miss_submission(
-                        &self.engine,
-                        now < self.claim_deadline,
-                        request.identity.compute_key(),
-                        &result,
-                    );
+                    || may_miss_submission(&self.engine, request.identity.compute_key(), &result);
                 let has_succeeded = request.is_conclusive(&self.engine, &result) && !has_escaped;
                 // The outcome that was not saved hides that of a run which has escaped since.
                 if has_succeeded && result.has_outcome && request.doubts_outcome {
@@ -279,7 +274,7 @@ impl<S: Storage> Executor<S> {
         request.progress.has_remaining_work |= may_hide_work;
         let plan = match other_work {
             Some((Answer::Absent, _)) if !may_hide_work => Err(Answer::Absent),
-            _ => request.plan_rounds(&self.engine, now < self.claim_deadline, result),
+            _ => request.plan_rounds(&self.engine, result),
         };
         request
             .cancellation

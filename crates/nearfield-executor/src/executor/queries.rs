@@ -221,8 +221,7 @@ impl<S: Storage> Executor<S> {
     ) {
         let key = identity.compute_key();
         let is_inconclusive = record.is_err()
-            || !result.has_outcome
-                && may_miss_submission(&self.engine, now < self.claim_deadline, key, &result);
+            || !result.has_outcome && may_miss_submission(&self.engine, key, &result);
         let should_repeat = !has_replica_quorum(&self.engine, key, &result)
             && now - waiter.received_at < QUERY_RETRY_PERIOD;
         let other_work = (result.other_version)
@@ -237,7 +236,8 @@ impl<S: Storage> Executor<S> {
                 reply
             }
             _ if is_inconclusive && !should_repeat => {
-                let message = "nodes that may have the request or its outcome have not answered";
+                let message =
+                    "two nodes that may have the request as a submitted job have not answered";
                 Reply::new_failure(ErrorCode::Unavailable, message)
             }
             (state, _) => {

@@ -182,7 +182,6 @@ impl CancellationRequest {
     pub fn plan_rounds(
         &mut self,
         engine: &Engine<impl Storage>,
-        has_lease: bool,
         result: &QueryResult,
     ) -> Result<(), Answer> {
         let is_orphan = self.cancellation.is_for_orphan;
@@ -198,7 +197,7 @@ impl CancellationRequest {
                     result.answer,
                     Answer::Queued | Answer::Shared | Answer::Started
                 ));
-        let plan = self.plan_without_doubt(engine, has_lease, result);
+        let plan = self.plan_without_doubt(engine, result);
         // The stop round finds out whether a run has finished.
         if !self.doubts_outcome || result.answer == Answer::Started {
             return plan;
@@ -212,7 +211,6 @@ impl CancellationRequest {
     fn plan_without_doubt(
         &mut self,
         engine: &Engine<impl Storage>,
-        has_lease: bool,
         result: &QueryResult,
     ) -> Result<(), Answer> {
         let cancellation = &self.cancellation;
@@ -231,7 +229,7 @@ impl CancellationRequest {
             Answer::Absent if cancellation.is_for_orphan => false,
             // Replicas that are down may have a submitted job on their disks.
             Answer::Absent | Answer::Silent
-                if may_miss_submission(engine, has_lease, self.identity.compute_key(), result) =>
+                if may_miss_submission(engine, self.identity.compute_key(), result) =>
             {
                 return Err(Answer::Silent);
             }
@@ -289,14 +287,12 @@ pub(crate) fn has_replica_quorum(
 }
 
 /// Returns whether both disks with an accepted job of `key` may be on nodes that have not answered.
-/// Without a lease, this node's map may be outdated, and one silent replica may have taken the shard over.
 pub(crate) fn may_miss_submission(
     engine: &Engine<impl Storage>,
-    has_lease: bool,
     key: Key,
     result: &QueryResult,
 ) -> bool {
     let disks = (engine.get_map().get_shard_copyset(key.get_shard())).iter_disks();
     let silent = disks.filter(|id| (result.answered_nodes.iter()).all(|other| other.node != *id));
-    silent.count() >= if has_lease { QUORUM } else { 1 }
+    silent.count() >= QUORUM
 }

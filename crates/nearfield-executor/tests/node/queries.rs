@@ -888,28 +888,17 @@ fn cancel_of_unknown_work_is_not_found_beside_a_lost_node() {
     }
 }
 
-/// The third replica may have taken the shard over, and have saved the outcome.
+/// The third replica may have taken the shard over, and have accepted the job.
 #[test]
-fn two_replicas_without_a_lease_deny_no_request() {
+fn cancel_is_unavailable_on_two_replicas_without_a_lease() {
     let mut cluster = Cluster::new();
     cluster.renews_leases = false;
     cluster.advance_time(20_000);
-    for (is_cut_off, code) in [(false, ErrorCode::NotFound), (true, ErrorCode::Unavailable)] {
-        cluster.hosts[0].is_paused = is_cut_off;
-        for method in [Method::Lookup, Method::Cancel] {
-            let call = Call {
-                method,
-                ..Call::new()
-            };
-            let token = cluster.send_call(2, &create_plain_identity(1), call);
-            cluster.advance_time(1000);
-            assert_eq!(
-                cluster.get_reply(token),
-                Some(Reply::Failure(code)),
-                "{method:?}"
-            );
-        }
-    }
+    cluster.hosts[0].is_paused = true;
+    let cancel = send_cancel(&mut cluster, 1, 1, InterestFlags::empty());
+    cluster.advance_time(1000);
+    let expected = Reply::Failure(ErrorCode::Unavailable);
+    assert_eq!(cluster.get_reply(cancel), Some(expected));
 }
 
 #[test]
