@@ -14,11 +14,12 @@ other map has the deletion if that has committed. Pending records stay out of th
 asks for the command again.
 
 **Rejected, by argument.** A bound from the age counter is inexact by seconds in one direction or the other, and would still delete the
-earlier results of an intact cluster. Giving the deletion itself the barrier as its end would nearly double the size of its map entry.
+earlier results of an intact cluster.
 
 **Cost.** One more map version and one more poll of 100 ms for each `delete`. The map keeps the empty rollout for at least 120 s.
 
-**What remains.** If the controllers lose their quorum between the barrier and the deletion's commit, the command says that the deletion may
-have committed. It can then commit when they return, and covers the results up to then.
+**A late commit** had the same effect without `restore`. The operation can wait in a paused controller's socket, or in a log without a quorum,
+long after its command has failed. From protocol version 2 on, the map's entry therefore ends at the barrier too, which adds two bytes to it.
 
-**Tests.** `restore_applies_no_deletion_that_has_not_committed`, which fails with 0.7.0, and `a_record_of_0_7_0_is_readable_but_unbounded`.
+**Tests.** `restore_applies_no_deletion_that_has_not_committed`, which fails with 0.7.0, `a_deletion_that_commits_after_its_command_spares_later_results`, and
+`a_record_of_0_7_0_is_readable_but_unbounded`.

@@ -171,7 +171,8 @@ impl ControllerClient {
         let map = self.commit_barrier().await.context("nothing was deleted")?;
         let intent = PendingDeletion::new(selector.clone(), &map);
         let pending = (intent.create_file(&self.config)).context("nothing was deleted")?;
-        let record = match self.commit_deletion(selector, map.get_version()).await {
+        // The operation may commit long after this command has failed, so it too ends at the barrier.
+        let record = match self.commit_deletion(selector, map.get_version() - 1).await {
             Ok(Ok(record)) => record,
             Ok(Err(refusal)) => return pending.remove_file().and(Err(refusal)),
             Err(error) => {

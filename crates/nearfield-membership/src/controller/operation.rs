@@ -26,7 +26,8 @@ pub enum Operation {
     /// Deploys and activates versions once their workers are ready. It does nothing if the map has a
     /// rollout for `command_id`, so it may be repeated.
     StartRollout { command_id: u64, plan: RolloutPlan },
-    /// Deletes outcomes. It does nothing if that has been done since `map_version`, so it may be repeated.
+    /// Deletes the outcomes of the versions up to `map_version`. It does nothing if that has been done, so
+    /// it may be repeated.
     Delete {
         selector: Selector,
         map_version: u64,
@@ -118,7 +119,7 @@ impl Operation {
                 map_version,
             } => {
                 if draft.find_deletion(selector, *map_version).is_none() {
-                    draft.add_deletion(selector.clone());
+                    draft.add_deletion_up_to(selector.clone(), *map_version);
                 }
                 return;
             }

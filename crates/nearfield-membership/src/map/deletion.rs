@@ -1,5 +1,7 @@
 //! The outcomes that an operator has deleted. A disk may return at any time, so entries never expire.
 
+use std::num::NonZeroU64;
+
 use nearfield_wire::Selector;
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +18,9 @@ pub struct Deletion {
     pub selector: Selector,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restoration: Option<Restoration>,
+    /// The number of versions below `number` that followed the command's request. Since protocol version 2.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub spared_version_count: Option<NonZeroU64>,
 }
 
 /// Marks a deletion that repeats one from another history of the map.
@@ -33,13 +38,16 @@ impl Deletion {
             number,
             selector,
             restoration: None,
+            spared_version_count: None,
         }
     }
 
     /// Returns the first map version whose outcomes this entry spares. It is at most `number`.
     pub fn get_end_version(&self) -> u64 {
-        (self.restoration).map_or(self.number, |restoration| {
-            restoration.end_version.min(self.number)
+        let end_version =
+            (self.number).saturating_sub(self.spared_version_count.map_or(0, NonZeroU64::get));
+        (self.restoration).map_or(end_version, |restoration| {
+            restoration.end_version.min(end_version)
         })
     }
 

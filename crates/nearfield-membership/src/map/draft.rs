@@ -1,5 +1,6 @@
 //! The next version of a map, while the leader edits it.
 
+use std::num::NonZeroU64;
 use std::ops::Deref;
 use std::sync::Arc;
 
@@ -126,6 +127,15 @@ impl<'a> Draft<'a> {
     pub fn add_deletion(&mut self, selector: Selector) {
         let number = self.map.version;
         self.map.append_deletion(Deletion::new(number, selector));
+    }
+
+    /// Deletes only the outcomes of the versions up to `map_version`, once every node supports that.
+    pub fn add_deletion_up_to(&mut self, selector: Selector, map_version: u64) {
+        let later_count = NonZeroU64::new(self.base.version.saturating_sub(map_version));
+        self.map.append_deletion(Deletion {
+            spared_version_count: later_count.filter(|_| self.base.protocol_version >= 2),
+            ..Deletion::new(self.map.version, selector)
+        });
     }
 
     pub fn add_restored_deletion(&mut self, selector: Selector, restoration: Restoration) {

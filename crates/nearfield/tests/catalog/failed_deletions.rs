@@ -1,4 +1,4 @@
-//! `restore` after a `delete` that has failed or was killed.
+//! A `delete` that has failed or was killed deletes no later result.
 
 use std::fs;
 use std::io::{self, Read, Write};
@@ -7,21 +7,24 @@ use std::process::Command;
 use std::sync::mpsc;
 use std::thread;
 
-use anyhow::Result;
-use nearfield_testkit::local::harness::{LocalCluster, OCR_FUNCTION};
+use anyhow::{Context, Result};
+use nearfield_daemon::controller::OPERATIONS_PATH;
+use nearfield_daemon::monitor::search::MAP_VERSION_PATH;
+use nearfield_testkit::local::harness::{LocalCluster, OCR_FUNCTION, wait_until};
+use nearfield_transport::create_runtime;
 use nearfield_wire::Role;
 use serde_json::Value;
 
 use crate::backup::{create_backup, get_execution_id};
 use crate::support::*;
 
-/// Forwards the connections of `listener` to `target`, but reports a request that contains `pattern`
+/// Forwards the connections of `listener` to `target`, but sends a request that contains `pattern`
 /// to `sender` instead.
 fn run_proxy(
     listener: TcpListener,
     target: &str,
     pattern: &'static str,
-    sender: &mpsc::Sender<()>,
+    sender: &mpsc::Sender<String>,
 ) -> io::Result<()> {
     loop {
         let (mut client, mut server) = (listener.accept()?.0, TcpStream::connect(target)?);
@@ -31,8 +34,9 @@ fn run_proxy(
         thread::spawn(move || {
             let mut buffer = [0; 65536];
             while let Ok(length @ 1..) = client.read(&mut buffer) {
-                if String::from_utf8_lossy(&buffer[..length]).contains(pattern) {
-                    _ = sender.send(());
+                let request = String::from_utf8_lossy(&buffer[..length]);
+                if request.contains(pattern) {
+                    _ = sender.send(request.into());
                     return;
                 }
                 _ = server.write_all(&buffer[..length]);
@@ -42,7 +46,8 @@ fn run_proxy(
 }
 
 /// Runs `delete`, and kills it at the request that contains `pattern`, which no controller receives.
-fn interrupt_deletion(cluster: &LocalCluster, pattern: &'static str) -> Result<()> {
+/// Returns that request.
+fn interrupt_deletion(cluster: &LocalCluster, pattern: &'static str) -> Result<String> {
     let mut config = fs::read_to_string(cluster.get_directory().join("cluster.toml"))?;
     let (sender, receiver) = mpsc::channel();
     for node in cluster.load_config()?.list_nodes(Role::Controller) {
@@ -89,5 +94,39 @@ fn restore_applies_no_deletion_that_has_not_committed() -> Result<()> {
         cluster.run_command(&["restore", &backup])?;
         assert_eq!(list_execution_ids(&cluster, 4)?, expected);
     }
+    Ok(())
+}
+
+#[test]
+fn a_deletion_that_commits_after_its_command_spares_later_results() -> Result<()> {
+    let cluster = start_cluster(&[])?;
+    let earlier_id = get_execution_id(&cluster, 0)?;
+    let request = interrupt_deletion(&cluster, r#"{"delete":"#)?;
+    let (config, runtime) = (cluster.load_config()?, create_runtime()?);
+    let client = config.create_admin_client()?;
+    let list_map_versions = || {
+        Vec::from_iter(config.list_nodes(Role::Compute).filter_map(|node| {
+            runtime
+                .block_on(client.get_json::<u64>(node, MAP_VERSION_PATH))
+                .ok()
+        }))
+    };
+    let operation: Value = serde_json::from_str(&request[request.find('{').context("no body")?..])?;
+    let map_version = operation["delete"]["map_version"]
+        .as_u64()
+        .context("no map version")?;
+    wait_until("every compute node has the barrier", TIMEOUT, || {
+        Ok(matches!(list_map_versions()[..], [a, b, c] if a.min(b).min(c) > map_version))
+    })?;
+    let later_id = get_execution_id(&cluster, 1)?;
+
+    wait_until("the earlier result is deleted", TIMEOUT, || {
+        for node in config.list_nodes(Role::Controller) {
+            // Only the leader accepts it.
+            _ = runtime.block_on(client.post_json::<()>(node, OPERATIONS_PATH, &operation));
+        }
+        Ok(get_execution_id(&cluster, 0)? != earlier_id)
+    })?;
+    assert_eq!(get_execution_id(&cluster, 1)?, later_id);
     Ok(())
 }
