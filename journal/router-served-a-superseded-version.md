@@ -27,7 +27,8 @@ leaves, so no job is accepted either. No message has changed: routers of release
 ## Too small a majority
 
 A router took its zone's size from its cluster file, which is not installed everywhere when a compute node is added. It now also counts every member
-that it has heard of. One that restarts behind the cut with such a file, or has never reached the new nodes, still counts too few.
+that it has heard of. That alone failed for a router that restarts behind the cut, so compute nodes announce their map's members of the zone, in a field
+that routers of release 0.7.0 ignore from them. Nodes that were cut off before the zone grew cannot know of that, and still count the old zone.
 
 ## A paused forked node
 
@@ -35,4 +36,5 @@ Its last announcement claimed a lease, and overruled current nodes until a probe
 the node has answered a new probe. The function is `unavailable` for that round trip.
 
 **Tests.** `removals.rs`, `an_isolated_router_follows_only_a_home_that_no_site_can_have_left`,
-`the_majority_counts_the_members_that_the_cluster_file_lacks` and `the_last_announcement_of_a_paused_forked_node_overrules_no_other`.
+`the_majority_counts_the_members_that_the_cluster_file_lacks`, `a_restarted_router_counts_the_members_in_its_nodes_maps`
+and `the_last_announcement_of_a_paused_forked_node_overrules_no_other`.

@@ -1,7 +1,7 @@
 //! The faces to routers, and what this node announces on them.
 
-use nearfield_membership::{ClusterMap, Incarnation};
-use nearfield_wire::link::{Announcement, FunctionRoute, LinkMessage};
+use nearfield_membership::{ClusterMap, Incarnation, NodeState};
+use nearfield_wire::link::{Announcement, FunctionRoute, LinkMessage, NodeAddress};
 use nearfield_wire::{FaceId, Outbox};
 
 use crate::ComputeConfig;
@@ -9,6 +9,7 @@ use crate::catalog::Catalog;
 
 pub(crate) struct Announcer {
     routers: Vec<FaceId>,
+    zone: String,
     announcement: Announcement,
     has_lease: bool,
     is_lease_expired: bool,
@@ -18,6 +19,7 @@ impl Announcer {
     pub fn new(config: &ComputeConfig) -> Self {
         Self {
             routers: Vec::new(),
+            zone: config.descriptor.zone.clone(),
             announcement: Announcement {
                 short_slots: config.settings.slots,
                 long_slots: config.settings.long_slots,
@@ -69,7 +71,7 @@ impl Announcer {
         self.send_announcement(&self.routers, out);
     }
 
-    /// Announces the routes of `catalog` and the shards of `incarnation`, if either has changed.
+    /// Announces the routes of `catalog`, the shards of `incarnation` and the zone's compute nodes, if any has changed.
     pub fn announce_map(
         &mut self,
         catalog: &Catalog,
@@ -84,8 +86,18 @@ impl Announcer {
         let shards: Vec<_> = copysets
             .flat_map(|copyset| copyset.shards.clone())
             .collect();
-        if self.update_routes(catalog, map) || shards != self.announcement.shards {
-            self.announcement.shards = shards;
+        let members = (map.iter_compute_nodes())
+            .filter(|node| node.zone == self.zone && node.state == NodeState::Member);
+        // Routers only count them, so the addresses are left out.
+        let members = Vec::from_iter(members.map(|node| NodeAddress {
+            name: node.name.clone(),
+            address: String::new(),
+        }));
+        if self.update_routes(catalog, map)
+            || shards != self.announcement.shards
+            || members != self.announcement.next_hops
+        {
+            (self.announcement.shards, self.announcement.next_hops) = (shards, members);
             self.send_announcement(&self.routers, out);
         }
     }

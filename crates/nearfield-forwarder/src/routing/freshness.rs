@@ -54,21 +54,25 @@ impl FreshnessMonitor {
     }
 
     /// Takes the names of the zone's compute nodes and zone routers in the cluster file.
-    pub fn set_members<'a>(&mut self, names: impl Iterator<Item = &'a str>) {
+    pub fn set_members<'a>(&mut self, names: impl Iterator<Item = &'a str>, fib: &Fib) {
         let configured_members = BTreeSet::from_iter(names.map(compute_name_hash));
         if configured_members != self.configured_members {
             self.zone_size = configured_members.len();
             self.members.clone_from(&configured_members);
             self.configured_members = configured_members;
+            fib.iter_hops().for_each(|(_, hop)| self.add_members(hop));
         }
     }
 
     /// Counts `hop`, and the compute nodes that it lists, if they are in this router's zone.
     fn add_members(&mut self, hop: &NextHop) {
-        if matches!(
-            hop.locality,
-            Locality::Direct | Locality::Parent | Locality::Sibling
-        ) {
+        // Until its announcement, a zone router of another site can look like a sibling.
+        if hop.has_announced
+            && matches!(
+                hop.locality,
+                Locality::Direct | Locality::Parent | Locality::Sibling
+            )
+        {
             let nodes = hop.announcement.next_hops.iter();
             (self.members).extend(
                 nodes

@@ -1,6 +1,6 @@
 //! Who confirms a router's versions.
 
-use nearfield_wire::link::{Announcement, VERSION_TTL};
+use nearfield_wire::link::{Announcement, NodeAddress, VERSION_TTL};
 use nearfield_wire::{ErrorCode, Peer, Role};
 
 use crate::network::{Network, NodeId};
@@ -136,6 +136,29 @@ fn the_majority_counts_the_members_that_the_cluster_file_lacks() {
     network.set_paused(zone.computes[2], false);
     network.advance_ms(2000);
     assert!(is_ready(&network, zone.edges[0]));
+}
+
+#[test]
+fn a_restarted_router_counts_the_members_in_its_nodes_maps() {
+    for (member_count, expected) in [(3, true), (4, false)] {
+        let (mut network, zone) = create_configured_zone(1, 2, |config| config.zone_size = 3);
+        network.disconnect_node(zone.routers[0]);
+        let peer = Peer::new_node("new-router", Role::ZoneRouter, "quay");
+        let router = network.add_peer(peer, &zone.computes);
+        let members = (0..member_count).map(|index| NodeAddress {
+            name: format!("quay-{}-{index}", Role::Compute),
+            address: String::new(),
+        });
+        let announcement = Announcement {
+            next_hops: members.collect(),
+            ..create_unconfirmed_announcement("1", 1)
+        };
+        for &node in &zone.computes {
+            network.send_announcement(node, announcement.clone());
+        }
+        network.advance_ms(TTL_MS);
+        assert_eq!(is_ready(&network, router), expected);
+    }
 }
 
 #[test]

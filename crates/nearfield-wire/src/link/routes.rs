@@ -32,7 +32,8 @@ pub struct Announcement {
     pub draining: bool,
     /// The address at which edge routers dial a compute node. Empty from a router.
     pub address: String,
-    /// From a zone router to its edge routers: the compute nodes of the zone.
+    /// From a zone router to its edge routers: the compute nodes of the zone. From a compute node: the names
+    /// of those in its map.
     pub next_hops: Vec<NodeAddress>,
     /// From a zone router. Devices decode the other fields, so it follows the message, unless it is the
     /// default.
