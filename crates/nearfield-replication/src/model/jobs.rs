@@ -8,6 +8,7 @@ use nearfield_membership::{QUORUM, Recovery};
 use super::checks::Violation;
 use super::maps::{Decision, FIRST_COORDINATOR, get_copyset};
 use super::scenarios::{Prefix, Scenario, Step};
+use super::search::explore_scenario;
 use super::system::{State, System};
 use crate::job::JobOperation;
 use crate::operation::OperationKind;
@@ -253,5 +254,49 @@ fn read_after_the_loss_of_two_replicas_during_a_cancel() {
         Decision::Seal(Recovery::Survivor, [0, 3, 4]),
         Decision::Open,
     ]);
+    scenario.check(&[]);
+}
+
+/// Every replica restarts at some point, and only the synced writes of `disks` remain.
+fn add_restart(mut scenario: Scenario, disks: &'static [usize]) -> Scenario {
+    scenario.decisions = vec![
+        Decision::DeclareDead(&[0, 1, 2]),
+        Decision::MergeDisks(disks),
+        Decision::Open,
+    ];
+    scenario
+}
+
+#[test]
+fn restart_of_every_replica_during_a_submit() {
+    let scenario = Scenario::new(&[(submit(), 3)]);
+    for disks in [&[0, 1, 2][..], &[1, 2]] {
+        add_restart(scenario.clone(), disks).check(&[]);
+    }
+    let counterexample = explore_scenario(add_restart(scenario, &[2])).unwrap_err();
+    assert_eq!(counterexample.violation, Violation::LostJob);
+}
+
+#[test]
+fn restart_of_every_replica_during_a_cancel_or_a_completion() {
+    for goal in [cancel(), finish()] {
+        let scenario = start_with_accepted_job(&[0, 1], &[(goal, 3)]);
+        for disks in [&[0, 1, 2][..], &[1, 2]] {
+            add_restart(scenario.clone(), disks).check(&[]);
+        }
+    }
+}
+
+#[test]
+fn return_of_restarted_replicas_that_have_missed_a_cancel() {
+    let mut scenario = start_with_accepted_job(&[0, 1, 2], &[(cancel(), 2)]).complete_decisions(&[
+        Decision::DeclareDead(&[1, 2]),
+        Decision::Seal(Recovery::Survivor, [0, 3, 4]),
+        Decision::Open,
+    ]);
+    // The lock is stored, and the end prepared.
+    scenario = scenario.start_round(SECOND, &[0, 3, 4]);
+    (scenario.prefix).extend([Prefix::DeliverOnlyTo(&[0, 3, 4]); 2]);
+    (scenario.decisions).extend([Decision::ReturnDisks, Decision::Open]);
     scenario.check(&[]);
 }
