@@ -16,6 +16,9 @@ The directory of a link's target is covered as well, for layouts such as certbot
 | Replace the workers when another entry changes | `nearfield up` replaces `cluster.json` there after every fault. Not built. |
 | Refuse such a layout | `nearfield up --secure` has it. Not built. |
 
+The first version removed an entry before it mounted the replacement, so the file briefly seemed missing or empty. It now fails with `EACCES` in that
+moment. Linux allows no mount on top of a replaced file's, and no rename of a mount point.
+
 **Cost.** One mount for each entry at a process's start, which was not measured. A function can no longer create, rename or delete entries directly in
 that directory, as was already so under Landlock. `/` and the temporary directory therefore stay uncovered.
 

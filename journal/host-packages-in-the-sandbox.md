@@ -21,4 +21,6 @@ modules. It includes what the host's editable installs find, the bytecode of sin
 measured separately. A tool of the host that uses the same interpreter now gets the pinned modules too, or under Landlock fails. Such a process
 still reads the host's `.dist-info`, and does not find a wheel that the host lacks.
 
+Under Landlock, a `.pth` file of the host that forces an import of its own copy prints an error at each start, and the function continues.
+
 **Tests.** `test_a_script_with_the_hosts_interpreter_needs_no_pythonpath` and `test_the_hosts_isolated_interpreter_imports_no_replaced_module`.

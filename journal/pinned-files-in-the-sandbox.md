@@ -27,7 +27,9 @@ It now stays in the function's user namespace, so that it needs no `fork` for th
 | **Mount on each original, and again after a rename** | Chosen |
 
 **What remains.** Linux detaches a mount when another namespace replaces its mount point, and notifies only afterwards. Until the guard has
-run, a file that has its own mount shows the new bytes (`a_replaced_original_is_covered_before_the_guard_reacts`).
+run, a file that has its own mount shows the new bytes (`a_replaced_original_is_covered_before_the_guard_reacts`). A worker that read
+such a file by its original path 200 times a second, on a host at load 45, gave 16 wrong results during 144 renames. A faster guard cannot close that: the
+kernel detaches the mount before it moves the name.
 
 The refusals on a command's text stay. `compute.sandbox = false` has nothing else, and they also catch at deployment a command that would fail on
 nodes without the originals. A command that names a directory with files and pins nothing is refused too, because there is no copy to mount.

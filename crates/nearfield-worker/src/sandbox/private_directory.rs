@@ -3,19 +3,22 @@
 //! Nothing outside the namespace can replace an entry of that directory, so a function never sees new
 //! credentials. The guard makes its other entries follow the host's.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::ffi::OsString;
-use std::fs::{self, File};
+use std::fs::{self, DirBuilder, File};
 use std::io;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use nix::mount::{MntFlags, MsFlags, mount, umount2};
 
 use super::configuration_directory::is_copy_of;
-use super::directory_stamp::{DirectoryStamp, FileId, get_file_id};
+use super::directory_stamp::{DirectoryStamp, get_file_id};
 use super::namespace::{BIND_FLAGS, NO_PATH, get_descriptor_path};
 use super::{Sandbox, open_path};
+
+const NEW_ENTRY_NAME: &str = ".nearfield-new-entry";
 
 /// Its methods need a process that is in the function's namespaces.
 pub(super) struct PrivateDirectory {
@@ -23,7 +26,6 @@ pub(super) struct PrivateDirectory {
     /// The directory below the mount.
     host_directory: Option<File>,
     stamp: Option<DirectoryStamp>,
-    entries: BTreeMap<OsString, FileId>,
     hidden_paths: Vec<PathBuf>,
     /// The entries that have one of the sandbox's mounts on or below them. These never change.
     fixed_names: Vec<OsString>,
@@ -49,7 +51,6 @@ impl PrivateDirectory {
             path: path.into(),
             host_directory: None,
             stamp: None,
-            entries: BTreeMap::new(),
             hidden_paths: hidden_paths
                 .filter(|hidden| hidden.parent() == Some(path))
                 .collect(),
@@ -66,6 +67,8 @@ impl PrivateDirectory {
         let is_first_call = self.host_directory.is_none();
         let host_directory = match &self.host_directory {
             Some(directory) => directory,
+            // Its other entries may be accessible by name, as in Debian's `/etc/ssl/private`.
+            None if fs::read_dir(&self.path).is_err() => return Ok(()),
             None => {
                 let directory = open_path(&self.path)?;
                 let tmpfs = Some("tmpfs");
@@ -78,10 +81,8 @@ impl PrivateDirectory {
         if (self.stamp.replace(stamp)).is_some_and(|earlier| !stamp.may_differ_from(earlier)) {
             return Ok(());
         }
-        let names = fs::read_dir(&source)?
-            .flatten()
-            .map(|entry| entry.file_name());
-        let mut names = Vec::from_iter(names.chain(self.entries.keys().cloned()));
+        let entries = fs::read_dir(&source)?.chain(fs::read_dir(&self.path)?);
+        let mut names = BTreeSet::from_iter(entries.flatten().map(|entry| entry.file_name()));
         names.retain(|name| match self.fixed_names.binary_search(name) {
             Ok(_) => is_first_call,
             Err(_) => {
@@ -89,20 +90,8 @@ impl PrivateDirectory {
             }
         });
         for name in names {
-            let (original, entry) = (source.join(&name), self.path.join(&name));
-            let metadata = original.symlink_metadata().ok();
-            if metadata.as_ref().map(get_file_id).as_ref() == self.entries.get(&name) {
-                continue;
-            }
-            if self.entries.remove(&name).is_some() {
-                remove_entry(&entry)?;
-            }
-            let Some(metadata) = metadata else { continue };
-            match add_entry(&original, &metadata, &entry) {
-                Ok(()) => drop(self.entries.insert(name, get_file_id(&metadata))),
-                // The host's entry has changed again, and a later call handles that.
-                Err(_) => drop(remove_entry(&entry)),
-            }
+            // If the host's entry changes meanwhile, a later call handles that.
+            let _ = update_entry(&source.join(&name), &self.path.join(&name));
         }
         Ok(())
     }
@@ -117,19 +106,36 @@ fn resolve_parent(path: &Path) -> Option<PathBuf> {
     Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?))
 }
 
-fn add_entry(original: &Path, metadata: &fs::Metadata, entry: &Path) -> io::Result<()> {
-    if metadata.is_symlink() {
-        return std::os::unix::fs::symlink(original.read_link()?, entry);
-    } else if metadata.is_dir() {
-        fs::create_dir(entry)?;
-    } else {
-        File::create_new(entry)?;
+/// Until the mount, opening `entry` fails with `EACCES`. A function could take a missing or empty file for a state of the host's.
+fn update_entry(original: &Path, entry: &Path) -> io::Result<()> {
+    let [metadata, existing] = [original, entry].map(|path| path.symlink_metadata());
+    if let Ok(existing) = existing {
+        let is_current = match &metadata {
+            Ok(metadata) if metadata.is_symlink() => {
+                original.read_link().ok() == entry.read_link().ok()
+            }
+            Ok(metadata) => get_file_id(metadata) == get_file_id(&existing),
+            Err(_) => false,
+        };
+        if is_current {
+            return Ok(());
+        }
+        // A link is no mount point.
+        let _ = umount2(entry, MntFlags::MNT_DETACH | MntFlags::UMOUNT_NOFOLLOW);
+        if !(metadata.as_ref()).is_ok_and(|metadata| metadata.is_dir() == existing.is_dir()) {
+            fs::remove_file(entry).or_else(|_| fs::remove_dir(entry))?;
+        }
     }
+    let metadata = metadata?;
+    let new_entry = entry.with_file_name(NEW_ENTRY_NAME);
+    if metadata.is_symlink() {
+        std::os::unix::fs::symlink(original.read_link()?, &new_entry)?;
+        return fs::rename(new_entry, entry);
+    } else if metadata.is_dir() {
+        DirBuilder::new().mode(0o000).create(&new_entry)?;
+    } else {
+        (File::options().write(true).create_new(true).mode(0o000)).open(&new_entry)?;
+    }
+    fs::rename(new_entry, entry)?;
     Ok(mount(Some(original), entry, NO_PATH, BIND_FLAGS, NO_PATH)?)
-}
-
-fn remove_entry(entry: &Path) -> io::Result<()> {
-    // A link is no mount point.
-    let _ = umount2(entry, MntFlags::MNT_DETACH | MntFlags::UMOUNT_NOFOLLOW);
-    fs::remove_file(entry).or_else(|_| fs::remove_dir(entry))
 }

@@ -364,11 +364,13 @@ fn a_deployed_version_outlasts_edits_to_the_directory_that_its_command_names() -
     )?;
     write_file(&root.join("rules/first"), "pinned")?;
     let cluster = LocalCluster::start(env!("CARGO_BIN_EXE_nearfield"), &["--compute-nodes", "3"])?;
-    cluster.run_command(&[
-        "function",
-        "deploy",
-        root.join("functions.toml").to_str().unwrap(),
-    ])?;
+    write_file(&root.join("threshold.json"), "0.9")?;
+    let functions_path = root.join("functions.toml");
+    let arguments = ["function", "deploy", functions_path.to_str().unwrap()];
+    let deployment = cluster.build_command(&arguments).output()?;
+    let notes = String::from_utf8_lossy(&deployment.stderr);
+    assert!(deployment.status.success(), "{notes}");
+    assert!(notes.contains("runs without threshold.json;"), "{notes}");
     write_file(&root.join("main"), "echo edited")?;
     write_file(&root.join("rules/second"), "edited")?;
     let output = cluster.run_command(&["call", "/test/read", "--params", "{}"])?;
@@ -382,6 +384,17 @@ mod known_issues {
 
     use super::*;
     use crate::guard_process::stop_guard;
+
+    #[test]
+    #[should_panic(expected = "the search found the project's file")]
+    fn a_search_above_the_copy_reads_no_visible_file_of_the_project_under_landlock() {
+        let project = Project::create().unwrap();
+        write_file(&project.get_path("app/settings.ini"), "unpinned").unwrap();
+        let script = format!(r#"{SEARCH_FUNCTION}; search "$PWD""#).replace(".env", "settings.ini");
+        let mut runner = project.create_runner(Landlock, Program, &script).unwrap();
+        let output = runner.run_execution("{}").unwrap();
+        assert_ne!(output, "unpinned", "the search found the project's file");
+    }
 
     #[test]
     #[should_panic(expected = "a function read the new original")]

@@ -1,11 +1,12 @@
 //! An operator replaces the credentials, or the files beside them, while a function runs.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use anyhow::Result;
 use nearfield_membership::function::FunctionConfig;
-use nearfield_membership::function::FunctionKind::Worker;
+use nearfield_membership::function::FunctionKind::{self, Program, Worker};
 use nearfield_testkit::local::harness::wait_until;
 use nearfield_worker::SandboxMechanism::{Landlock, Namespace};
 use nearfield_worker::{Sandbox, SandboxMechanism};
@@ -30,21 +31,32 @@ fn write_files(root: &Path, names: &[&str], content: &str) -> Result<()> {
 fn start_worker(root: &Path, mechanism: SandboxMechanism, globs: &str) -> Result<TestRunner> {
     write_files(root, &["credentials/key", "key.pem"], "secret")?;
     write_files(root, &["model"], "model")?;
+    let handler = format!(r#"send_result "$$ $(cat {globs} 2> /dev/null)""#);
+    Ok(create_runner(
+        root,
+        mechanism,
+        Worker,
+        &build_worker_script("", &handler),
+    ))
+}
+
+fn create_runner(
+    root: &Path,
+    mechanism: SandboxMechanism,
+    kind: FunctionKind,
+    script: &str,
+) -> TestRunner {
     let sandbox = Sandbox {
         mechanism: Some(mechanism),
         hidden_paths: vec![root.join("credentials"), root.join("key.pem")],
         configuration_directories: vec![root.into()],
         ..Sandbox::default()
     };
-    let handler = format!(r#"send_result "$$ $(cat {globs} 2> /dev/null)""#);
     let configure = |function: &mut FunctionConfig| {
         function.directory = root.into();
         function.concurrency = Some(1);
     };
-    let script = build_worker_script("", &handler);
-    Ok(TestRunner::with_sandbox(
-        Worker, &script, configure, sandbox,
-    ))
+    TestRunner::with_sandbox(kind, script, configure, sandbox)
 }
 
 fn read_files(runner: &mut TestRunner) -> (Pid, String) {
@@ -114,6 +126,50 @@ fn a_running_worker_sees_the_other_entries_beside_the_credentials_change() -> Re
 }
 
 #[test]
+fn a_replaced_file_beside_the_credentials_never_seems_empty_or_missing() -> Result<()> {
+    let (directory, signals) = (TempDir::new()?, TempDir::new()?);
+    let root = directory.path();
+    write_files(root, &["credentials/key", "model"], "content")?;
+    let script = format!(
+        r#"python3 -c '
+import contextlib, os, sys
+open(sys.argv[1] + "/started", "w").close()
+contents = set()
+while "last" not in contents:
+    with contextlib.suppress(PermissionError), open("model") as file:
+        contents.add(file.read())
+print(sorted(contents - {{"content"}}))
+' {:?}"#,
+        signals.path()
+    );
+    let mut runner = create_runner(root, Namespace, Program, &script);
+    let id = runner.start_execution("{}", Vec::new());
+    runner.wait_until(|_| signals.path().join("started").exists());
+    for _ in 0..200 {
+        write_files(root, &["model"], "content")?;
+        std::thread::sleep(std::time::Duration::from_millis(1));
+    }
+    write_files(root, &["model"], "last")?;
+    assert_eq!(runner.wait_for_result(id).unwrap(), "['last']\n");
+    Ok(())
+}
+
+#[test]
+fn a_directory_that_cannot_be_listed_keeps_its_other_entries() -> Result<()> {
+    let directory = TempDir::new()?;
+    let root = directory.path();
+    write_files(root, &["credentials/key", "model"], "content")?;
+    // The guard has no capability over another user's directory. Only root can create one.
+    if std::os::unix::fs::chown(root, Some(65534), Some(65534)).is_err() {
+        return Ok(());
+    }
+    fs::set_permissions(root, fs::Permissions::from_mode(0o711))?;
+    let mut runner = create_runner(root, Namespace, Program, "cat credentials/key; cat model");
+    assert_eq!(runner.run_execution("{}").unwrap(), "content");
+    Ok(())
+}
+
+#[test]
 fn a_file_that_is_replaced_beside_a_hidden_path_stays_readable_under_landlock() -> Result<()> {
     let directory = TempDir::new()?;
     let mut runner = start_worker(directory.path(), Landlock, "model")?;
@@ -121,4 +177,54 @@ fn a_file_that_is_replaced_beside_a_hidden_path_stays_readable_under_landlock() 
     write_files(directory.path(), &["model"], "new")?;
     assert_eq!(read_files(&mut runner).1, "new");
     Ok(())
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "a function read the new key")]
+    fn replaced_credentials_in_the_temporary_directory_are_hidden_before_the_reaper_reacts() {
+        let credentials = TempDir::new().unwrap();
+        let sandbox = Sandbox {
+            mechanism: Some(Namespace),
+            hidden_paths: vec![credentials.path().into()],
+            configuration_directories: vec![std::env::temp_dir()],
+            ..Sandbox::default()
+        };
+        let handler = format!(r#"send_result "$$ $(cat {:?}/key)""#, credentials.path());
+        let configure = |function: &mut FunctionConfig| function.concurrency = Some(1);
+        let script = build_worker_script("", &handler);
+        let mut runner = TestRunner::with_sandbox(Worker, &script, configure, sandbox);
+        let worker = read_files(&mut runner).0;
+        let guard = stop_guard(&mut runner, worker).unwrap();
+        fs::remove_dir(credentials.path()).unwrap();
+        write_files(credentials.path(), &["key"], "secret").unwrap();
+        let content = read_files(&mut runner).1;
+        kill(guard, Signal::SIGCONT).unwrap();
+        assert_eq!(content, "", "a function read the new key");
+    }
+
+    #[test]
+    #[should_panic(expected = "the result hides the failure")]
+    fn a_result_that_hides_a_replaced_file_outside_etc_is_not_saved() {
+        let (directory, signals) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+        let root = directory.path();
+        write_files(root, &["credentials/key", "model"], "content").unwrap();
+        let script = format!(
+            "cd {:?}; touch started; until [ -e replaced ]; do sleep 0.01; done; cat {root:?}/model || echo default",
+            signals.path()
+        );
+        let mut runner = create_runner(root, Landlock, Program, &script);
+        let id = runner.start_execution("{}", Vec::new());
+        runner.wait_until(|_| signals.path().join("started").exists());
+        write_files(root, &["model"], "content").unwrap();
+        fs::write(signals.path().join("replaced"), "").unwrap();
+        let outcome = runner.wait_for_result(id);
+        assert_ne!(
+            outcome,
+            Ok("default\n".into()),
+            "the result hides the failure"
+        );
+    }
 }
