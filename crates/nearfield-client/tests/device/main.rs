@@ -1,6 +1,7 @@
 //! Drives the device core against scripted edge routers.
 
 mod failover;
+mod known_issues;
 mod replies;
 mod roaming;
 mod selection;

@@ -47,4 +47,29 @@ mod tests {
         (10..20).for_each(|hour| growth.record_size(get_time(hour), 9000));
         assert_eq!(growth.predict_seconds_left(usage), None);
     }
+
+    mod known_issues {
+        use super::*;
+
+        /// The forecast extrapolates the copy that has filled a replaced disk.
+        #[test]
+        #[should_panic(expected = "the idle store is forecast to fill its disk")]
+        fn a_finished_repair_causes_no_forecast() {
+            let mut growth = DiskGrowth::default();
+            let usage = DiskUsage {
+                used_bytes: 2 << 30,
+                free_bytes: 50 << 30,
+                table_bytes: 0,
+            };
+            growth.record_size(Time::ZERO, 0);
+            for minute in 1..=30 {
+                growth.record_size(Time::from_millis(minute * 60_000), usage.used_bytes);
+            }
+            assert_eq!(
+                growth.predict_seconds_left(usage),
+                None,
+                "the idle store is forecast to fill its disk"
+            );
+        }
+    }
 }

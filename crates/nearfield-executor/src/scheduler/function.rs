@@ -183,6 +183,9 @@ impl FunctionState {
 
     fn count_successors(&self) -> usize {
         let runs = self.runs.iter();
+        #[cfg(test)]
+        let runs =
+            runs.inspect(|_| known_issues::READ_COUNT.set(known_issues::READ_COUNT.get() + 1));
         runs.filter(|run| run.successor.is_some()).count()
     }
 
@@ -366,4 +369,54 @@ impl FunctionState {
 pub(super) struct Successor {
     pub id: RunId,
     pub key: Key,
+}
+
+#[cfg(test)]
+mod known_issues {
+    use std::cell::Cell;
+
+    use nearfield_membership::function::FunctionKind;
+
+    use super::*;
+    use crate::ComputeSettings;
+    use crate::scheduler::{DEFAULT_RANK, Flow, Scheduler, SchedulingOptions};
+
+    thread_local! {
+        /// The runs that [`FunctionState::count_successors`] has read.
+        pub static READ_COUNT: Cell<usize> = const { Cell::new(0) };
+    }
+
+    /// Counts the reads of one admission, while a multiplexed function has `run_count` runs.
+    fn count_reads(run_count: u64) -> usize {
+        let mut scheduler = Scheduler::new(&ComputeSettings::default());
+        let config = FunctionConfig {
+            max_requests_in_flight: Some(4096),
+            ..FunctionConfig::new("/async".parse().unwrap(), "1", FunctionKind::Worker)
+        };
+        scheduler.set_ready_workers(0, &config, 8, false);
+        let members = [Key(Default::default())];
+        let runs = (0..run_count).map(|id| Run::new(RunId(id), Time::ZERO, &members));
+        scheduler.get_function_mut(0).runs.extend(runs);
+        let options = SchedulingOptions {
+            flow: Flow {
+                rank: DEFAULT_RANK,
+                caller: 1,
+            },
+            deadline: Time::MAX,
+        };
+        READ_COUNT.set(0);
+        scheduler.decide_admission(Time::ZERO, 0, &config, &options, 0);
+        READ_COUNT.get()
+    }
+
+    /// From about 20,000 runs on a node, these scans leave no time to start a run of any function.
+    #[test]
+    #[should_panic(expected = "an admission reads every run")]
+    fn admission_is_independent_of_the_number_of_runs() {
+        let read_counts = [200, 20_000].map(count_reads);
+        assert!(
+            read_counts[1] <= 2 * read_counts[0],
+            "an admission reads every run: {read_counts:?} reads"
+        );
+    }
 }

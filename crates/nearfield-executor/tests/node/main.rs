@@ -14,6 +14,7 @@ mod handoffs;
 mod host;
 mod imported_jobs;
 mod job_records;
+mod known_issues;
 mod late_outcomes;
 mod lease;
 mod load;

@@ -1,5 +1,7 @@
 //! Many devices that download one large result.
 
+mod known_issues;
+
 use bytes::Bytes;
 use nearfield_wire::link::LinkMessage;
 use nearfield_wire::{ErrorCode, InterestFlags};

@@ -75,3 +75,30 @@ fn saved_result_is_served_behind_a_full_send_queue() {
         "the call was refused without a lookup"
     );
 }
+
+/// The router accepts every call, and closes the face at `max_device_queue_bytes`. The libraries'
+/// `MAX_REQUESTED_BYTES` bounds only pulled results, and they then send every pending call again.
+/// Node.js and python-ndn read slowly enough for this on loopback.
+#[test]
+#[should_panic(expected = "the device has lost replies")]
+fn burst_of_calls_for_small_results_gets_replies_on_a_device_that_reads_late() {
+    const CALL_COUNT: usize = 4000;
+    let (mut network, zone) = create_zone(1, 1);
+    let device = zone.devices[0];
+    let job = network.start_job(&zone, &Call::new(1));
+    network.send_content(&job, Content::Inline(&[7; 30_000]));
+    expect_one(network.take_replies(device)).unwrap();
+    let face = network.list_faces(device)[0];
+    network.set_paused(device, true);
+    for token in 0..CALL_COUNT as u64 {
+        let call = Call {
+            token: token.to_be_bytes().into(),
+            ..Call::new(1)
+        };
+        network.send_frame(face, |frame| frame.extend(call.encode()));
+    }
+    network.set_paused(device, false);
+    network.advance_ms(1000);
+    let reply_count = network.take_replies(device).len();
+    assert_eq!(reply_count, CALL_COUNT, "the device has lost replies");
+}

@@ -36,6 +36,8 @@ pub struct Cluster {
     pub is_copying_stalled: bool,
     /// Host `i` runs the node named `i`, which has `NodeId(i)`.
     pub hosts: Vec<Host>,
+    /// The host that exchanges messages with every peer but the controller.
+    pub host_without_controller: Option<usize>,
     pub sent_bytes: usize,
     /// Every reconfiguration that has reached its seal, in order.
     pub sealed: Vec<Reconfiguration>,
@@ -97,6 +99,7 @@ impl Cluster {
             stalled_log: None,
             is_copying_stalled: false,
             hosts: Vec::new(),
+            host_without_controller: None,
             sent_bytes: 0,
             sealed: Vec::new(),
             network: Network::default(),
@@ -217,6 +220,9 @@ impl Cluster {
             let get_side = |index: Option<usize>| index.map_or(0, |index| self.hosts[index].side);
             let from = sender.map_or(CONTROLLER_NAME.into(), |index| index.to_string());
             match receiver {
+                _ if sender
+                    .xor(receiver)
+                    .is_some_and(|index| self.host_without_controller == Some(index)) => {}
                 _ if get_side(sender) != get_side(receiver) => {}
                 Some(index) if self.hosts[index].is_running => self.hosts[index]
                     .agent

@@ -5,6 +5,7 @@ mod churn;
 mod cluster;
 mod fencing;
 mod functions;
+mod known_issues;
 mod lineage;
 mod placement;
 mod recovery;

@@ -1,6 +1,7 @@
 //! Scanning a declaration's files, and storing them as a package.
 
 mod external_scripts;
+mod known_issues;
 mod late_files;
 mod omissions;
 mod placement;

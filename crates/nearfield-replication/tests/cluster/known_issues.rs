@@ -1,5 +1,8 @@
 //! Open bugs. Each test asserts the correct behavior, and is expected to fail.
 
+mod outages;
+mod repairs;
+
 use nearfield_membership::Operation;
 use nearfield_replication::Event;
 

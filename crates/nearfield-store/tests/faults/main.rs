@@ -6,6 +6,7 @@ mod disk;
 #[path = "../store/fixture.rs"]
 mod fixture;
 mod full_disk;
+mod known_issues;
 mod page_cache;
 #[path = "../store/result_fixture.rs"]
 mod result_fixture;

@@ -4,6 +4,7 @@ mod compression;
 mod damage;
 mod discards;
 mod fixture;
+mod known_issues;
 mod limits;
 mod misplaced_blocks;
 mod model;

@@ -1,5 +1,7 @@
 //! Expected failures. Each test asserts the behaviour that an open bug breaks.
 
+mod operations;
+
 use std::fs;
 use std::time::Duration;
 

@@ -1,5 +1,7 @@
 //! A Python worker that runs many requests at once.
 
+mod known_issues;
+
 use std::collections::BTreeSet;
 use std::fs;
 use std::time::Duration;

@@ -217,3 +217,57 @@ fn a_secured_websocket_needs_a_token_and_an_allowed_origin_and_closes_on_revocat
     );
     Ok(())
 }
+
+mod known_issues {
+    use std::io::Write;
+    use std::time::Duration;
+
+    use nearfield_wire::link::LinkMessage;
+
+    use super::*;
+
+    /// Returns whether the edge router reports that a slow frame is arriving.
+    fn is_slow_frame_reported() -> Result<bool> {
+        let cluster = start_cluster(&[])?;
+        let mut websocket = open_websocket(&cluster)?;
+        let mut probe = Vec::new();
+        LinkMessage::Probe(1).encode(&mut probe);
+        websocket.send(probe.into())?;
+        let params = json!({"input": "x".repeat(60_000)}).to_string();
+        let mut frame = Frame::message(
+            encode_interest(0, &params)?,
+            OpCode::Data(Data::Binary),
+            true,
+        );
+        frame.header_mut().mask = Some([0; 4]);
+        let mut bytes = Vec::new();
+        frame.format(&mut bytes)?;
+        for part in bytes.chunks(1000) {
+            websocket.get_mut().write_all(part)?;
+            std::thread::sleep(Duration::from_millis(40));
+        }
+        loop {
+            match Packet::parse(&websocket.read()?.into_data())? {
+                Packet::Message(_, payload)
+                    if matches!(LinkMessage::decode(payload), Ok(LinkMessage::Receiving)) =>
+                {
+                    return Ok(true);
+                }
+                Packet::Message(..) => {}
+                _ => return Ok(false),
+            }
+        }
+    }
+
+    /// The router passes on only whole messages, and so does the TypeScript library. Without these
+    /// reports, `mark_lost_edges` moves a slow upload to an idle edge router, where it starts again.
+    #[test]
+    #[should_panic(expected = "the router has not reported the partly received message")]
+    fn slow_message_is_reported_while_it_arrives() {
+        let is_reported = is_slow_frame_reported().unwrap();
+        assert!(
+            is_reported,
+            "the router has not reported the partly received message"
+        );
+    }
+}

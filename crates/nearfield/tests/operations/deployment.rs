@@ -1,4 +1,5 @@
 mod host_changes;
+mod known_issues;
 mod sites;
 
 use std::fs;

@@ -1,5 +1,7 @@
 //! HTTP/2 has the limits, the revocation and the drain of HTTP/1.1.
 
+mod known_issues;
+
 use std::io::{Read, Write};
 use std::sync::Arc;
 use std::time::Duration;

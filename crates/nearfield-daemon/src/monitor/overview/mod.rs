@@ -471,4 +471,26 @@ mod tests {
         let times = Vec::from_iter(overview.recent_failures.iter().map(|record| record.unix_ms));
         assert_eq!(times, Vec::from_iter((22..32).chain(410..500).rev()));
     }
+
+    mod known_issues {
+        use super::*;
+
+        /// `limit_per_function` counts equal records separately.
+        #[test]
+        #[should_panic(expected = "the earlier failure is missing")]
+        fn repetitions_of_one_failure_do_not_displace_another() {
+            let records = (0..=10).map(|unix_ms| RequestRecord {
+                unix_ms,
+                function: "/function".into(),
+                params_sha256: Some(unix_ms.min(1).to_string()),
+                code: "function-error".into(),
+                ..RequestRecord::default()
+            });
+            let failures = select_recent_failures(records.collect());
+            assert!(
+                failures.iter().any(|record| record.unix_ms == 0),
+                "the earlier failure is missing"
+            );
+        }
+    }
 }

@@ -17,6 +17,7 @@ use tempfile::TempDir;
 use super::Execution;
 use super::executions::compute_params_sha256;
 use super::up_process::{self, UpProcess};
+use crate::local::isolation::{Isolation, LinkAddresses};
 use crate::local::polling::POLL_INTERVAL;
 use crate::local::ports::try_reserve_name;
 use crate::local::readiness::wait_for_node;
@@ -184,6 +185,18 @@ impl LocalCluster {
 
     pub fn apply_fault(&self, action: FaultAction, node: &str) -> Result<()> {
         crate::local::apply_fault(self.get_directory(), action, node)
+    }
+
+    /// Silently drops the connections that the nodes with `role` open to `node`, until `node` restarts.
+    pub fn cut_incoming_links(&self, node: &str, role: Role) -> Result<()> {
+        let (config, mut isolation) = (self.load_config()?, Isolation::default());
+        for peer in config.list_nodes(role) {
+            isolation.set_isolated(LinkAddresses::from_config(peer)?, true);
+        }
+        let addresses =
+            LinkAddresses::from_config(config.find_node(node).context("no such node")?)?;
+        let group = Pid::from_raw(self.get_node(node)?.pid.try_into()?);
+        isolation.update_sockets(&[(group.context("the process ID is 0")?, addresses)].into())
     }
 
     /// Sends SIGKILL to the process that runs `execution`. Its supervisor survives.
