@@ -27,7 +27,8 @@ not be restarted alone.
 **Cost.** While no controller answers, a stop takes at least 3 s, and as long as the runs that depend on the node. On real processes, six
 compute nodes with two jobs of 90 s stopped in 93 s, both at once and controllers first. That is one run of each.
 
-**What remains.** With 30 or more compute nodes, a node that keeps serving can lose its whole witness group to SIGTERM while the controllers
-run. If they stop next, its lease ends.
+A first version relied on a claim's replicas to stay as the last witnesses of a node that keeps serving. With 30 or more nodes they can be
+in other groups, so there the last witness of such a node waits for its runs too.
 
-**Tests.** The five in `crates/nearfield-replication/tests/cluster/cluster_stops.rs`, which all failed without the fix.
+**Tests.** The five in `crates/nearfield-replication/tests/cluster/cluster_stops.rs`, and
+`a_serving_node_keeps_a_witness_for_its_runs_while_other_groups_serve`. All failed without the fix.

@@ -62,14 +62,21 @@ fn is_needed_witness(context: &Context, witness: &IncarnationRecord, draft: &Dra
         .witness_sets
         .last()
         .map_or(&[][..], |set| &set.members);
+    let has_other_groups = draft.iter_records().any(|record| {
+        record.liveness != Liveness::Evicting && !group.contains(&record.incarnation)
+    });
     (group.iter().filter(is_staying))
         .filter(|holder| observations.is_responsive(now, **holder))
         .filter_map(|holder| draft.get_record(*holder))
         .any(|holder| {
-            // A serving holder may start runs for ever, and a set of two cannot shrink to a quorum.
+            // A serving holder may start runs for ever, and a set of two cannot shrink to a quorum. In the
+            // only group, the replicas of its claims stay anyway.
+            let has_runs = observations.has_runs(holder.incarnation);
             let may_wait = |set: &WitnessSet| match observations.get_intent(holder.incarnation) {
-                LifecycleState::Serve => !is_overdue && set.members.len() > QUORUM,
-                _ => observations.has_runs(holder.incarnation),
+                LifecycleState::Serve => {
+                    !is_overdue && set.members.len() > QUORUM || has_runs && has_other_groups
+                }
+                _ => has_runs,
             };
             holder.witness_sets.iter().any(|set| {
                 may_wait(set)

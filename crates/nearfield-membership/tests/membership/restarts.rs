@@ -1,6 +1,7 @@
 //! Planned restarts, which keep the node's shards.
 
 use nearfield_membership::*;
+use nearfield_wire::limits::PROTOCOL_VERSION;
 
 use crate::cluster::*;
 
@@ -80,4 +81,29 @@ fn a_zone_that_returns_node_by_node_shares_map_versions() {
     // Each restart takes four versions by itself.
     let version_count = cluster.get_map().get_version() - first_version;
     assert!(version_count < 30, "{version_count} versions");
+}
+
+#[test]
+fn a_serving_node_keeps_a_witness_for_its_runs_while_other_groups_serve() {
+    let mut cluster = Cluster::start(30, 3);
+    for index in 0..30 {
+        (cluster.controller).record_protocol_version(&index.to_string(), PROTOCOL_VERSION);
+    }
+    cluster.hosts[0].agent.set_has_runs(true);
+    cluster.run_for(seconds(2));
+    let record = &cluster.get_map().get_nodes()[0].records[0];
+    let group = record.witness_sets.last().unwrap().members.clone();
+    let witnesses = Vec::from_iter(group[1..].iter().map(|witness| witness.node.to_index()));
+    for index in &witnesses {
+        cluster.hosts[*index].agent.start_drain(cluster.now);
+    }
+    cluster.run_for(seconds(50));
+    cluster.is_controller_running = false;
+    cluster.run_for(seconds(60));
+    assert!(cluster.hosts[0].agent.get_lease_expiry() > Some(cluster.now));
+
+    cluster.hosts[0].agent.set_has_runs(false);
+    cluster.run_until(seconds(10), |cluster| {
+        (witnesses.iter()).all(|index| cluster.hosts[*index].exit_reason == Some(ExitReason::Left))
+    });
 }
