@@ -20,7 +20,4 @@ fails without the fix.
 resets now tells its connected peers, at one message per peer and cleared request. A node that is down or full then keeps an entry, which
 the next `reset --all` removes without counting it. Test: `reset_through_another_node_removes_the_executors_index_entry`.
 
-**Still open: one crash.** Only the executor knows the identity of a first attempt, and it cannot know which run will crash it. It would
-have to write the identity before every run and delete it afterwards, and to clear the entries of runs that another node then finishes. That
-was not tried: it changes the path of every request, to restore one attempt of a request that still runs at its next call. Clearing all dead
-grants instead would give other functions' requests a third run. Expected failure: `request_that_has_crashed_one_node_is_found`.
+**One crash** was fixed later, by claims that name their identity. See `node-crashes-outlive-deletion.md`.

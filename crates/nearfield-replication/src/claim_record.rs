@@ -85,7 +85,7 @@ impl ClaimRecord {
             .filter(|ballot| has_left(map, ballot.owner))
     }
 
-    fn iter_dead_grants(&self, map: &ClusterMap) -> impl Iterator<Item = HeldClaim> {
+    pub fn iter_dead_grants(&self, map: &ClusterMap) -> impl Iterator<Item = HeldClaim> {
         self.iter_grants()
             .filter(|grant| map.is_dead(grant.ballot.owner) && !has_left(map, grant.ballot.owner))
     }

@@ -9,8 +9,8 @@ use nearfield_membership::{
     BranchId, ClusterMap, Configuration, Copyset, Incarnation, NodeId, Step,
 };
 use nearfield_wire::link::RangeRequest;
-use nearfield_wire::{Key, Priority, Shard, decode_message};
-use serde::{Deserialize, Serialize};
+use nearfield_wire::{Identity, Key, Priority, Shard, decode_message};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::age::AgeNotice;
 use crate::ballot::Reassertion;
@@ -18,6 +18,7 @@ use crate::claim_record::ClaimRecord;
 use crate::job::{JobEvidence, RemovalHorizon};
 use crate::listing::{Listing, LogLineage, LogPosition};
 use crate::outcome::{OutcomeRecord, SegmentedBody};
+use crate::replica::GrantOrigin;
 use crate::topology::{ShardSet, VoterSet};
 use crate::{Ballot, Notice};
 
@@ -183,6 +184,12 @@ pub(crate) enum Request {
         ballot: Ballot,
         attempt: u8,
         is_tracked: bool,
+        /// From protocol version 2 on. It lets deletions and retentions apply if the holder dies.
+        #[serde(
+            skip_serializing_if = "Option::is_none",
+            deserialize_with = "deserialize_trailing"
+        )]
+        identity: Option<Identity>,
     },
     Prepare {
         ballot: Ballot,
@@ -350,6 +357,11 @@ pub(crate) enum StepMessage {
     Snapshot {
         records: Vec<(Key, ClaimRecord)>,
         position: LogPosition,
+        #[serde(
+            skip_serializing_if = "Vec::is_empty",
+            deserialize_with = "deserialize_trailing"
+        )]
+        origins: Vec<(Key, Arc<GrantOrigin>)>,
     },
     Reassert(Vec<(Key, Reassertion)>),
     Reasserted,
@@ -396,6 +408,13 @@ impl Message {
 /// Formats the payload of a message on the Replica channel, for traces.
 pub fn describe_message(payload: &[u8]) -> String {
     format!("{:?}", decode_message::<(Header, Message)>(payload))
+}
+
+/// Decodes a last field that protocol version 1 neither writes nor reads.
+pub(crate) fn deserialize_trailing<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(deserializer).unwrap_or_default())
 }
 
 pub(crate) fn covers_range(shards: &ShardSet, range: &Range<Shard>) -> bool {

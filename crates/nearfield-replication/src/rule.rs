@@ -43,6 +43,10 @@ pub enum Rule {
     AwaitThirdGrant,
     /// A short function does not rerun while missing disks may record an earlier attempt.
     DoubtShortReruns,
+    /// The crash of a worker while disks were missing counts together with an attempt on those disks.
+    CountUnknownAttempts,
+    /// Crashed attempts do not expire while a job of their request is pending.
+    PendingJobKeepsAttempts,
     /// Dead holders' first attempts in different configurations count separately.
     CountAttemptsPerConfiguration,
     /// A replica syncs a grant before it acknowledges or names it.

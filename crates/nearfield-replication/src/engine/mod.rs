@@ -308,6 +308,7 @@ impl<S: Storage> Engine<S> {
             self.drain.query_dependent_holders(shared);
             self.run_repair(|repair, context| repair.run_maintenance(context))?;
             self.acceptor.replica.end_finished_jobs()?;
+            (self.acceptor.replica).update_crashed_grants(&self.shared.topology.map)?;
         }
         if self.shared.wakeup.check_deadline(now, self.next_deletion) {
             let has_more = self

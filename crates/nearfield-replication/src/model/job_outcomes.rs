@@ -4,12 +4,16 @@
 //! Another test combines the votes of three.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use nearfield_membership::{AgeCounter, ClusterMap, Deletion, MapDelta, NodeId, QUORUM};
-use nearfield_wire::{Key, Selector};
+use nearfield_membership::{
+    AgeBounds, AgeCounter, ClusterMap, CodeSource, Deletion, Function, FunctionVersion, MapDelta,
+    NodeId, QUORUM, VersionState,
+};
+use nearfield_wire::{Key, Selector, Time};
 
-use super::maps::{IDENTITY, KEY, create_initial_map, get_copyset, get_incarnation};
+use super::maps::{IDENTITY, KEY, create_initial_map, declare_dead, get_copyset, get_incarnation};
 use crate::database::Database;
 use crate::job::{JobEvidence, JobOperation, convert_job_key};
 use crate::message::{JobReport, Reply, Request, Vote};
@@ -124,6 +128,46 @@ impl Node {
             ..OutcomeTimes::default()
         };
         self.store_outcome(1, OutcomeKind::Error, 1, times);
+    }
+
+    /// Records one crashed attempt, which expires at `EXPIRY_SECONDS`.
+    fn store_crash(&mut self, is_node_crash: bool) {
+        let version = FunctionVersion {
+            version: String::from_utf8_lossy(IDENTITY.as_ref().version).into(),
+            digest: [0; 32],
+            declaration: String::new(),
+            files_digest: None,
+            retention: None,
+            error_retention: None,
+            attempt_retention: Some(Duration::from_secs(EXPIRY_SECONDS - 1)),
+            source: CodeSource::Package,
+            state: VersionState::Published,
+        };
+        let function = Function {
+            versions: vec![version],
+            ..Function::default()
+        };
+        let map = edit_map(&self.topology.map, |delta| {
+            delta.functions = [("/f".into(), function.into())].into()
+        });
+        self.topology.replace_map(map);
+        self.update_lifetimes();
+        let age = &mut self.replica.lifetimes.age;
+        let counter = age.get_notice().unwrap().counter;
+        age.set_bounds(AgeBounds::new(counter, Time::ZERO, Duration::ZERO));
+        if !is_node_crash {
+            let times = self.replica.lifetimes.create_times(None);
+            return self.store_outcome(1, OutcomeKind::Tombstone, 1, times);
+        }
+        let claim = Request::Claim {
+            ballot: self.create_ballot(1),
+            attempt: 1,
+            is_tracked: false,
+            identity: Some(IDENTITY.clone()),
+        };
+        self.send_request(KEY, claim);
+        (self.topology).replace_map(declare_dead(&self.topology.map, &[1]));
+        (self.replica.update_crashed_grants(&self.topology.map)).unwrap();
     }
 
     fn remove_outcome(&mut self, removal: Removal) {
@@ -245,6 +289,58 @@ fn find_violation(removal: Removal, follows_removal: bool) -> Option<Vec<Step>> 
             && (precedes_removal(Step::StoreJob) || precedes_removal(Step::RewriteJob));
         node.is_job_pending() == (has_had_both && !follows_removal)
     })
+}
+
+/// Returns an order after which a job that precedes the removal of its crashed attempt counts it wrongly.
+fn find_wrong_attempt_count(removal: Removal, is_node_crash: bool) -> Option<Vec<Step>> {
+    let job = Node::new().prepare_submit(Node::new().create_ballot(3));
+    let steps = [
+        Step::StoreJob,
+        Step::RewriteJob,
+        Step::RemoveOutcome,
+        Step::DropOutcome,
+        Step::Restart,
+    ];
+    list_permutations(&steps).into_iter().find(|steps| {
+        let mut node = Node::new();
+        node.store_crash(is_node_crash);
+        for step in steps {
+            match step {
+                Step::DropOutcome => {
+                    node.replica.expire_outcomes().unwrap();
+                    (node.replica.update_crashed_grants(&node.topology.map)).unwrap();
+                }
+                _ => node.take_step(*step, removal, &job),
+            }
+        }
+        let earlier_steps = steps.split(|step| *step == Step::RemoveOutcome).next();
+        let vote = node
+            .send_request(KEY, Request::Lookup(node.create_ballot(9)))
+            .vote;
+        let has_attempt = matches!(
+            vote,
+            Vote::Empty {
+                dead_attempt: 1,
+                ..
+            }
+        );
+        match removal {
+            Removal::Expiry => earlier_steps.unwrap().contains(&Step::StoreJob) && !has_attempt,
+            _ => has_attempt,
+        }
+    })
+}
+
+#[test]
+fn pending_job_keeps_its_crashed_attempt_until_that_is_deleted() {
+    for is_node_crash in [false, true] {
+        REMOVED_RULE.set(None);
+        for removal in [Removal::Deletion, Removal::Expiry] {
+            assert_eq!(find_wrong_attempt_count(removal, is_node_crash), None);
+        }
+        REMOVED_RULE.set(Some(Rule::PendingJobKeepsAttempts));
+        assert!(find_wrong_attempt_count(Removal::Expiry, is_node_crash).is_some());
+    }
 }
 
 #[test]

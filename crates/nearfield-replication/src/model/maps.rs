@@ -54,6 +54,17 @@ pub fn create_initial_map() -> Arc<ClusterMap> {
     update_map(&map, copyset, Vec::new())
 }
 
+pub fn raise_protocol_version(map: &ClusterMap) -> Arc<ClusterMap> {
+    let delta = MapDelta {
+        version: map.get_version() + 1,
+        protocol_version: Some(nearfield_wire::limits::PROTOCOL_VERSION),
+        ..MapDelta::default()
+    };
+    let mut map = map.clone();
+    map.apply_delta(&delta).unwrap();
+    Arc::new(map)
+}
+
 pub fn apply_decision(map: &ClusterMap, decision: Decision) -> Arc<ClusterMap> {
     let mut copyset = get_copyset(map).clone();
     match decision {

@@ -63,6 +63,7 @@ pub struct Process {
 /// Returns the node whose execution produced `record`, or `None` for a tombstone.
 pub fn get_executor(record: &OutcomeRecord) -> Option<u8> {
     match &record.body {
+        _ if record.is_tombstone() => None,
         Body::Inline(content) => content.first().copied(),
         _ => unreachable!("the model's results have one byte"),
     }
@@ -271,6 +272,7 @@ impl Process {
 
     pub fn update_record(&mut self, update: impl FnOnce(&mut ClaimRecord)) -> Vec<Envelope> {
         self.replica.update_record(KEY, update).unwrap();
+        self.reload_outcome();
         Vec::new()
     }
 

@@ -86,7 +86,7 @@ pub struct System {
 
 impl System {
     pub fn new(scenario: Scenario) -> (Self, State) {
-        let map = create_initial_map();
+        let map = raise_protocol_version(&create_initial_map());
         let has_survivor = scenario
             .decisions
             .iter()

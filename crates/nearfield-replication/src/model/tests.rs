@@ -361,6 +361,50 @@ fn return_of_disks_with_an_unknown_worker_crash() {
     scenario.check(&[Rule::CountAttemptsPerConfiguration]);
 }
 
+/// The second coordinator runs while disks are missing, and its worker crashes before they return.
+fn crash_worker_before_the_return_of_disks(scenario: Scenario) -> Scenario {
+    let mut scenario = scenario
+        .start_round(SECOND, &[0, 3, 4])
+        .take_steps(&[Step::CrashWorker(SECOND)]);
+    scenario.prefix.push(Prefix::DeliverOnlyTo(&[0, 3, 4]));
+    (scenario.decisions).extend([Decision::ReturnDisks, Decision::Open]);
+    scenario.finishes_executions = false;
+    scenario
+}
+
+#[test]
+fn worker_crash_while_disks_without_an_attempt_are_missing() {
+    let scenario = Scenario::new(&[(OperationKind::Lookup, 0), (CLAIM, 1), (CLAIM, 2)]);
+    crash_worker_before_the_return_of_disks(scenario.complete_decisions(&LOSE_TWO_REPLICAS))
+        .check(&[]);
+}
+
+#[test]
+fn worker_crash_while_an_attempt_is_on_missing_disks() {
+    crash_worker_before_the_return_of_disks(start_with_unknown_attempt())
+        .check(&[Rule::CountUnknownAttempts]);
+}
+
+#[test]
+fn worker_crash_while_an_unsaved_result_is_on_missing_disks() {
+    let scenario = Scenario::new(&[(CLAIM, 1), (CLAIM, 1), (CLAIM, 2)])
+        .start_round(FIRST, &[1, 2])
+        .crash_during_store(FIRST, &[1, 2])
+        .complete_decisions(&LOSE_TWO_REPLICAS);
+    crash_worker_before_the_return_of_disks(scenario).check(&[Rule::CountUnknownAttempts]);
+}
+
+#[test]
+fn worker_crash_while_a_worker_crash_is_on_missing_disks() {
+    let mut scenario = Scenario::new(&[(CLAIM, 1), (CLAIM, 1), (CLAIM, 2)])
+        .start_round(FIRST, &[1, 2])
+        .take_steps(&[Step::CrashWorker(FIRST)]);
+    scenario.prefix.push(Prefix::DeliverOnlyTo(&[1, 2]));
+    let scenario =
+        (scenario.take_steps(&[Step::Crash(FIRST)])).complete_decisions(&LOSE_TWO_REPLICAS);
+    crash_worker_before_the_return_of_disks(scenario).check(&[Rule::CountUnknownAttempts]);
+}
+
 #[test]
 #[ignore = "millions of states"]
 fn two_contenders_with_a_timeout() {

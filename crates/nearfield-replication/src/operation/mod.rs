@@ -25,6 +25,7 @@ use crate::job::{JobOperation, JobUpdate};
 use crate::limits::{QUORUM_TIMEOUT, SYNC_TIMEOUT};
 use crate::message::{ClaimMessage, JobReport, Reply, Request, Vote};
 use crate::outcome::{OutcomeHeader, OutcomeRecord, OutcomeTimes};
+use crate::replica::encode_doubtful_claim;
 use crate::rule::Rule;
 use crate::topology::VoterSet;
 use crate::{Ballot, FailureReason, MAX_ATTEMPTS, OutcomeKind};
@@ -197,6 +198,7 @@ impl Operation {
                 ballot,
                 attempt,
                 is_tracked: is_long || attempt > 1 || may_have_run,
+                identity: self.get_claim_identity(context),
             },
             OperationKind::Save(_)
             | OperationKind::Reset { .. }
@@ -220,10 +222,14 @@ impl Operation {
             return;
         };
         // The tombstone will also replace the grant of an attempt on the missing disks.
-        let is_last_crash = kind == OutcomeKind::Tombstone
+        let is_doubtful = kind == OutcomeKind::Tombstone
             && self.may_follow_unknown_attempt
             && Rule::DoubtShortReruns.is_enforced();
-        let attempt = if is_last_crash { MAX_ATTEMPTS } else { attempt };
+        let (attempt, content) = match context.topology.map.get_protocol_version() {
+            _ if !is_doubtful => (attempt, content),
+            ..2 => (MAX_ATTEMPTS, content),
+            2.. => (attempt, &encode_doubtful_claim(ballot)),
+        };
         // A deletion that has allowed this run must not remove its outcome too, even if this node's map lags.
         let times = OutcomeTimes {
             map_version: times.map_version.max(self.deletion_number),
@@ -373,6 +379,10 @@ impl Operation {
             self.kind = OperationKind::Lookup;
             context.actions.push(Action::ReportAttached);
         }
+    }
+
+    fn get_claim_identity(&self, context: &Context) -> Option<Identity> {
+        (context.topology.map.get_protocol_version() >= 2).then(|| self.identity.clone())
     }
 
     fn is_current(&self, context: &Context, ballot: Ballot) -> bool {

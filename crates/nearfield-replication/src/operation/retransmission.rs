@@ -56,6 +56,7 @@ impl Operation {
                 ballot,
                 attempt,
                 is_tracked: attempt > 1,
+                identity: self.get_claim_identity(context),
             });
             let members = &context
                 .topology

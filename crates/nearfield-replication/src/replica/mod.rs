@@ -1,5 +1,7 @@
 //! The acceptor: the claim records and outcomes of the shards that a node replicates.
 
+mod attempts;
+mod doubtful_crash;
 mod jobs;
 mod removal;
 mod results;
@@ -13,7 +15,10 @@ use std::sync::Arc;
 
 use nearfield_membership::{ClusterMap, ConfigurationNumber};
 use nearfield_wire::{Key, Shard};
+use serde::{Deserialize, Serialize};
 
+pub(crate) use self::attempts::GrantOrigin;
+pub(crate) use self::doubtful_crash::encode_doubtful_claim;
 use self::stored_age::StoredAge;
 pub use self::stored_age::read_age_report;
 use crate::claim_record::ClaimRecord;
@@ -21,14 +26,28 @@ use crate::database::{Database, StorageResult};
 use crate::lifetimes::Lifetimes;
 use crate::limits::STALE_RECORD_INTERVALS;
 use crate::listing::LogPosition;
+use crate::message::deserialize_trailing;
 use crate::outcome::OutcomeRecord;
 use crate::rule::Rule;
 use crate::{Ballot, KeyMap, OutcomeKind, Storage, SyncId, Table};
+
+/// The value in [`Table::Claims`].
+#[derive(Serialize, Deserialize)]
+struct StoredEntry<R> {
+    record: R,
+    #[serde(
+        skip_serializing_if = "Option::is_none",
+        deserialize_with = "deserialize_trailing"
+    )]
+    origin: Option<Arc<GrantOrigin>>,
+}
 
 /// An identity with unfinished claims. All of them are in memory.
 #[derive(Clone, Debug, Default)]
 struct Entry {
     record: ClaimRecord,
+    /// Present while `record` has a grant, unless that predates protocol version 2.
+    origin: Option<Arc<GrantOrigin>>,
     /// A cache of the stored outcome, so that a claim and its store share one read.
     outcome: Option<Arc<OutcomeRecord>>,
     /// Maintenance intervals since the entry was created or its holders were queried.
@@ -44,9 +63,21 @@ impl Entry {
             .map_or(Ballot::ZERO, |outcome| outcome.header.ballot)
     }
 
+    fn count_unknown_attempt(&mut self, other: Option<&OutcomeRecord>) {
+        if let Some(outcome) = &self.outcome
+            && let Some(counted) = outcome.count_unknown_attempt(&self.record, other)
+        {
+            self.outcome = Some(Arc::new(counted));
+        }
+    }
+
     /// Keeps the outcome with the higher ballot. That is safe even below the promise, because such
     /// a copy is never acknowledged and no reader counts it.
     fn merge_outcome(&mut self, outcome: &Arc<OutcomeRecord>) {
+        self.count_unknown_attempt(Some(outcome));
+        let counted = outcome.count_unknown_attempt(&self.record, self.outcome.as_deref());
+        let counted = counted.map(Arc::new);
+        let outcome = counted.as_ref().unwrap_or(outcome);
         let get_rank =
             |outcome: &Arc<OutcomeRecord>| (outcome.header.ballot, outcome.header.is_committed);
         if Some(get_rank(outcome)) > self.outcome.as_ref().map(get_rank)
@@ -109,13 +140,14 @@ impl<S: Storage> Replica<S> {
             expired_counter: 0,
             expiry_start: 0,
         };
-        for (key, record) in records {
+        for (key, StoredEntry { record, origin }) in records {
             let key = Key(key);
             let outcome = replica.database.read_outcome(key)?.map(Arc::new);
             replica.entries.insert(
                 key,
                 Entry {
                     record,
+                    origin,
                     outcome,
                     ..Entry::default()
                 },
@@ -271,12 +303,17 @@ impl<S: Storage> Replica<S> {
         }
         let previous = entry.clone();
         self.apply_outcome_removal(key, &mut entry)?;
+        self.release_ended_crashes(key, &mut entry);
         let expiries = Expiries {
             lifetimes: &self.lifetimes,
             expired_counter: self.expired_counter,
         };
         let result = update(&mut entry, expiries);
+        entry.count_unknown_attempt(None);
         entry.record.discard_up_to(entry.get_outcome_ballot());
+        if entry.record.iter_grants().next().is_none() {
+            entry.origin = None;
+        }
 
         // The outcome is written first, so that a crash cannot lose both it and its grant.
         let previous_header = previous.outcome.as_ref().map(|outcome| outcome.header);
@@ -301,9 +338,11 @@ impl<S: Storage> Replica<S> {
         if let Some(record) = &entry.outcome {
             self.retain_outcome(key, record)?;
         }
-        if entry.record != previous.record {
+        self.index_crashes(key, &previous, &entry)?;
+        if entry.record != previous.record || entry.origin != previous.origin {
             if entry.record.has_promise() {
-                self.database.write(Table::Claims, &key.0, &entry.record)?;
+                let (record, origin) = (&entry.record, entry.origin.clone());
+                (self.database).write(Table::Claims, &key.0, &StoredEntry { record, origin })?;
                 entry.sync = self.database.get_next_sync();
             } else if previous.record.has_promise() {
                 self.database.delete(Table::Claims, &key.0)?;

@@ -136,14 +136,16 @@ impl<S: Storage> Replica<S> {
 
     /// Returns the tombstone that supersedes a failure before the outcome `ended`, if that failure may
     /// still be live on a disk that has missed the outcome. It lives as long as an attempt of its age.
-    /// Of a job, everything but the error remains.
+    /// Of a job, everything but the error remains, and so do the attempts of a pending job.
     fn create_tombstone(
         &self,
         key: Key,
         ended: &OutcomeRecord,
     ) -> StorageResult<Option<OutcomeRecord>> {
-        if let Some(job) = ended.without_job_error() {
-            return Ok(Some(job));
+        if let Some(record) =
+            (ended.without_job_error()).or_else(|| self.renew_tombstone(key, ended))
+        {
+            return Ok(Some(record));
         }
         let (ballot, times) = (ended.header.ballot, ended.header.times);
         let attempt = ended.header.count_remaining_attempts();

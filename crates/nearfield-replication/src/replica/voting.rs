@@ -182,8 +182,15 @@ impl Entry {
                     dead_attempt,
                 }
             }
-            &Request::Claim { attempt, .. } => {
+            &Request::Claim {
+                attempt,
+                ref identity,
+                ..
+            } => {
                 self.record.grant_claim(HeldClaim { ballot, attempt });
+                if let Some(identity) = identity {
+                    self.record_origin(identity, conditions.map.get_version());
+                }
                 Vote::Accepted
             }
             Request::Prepare { .. } if is_below_promise => refusal,

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use nearfield_membership::Operation;
-use nearfield_replication::{Event, Table};
+use nearfield_replication::{Event, FailureReason, MemoryStorage, Table};
 use nearfield_wire::{Selector, Time};
 
 use crate::harness::{Call, Cluster};
@@ -260,4 +260,64 @@ fn deletion_clears_the_attempts_of_crashed_nodes() {
     delete_outcomes(&mut cluster, select_all());
     cluster.history.allow_rerun(1);
     cluster.expect_outcome(Call::Claim, 2, 1);
+}
+
+/// Request 0 crashes two nodes, and nobody calls it afterwards.
+fn crash_two_nodes(retention: Option<Duration>) -> Cluster {
+    let mut cluster = Cluster::start(3);
+    cluster.raise_protocol_version();
+    cluster.set_retention(retention);
+    cluster.run_for_millis(1500);
+    for node in 0..2 {
+        cluster.start_execution(node, 0, 60);
+        cluster.restart_node(node);
+        cluster.wait_until_replicated();
+    }
+    cluster.run_for_millis(2000);
+    cluster
+}
+
+#[test]
+fn deletion_clears_the_attempts_of_node_crashes_on_new_disks_too() {
+    for replaces_disks in [false, true] {
+        let mut cluster = crash_two_nodes(None);
+        for node in (0..3).filter(|_| replaces_disks) {
+            cluster.kill_node(node);
+            cluster.replace_disk(node, MemoryStorage::new());
+            cluster.start_node(node);
+            cluster.wait_until_replicated();
+        }
+        delete_outcomes(&mut cluster, select_all());
+        expect_absent(&mut cluster, 2, 0..1);
+        // The deletion does not apply to later crashes.
+        for node in 0..2 {
+            cluster.start_execution(node, 0, 60);
+            cluster.restart_node(node);
+            cluster.wait_until_replicated();
+        }
+        cluster.expect_failure(2, 0, FailureReason::Exhausted);
+    }
+}
+
+#[test]
+fn attempts_of_node_crashes_expire_only_after_their_retention() {
+    for (millis, has_expired) in [(10_000, false), (25_000, true)] {
+        let mut cluster = crash_two_nodes(Some(Duration::from_secs(20)));
+        cluster.run_for_millis(millis);
+        match has_expired {
+            true => expect_absent(&mut cluster, 2, 0..1),
+            false => cluster.expect_failure(2, 0, FailureReason::Exhausted),
+        }
+    }
+}
+
+#[test]
+fn deletion_of_another_request_keeps_the_attempts_of_node_crashes() {
+    let mut cluster = crash_two_nodes(None);
+    let selector = Selector {
+        params_sha256: Some(create_identity(1).as_ref().compute_params_sha256()),
+        ..select_all()
+    };
+    delete_outcomes(&mut cluster, selector);
+    cluster.expect_failure(2, 0, FailureReason::Exhausted);
 }

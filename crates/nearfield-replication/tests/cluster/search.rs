@@ -231,21 +231,22 @@ fn reset_through_another_node_removes_the_executors_index_entry() {
     assert_eq!(find_failures(&mut cluster, &select_all()), [].into());
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "no node lists the request")]
-    fn request_that_has_crashed_one_node_is_found() {
+#[test]
+fn request_that_has_crashed_one_node_is_found() {
+    for next_call in [Call::Claim, Call::Reset] {
         let mut cluster = Cluster::start(4);
+        cluster.raise_protocol_version();
         // The first sweep creates the index.
         cluster.run_for_millis(3000);
         cluster.start_execution(0, 0, 60);
         cluster.restart_node(0);
         cluster.wait_until_replicated();
-        assert!(
-            find_failures(&mut cluster, &select_all()).contains(&create_identity(0)),
-            "no node lists the request"
+        assert_eq!(
+            find_failures(&mut cluster, &select_all()),
+            [create_identity(0)].into()
         );
+        cluster.run_call(next_call, 1, 0);
+        cluster.run_for_millis(1000);
+        assert_eq!(find_failures(&mut cluster, &select_all()), [].into());
     }
 }

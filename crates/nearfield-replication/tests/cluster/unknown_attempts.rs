@@ -5,7 +5,9 @@ use std::time::Duration;
 use nearfield_replication::FailureReason;
 
 use crate::harness::{Call, Cluster};
+use crate::node::compute_key;
 use crate::scenario::Scenario;
+use crate::worker_failures::crash_worker;
 
 /// Starts request 0 as a short function, which runs until the test crashes its node.
 fn start_short_execution(cluster: &mut Cluster, node: usize) {
@@ -87,6 +89,72 @@ fn short_function_reruns_once_the_lost_disks_show_no_attempt() {
     scenario
         .cluster
         .expect_outcome(Call::Claim, scenario.survivor, 0);
+}
+
+/// Crashes a worker while disks are missing, after `start_scenario`, and returns those disks.
+fn crash_worker_without_disks(start_scenario: fn(&mut Scenario)) -> Scenario {
+    let mut scenario = Scenario::assign_roles(Cluster::start(12));
+    scenario.cluster.raise_protocol_version();
+    start_scenario(&mut scenario);
+    scenario.continue_from_survivor();
+    let executor = scenario.find_executor();
+    start_short_execution(&mut scenario.cluster, executor);
+    crash_worker(&mut scenario.cluster, executor);
+    scenario.expect_failure(FailureReason::InDoubt);
+    scenario.return_all_disks();
+    scenario
+}
+
+#[test]
+fn worker_crash_reruns_once_the_lost_disks_show_no_attempt() {
+    let mut scenario = crash_worker_without_disks(|_| {});
+    (scenario.cluster).expect_outcome(Call::Claim, scenario.survivor, 0);
+}
+
+#[test]
+fn worker_crash_counts_together_with_a_node_crash_on_the_lost_disks() {
+    crash_worker_without_disks(|scenario| {
+        scenario.crash_execution_without_survivor(start_short_execution)
+    })
+    .expect_failure(FailureReason::Exhausted);
+}
+
+#[test]
+fn worker_crash_counts_together_with_a_worker_crash_on_the_lost_disks() {
+    crash_worker_without_disks(|scenario| {
+        let (cluster, lost_nodes) = (&mut scenario.cluster, scenario.lost_nodes);
+        // An observer's restart would keep the survivor from excluding a gap.
+        let excluded_nodes = [
+            cluster.list_observers(scenario.survivor),
+            cluster.get_replicas(0),
+        ]
+        .concat();
+        let executor = (0..12).find(|node| !excluded_nodes.contains(node)).unwrap();
+        let other_nodes = (0..12).filter(|node| !lost_nodes.contains(node));
+        (cluster.network.blocked_links).extend(other_nodes.map(|node| (executor, node)));
+        start_short_execution(cluster, executor);
+        // An acknowledged store would make the executor report the survivor's gap.
+        (cluster.network.blocked_links).extend(lost_nodes.map(|node| (node, executor)));
+        let (now, key) = (cluster.now, compute_key(0));
+        cluster.history.record_worker_crash(0);
+        cluster.get_engine(executor).report_crash(now, key, None);
+        cluster.wait_until(1, |cluster| {
+            lost_nodes
+                .iter()
+                .all(|node| cluster.get_engine(*node).get_storage().has_outcome(key))
+        });
+        cluster.run_for_millis(5);
+        cluster.restart_node(executor);
+        cluster.network.blocked_links.clear();
+        cluster.wait_until_replicated();
+        assert!(
+            !cluster
+                .get_engine(scenario.survivor)
+                .get_storage()
+                .has_outcome(key)
+        );
+    })
+    .expect_failure(FailureReason::Exhausted);
 }
 
 #[test]

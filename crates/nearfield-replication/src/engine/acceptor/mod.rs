@@ -222,6 +222,7 @@ impl<S: Storage> Acceptor<S> {
         self.replica.store_age()?;
         self.replica.end_finished_jobs()?;
         self.replica.release_left_grants(map)?;
+        self.replica.update_crashed_grants(map)?;
         self.gap_reports
             .handle_map_change(map, &mut self.replica.database)
     }

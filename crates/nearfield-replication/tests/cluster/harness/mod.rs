@@ -270,6 +270,20 @@ impl Cluster {
             .handle_commit(self.now, &Command::Update(delta.into()));
     }
 
+    /// No handshake reaches the harness's controller, so its map starts with protocol version 1.
+    pub fn raise_protocol_version(&mut self) {
+        let position = self.get_map().get_position();
+        let delta = MapDelta {
+            version: position.version + 1,
+            parent_branch: position.branch,
+            branch: position.branch,
+            protocol_version: Some(nearfield_wire::limits::PROTOCOL_VERSION),
+            ..MapDelta::default()
+        };
+        (self.controller).handle_commit(self.now, &Command::Update(delta.into()));
+        self.run_for_millis(100);
+    }
+
     /// Starts an operation, unless the node is not running or has one for `request`.
     pub fn start_call(&mut self, call: Call, node: usize, request: u32) {
         let Node {

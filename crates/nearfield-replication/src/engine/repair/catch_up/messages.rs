@@ -187,17 +187,9 @@ impl Repair {
                     }
                 }
                 for (key, ballot) in &listing.entries {
-                    if !context
-                        .replica
-                        .database
-                        .recent_writes
-                        .contains(*key, *ballot)
-                        && context
-                            .replica
-                            .database
-                            .read_outcome_header(*key)?
-                            .is_none_or(|header| header.ballot < *ballot)
-                    {
+                    let has_missing_disks =
+                        (context.shared.topology).has_missing_disks(key.get_shard());
+                    if (context.replica).needs_copy(*key, *ballot, has_missing_disks)? {
                         pull.missing_entries.push((*key, *ballot));
                     }
                 }

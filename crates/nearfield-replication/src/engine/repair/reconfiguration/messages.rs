@@ -35,9 +35,14 @@ impl Repair {
                     stale_records,
                     ..
                 },
-                StepMessage::Snapshot { records, position },
+                StepMessage::Snapshot {
+                    records,
+                    position,
+                    origins,
+                },
             ) => {
                 context.replica.merge_records(&records)?;
+                context.replica.merge_origins(origins)?;
                 for (key, _) in &records {
                     stale_records.remove(key);
                 }
@@ -62,15 +67,23 @@ impl Repair {
     ) {
         let map = &context.shared.topology.map;
         if let Some((copyset, _)) = find_reconfiguration(map, step) {
-            let records = context
+            let records: Vec<_> = context
                 .replica
                 .iter_records(&copyset.shards)
                 .map(|(key, record)| (key, record.clone()))
                 .collect();
+            let origins = (context.replica).list_origins(&copyset.shards, records.len());
             let position = context.replica.database.get_log_end();
             context.shared.links.send(
                 receiver,
-                Message::Step(step, StepMessage::Snapshot { records, position }),
+                Message::Step(
+                    step,
+                    StepMessage::Snapshot {
+                        records,
+                        position,
+                        origins,
+                    },
+                ),
             );
         } else if step.number > map.get_version()
             || find_reconfiguration(
