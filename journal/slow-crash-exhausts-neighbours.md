@@ -12,9 +12,14 @@ against 21 of 72 before (three runs each). A first form left requests that work 
 **Cost.** A moved rerun starts later by the search, at most 150 ms, and a hand-off, and may run in another zone. There are two new
 messages between executors. Earlier releases ignore them, so a silent or old peer ends the search, and the rerun stays.
 
-**Still open.** Nothing shows which request caused a crash. If no other node is free, two reruns share a node, and the healthy one is
-exhausted unless it may run a third time. Waiting instead would break the rerun within 1 s after every ordinary crash. Functions of
-the short class are not spread, since a crash leaves more of them than there are nodes. `nearfield reset` clears the requests.
+**Jobs.** A job for which no caller waits has no deadline. After a node's crash its last attempt now waits, without a claim, until no
+other last attempt is granted on its node. That costs time: after a power loss, the jobs that were running on a node rerun one after
+another, unless they move or are called. A job whose own worker has crashed does not wait, nor does one of a multiplexed function, of which a crash
+may leave thousands.
 
-**Tests.** `last_attempts_of_long_requests_run_on_different_nodes_while_there_are_enough`.
-`healthy_request_survives_a_neighbour_that_crashes_the_node_slowly`, with one node, is expected to fail.
+**Still open for calls.** Nothing shows which request caused a crash. With more reruns than nodes, two share a node, or one waits for a
+whole run, or the healthy one runs a third time. The first exhausts it, the second breaks the rerun within 1 s and callers' deadlines after every
+ordinary crash, and the third breaks the limit of two runs. A call's rerun also starts beside a job's. `nearfield reset` clears the requests.
+
+**Tests.** `last_attempts_of_long_requests_run_on_different_nodes_while_there_are_enough` and
+`healthy_request_survives_a_neighbour_that_crashes_the_node_slowly`. `last_attempts_of_calls_never_share_a_node` is expected to fail.

@@ -2,8 +2,10 @@
 //!
 //! A crash costs every execution on the node one attempt. If the request that caused it then ran
 //! again beside the others, its second crash would exhaust them all. So short reruns start one at a
-//! time, and long ones after them. See `journal/rerun-order.md`.
+//! time, and long ones after them. See `journal/rerun-order.md`. After a node's crash, a job for which
+//! no caller waits also waits until the others have ended.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use nearfield_membership::function::FunctionClass;
@@ -29,6 +31,10 @@ pub(crate) struct RerunGate {
     long_keys: Vec<Key>,
     /// The long rerun that this node has last offered to take, and until when it expects it.
     offer: Option<(Key, Time)>,
+    /// The jobs whose last attempts have been granted here. Some may have ended.
+    granted_keys: Vec<Key>,
+    /// The unfinished jobs whose workers have crashed here.
+    worker_crash_keys: BTreeSet<Key>,
 }
 
 impl RerunGate {
@@ -36,13 +42,41 @@ impl RerunGate {
     pub fn admit_rerun(&mut self, now: Time, key: Key, class: FunctionClass) -> bool {
         let may_run = class == FunctionClass::Short && *self.active_key.get_or_insert(key) == key;
         if !may_run {
-            self.deferred.push(DeferredRerun {
-                key,
-                class,
-                deadline: now + RERUN_DELAY,
-            });
+            self.defer_rerun(now, key, class);
         }
         may_run
+    }
+
+    /// [`Self::pop_due_rerun`] returns `key` after the whole delay.
+    pub fn postpone_rerun(&mut self, now: Time, key: Key) {
+        self.active_key.take_if(|active_key| *active_key == key);
+        self.defer_rerun(now, key, FunctionClass::Long);
+    }
+
+    fn defer_rerun(&mut self, now: Time, key: Key, class: FunctionClass) {
+        self.deferred.push(DeferredRerun {
+            key,
+            class,
+            deadline: now + RERUN_DELAY,
+        });
+    }
+
+    /// Records the grant of a last attempt, and forgets those that `is_granted` rejects.
+    pub fn add_grant(&mut self, key: Key, is_granted: impl Fn(Key) -> bool) {
+        self.granted_keys.retain(|other| is_granted(*other));
+        self.granted_keys.push(key);
+    }
+
+    pub fn iter_grants(&self) -> impl Iterator<Item = Key> {
+        self.granted_keys.iter().copied()
+    }
+
+    pub fn record_worker_crash(&mut self, key: Key) {
+        self.worker_crash_keys.insert(key);
+    }
+
+    pub fn has_worker_crash(&self, key: Key) -> bool {
+        self.worker_crash_keys.contains(&key)
     }
 
     pub fn pop_due_rerun(&mut self, now: Time) -> Option<Key> {
@@ -64,6 +98,7 @@ impl RerunGate {
     pub fn handle_job_finished(&mut self, key: Key) {
         self.active_key.take_if(|active_key| *active_key == key);
         self.long_keys.retain(|long_key| *long_key != key);
+        self.worker_crash_keys.remove(&key);
     }
 
     pub fn add_long_rerun(&mut self, key: Key) {

@@ -9,7 +9,7 @@ use super::Executor;
 use super::admission::Preparation;
 use super::phases::create_timeout_reply;
 use crate::Action;
-use crate::job::Phase;
+use crate::job::{Phase, RunnableJob};
 use crate::reply::{Refusal, Reply};
 use crate::scheduler::GrantDeadline;
 use crate::submissions::Continuation;
@@ -37,6 +37,11 @@ impl<S: Storage> Executor<S> {
         self.engine.cancel_operation(now, key);
         self.jobs.get_job_mut(key).end_lookup();
         let work = self.take_work(now, key, out);
+        if work.was_deferred && self.must_await_other_rerun(now, key, work.function_index) {
+            self.jobs.get_job_mut(key).record_advance(now, None);
+            self.rerun_gate.postpone_rerun(now, key);
+            return self.set_phase(key, Phase::Deferred(work));
+        }
         let is_long = self.catalog.get_installed(work.function_index).class == FunctionClass::Long;
         self.scheduler
             .begin_claim(work.function_index, work.get_queue_position());
@@ -45,7 +50,11 @@ impl<S: Storage> Executor<S> {
         let job = self.jobs.get_job_mut(key);
         (job.operation_started_at, job.claim_id) = (now, claim_id);
         let identity = job.identity.clone();
-        let has_started = self.engine.start_claim(now, key, identity, is_long);
+        // The replicas' count may have expired while the callers waited for this rerun.
+        let has_started = match self.rerun_gate.has_worker_crash(key) {
+            true => self.engine.start_last_claim(now, key, identity, is_long),
+            false => self.engine.start_claim(now, key, identity, is_long),
+        };
         assert!(has_started, "a job has one operation at a time");
     }
 
@@ -112,7 +121,10 @@ impl<S: Storage> Executor<S> {
                     self.finish_job(now, key, reply, out);
                 }
                 Phase::Uploading { .. } => self.acquire_inputs(now, key, out),
-                _ => {
+                phase => {
+                    if matches!(phase, Phase::Crashed { .. }) {
+                        self.rerun_gate.record_worker_crash(key);
+                    }
                     self.continue_lookups(now, key, out);
                     let work = self.leave_phase(now, key, out).into_work();
                     self.jobs.get_job_mut(key).source = Source::Stored;
@@ -192,15 +204,12 @@ impl<S: Storage> Executor<S> {
         } else if is_isolated && !self.isolated_reruns.admit_rerun(work.function_index, key) {
             self.engine.cancel_operation(now, key);
             self.enqueue_job(now, key, work);
-        } else if attempt == MAX_ATTEMPTS
-            && !work.was_deferred
-            && !self.rerun_gate.admit_rerun(now, key, class)
-        {
+        } else if attempt == MAX_ATTEMPTS && !self.admit_last_attempt(now, key, &work, class) {
             // A crash would charge the attempt to a held claim, even one that has not run.
             self.engine.cancel_operation(now, key);
-            work.was_deferred = true;
+            let was_deferred = std::mem::replace(&mut work.was_deferred, true);
             self.set_phase(key, Phase::Deferred(work));
-            if class == FunctionClass::Long {
+            if class == FunctionClass::Long && !was_deferred {
                 self.spread_rerun(now, key, out);
             }
         } else {
@@ -212,8 +221,26 @@ impl<S: Storage> Executor<S> {
             let version = self.jobs.get_job(key).identity.as_ref().version;
             let batch_binding = (attempt <= 1).then(|| get_binding(version));
             (self.scheduler).add_grant(now, index, key, queue_position, deadline, batch_binding);
+            if attempt == MAX_ATTEMPTS {
+                self.record_last_attempt(key);
+            }
             self.set_phase(key, Phase::Granted { work, attempt });
         }
+    }
+
+    /// Returns whether the last attempt of `key` may run now. Otherwise the rerun gate has deferred it.
+    fn admit_last_attempt(
+        &mut self,
+        now: Time,
+        key: Key,
+        work: &RunnableJob,
+        class: FunctionClass,
+    ) -> bool {
+        if self.must_await_other_rerun(now, key, work.function_index) {
+            self.rerun_gate.postpone_rerun(now, key);
+            return false;
+        }
+        work.was_deferred || self.rerun_gate.admit_rerun(now, key, class)
     }
 
     fn handle_operation_failure(

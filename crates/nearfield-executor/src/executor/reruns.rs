@@ -6,16 +6,25 @@
 
 use std::time::Duration;
 
-use nearfield_replication::Storage;
+use nearfield_replication::{MAX_ATTEMPTS, Storage};
 use nearfield_wire::{FaceId, Key, Outbox, Time};
 
 use super::Executor;
 use crate::job::Phase;
+use crate::job_table::JobTable;
 use crate::peer_message::{PeerMessage, VersionName};
 
 /// The receiver defers the rerun again, so a later move would delay it by too much.
 const MAX_SEARCH_DURATION: Duration = Duration::from_millis(150);
 const MAX_ASKED_PEERS: usize = 16;
+
+fn holds_last_attempt(jobs: &JobTable, key: Key) -> bool {
+    jobs.find_job(key).is_some_and(|job| match &job.phase {
+        Phase::Granted { attempt, .. } => *attempt == MAX_ATTEMPTS,
+        Phase::Running(running) => running.attempt == MAX_ATTEMPTS,
+        _ => false,
+    })
+}
 
 impl<S: Storage> Executor<S> {
     /// Puts one waiting rerun of a multiplexed function in the scheduler's queue, if one may proceed.
@@ -39,6 +48,20 @@ impl<S: Storage> Executor<S> {
         };
         self.enqueue_job(now, key, work);
         true
+    }
+
+    /// Returns whether the last attempt of `key` must wait for another one, which may crash the node
+    /// again at any time. A caller's deadline allows no such wait, nor does the number of a
+    /// multiplexed function's runs.
+    pub(super) fn must_await_other_rerun(&self, now: Time, key: Key, index: usize) -> bool {
+        (self.rerun_gate.iter_grants()).any(|other| holds_last_attempt(&self.jobs, other))
+            && self.jobs.get_job(key).waiters.is_only_submitted(now)
+            && !self.rerun_gate.has_worker_crash(key)
+            && !self.catalog.get_installed(index).is_multiplexed()
+    }
+
+    pub(super) fn record_last_attempt(&mut self, key: Key) {
+        (self.rerun_gate).add_grant(key, |other| holds_last_attempt(&self.jobs, other));
     }
 
     /// The last attempt of the long job `key` has just been deferred.

@@ -352,3 +352,21 @@ fn last_attempts_of_long_requests_run_on_different_nodes_while_there_are_enough(
         cluster.assert_idle();
     }
 }
+
+mod known_issues {
+    use super::*;
+
+    /// A crash of that node would exhaust both.
+    #[test]
+    #[should_panic(expected = "two last attempts share a node")]
+    fn last_attempts_of_calls_never_share_a_node() {
+        let (_, reruns) = rerun_long_requests(NODE_COUNT as u32 + 1, true);
+        let node_indexes =
+            std::collections::BTreeSet::from_iter(reruns.iter().map(|(_, index)| index));
+        assert_eq!(
+            node_indexes.len(),
+            reruns.len(),
+            "two last attempts share a node"
+        );
+    }
+}

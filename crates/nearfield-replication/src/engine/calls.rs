@@ -33,6 +33,23 @@ impl<S: Storage> Engine<S> {
         )
     }
 
+    /// Like [`start_claim`](Self::start_claim), for a request that has crashed since its callers began to wait.
+    pub fn start_last_claim(
+        &mut self,
+        now: Time,
+        key: Key,
+        identity: Identity,
+        is_long: bool,
+    ) -> bool {
+        let attempt = crate::MAX_ATTEMPTS;
+        self.start_operation(
+            now,
+            key,
+            identity,
+            OperationKind::Claim { attempt, is_long },
+        )
+    }
+
     /// Clears a saved error or exhausted attempts.
     pub fn start_reset(&mut self, now: Time, key: Key, identity: Identity) -> bool {
         self.start_operation(now, key, identity, OperationKind::RESET)

@@ -6,13 +6,10 @@ use std::fs;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use nearfield_testkit::local::FaultAction;
-use nearfield_testkit::local::harness::{HttpReply, wait_for_value, wait_until};
+use nearfield_testkit::local::harness::{HttpReply, wait_for_value};
 
 use crate::support::*;
 
-/// Bounds the wait for an effect of a bug, which a fix would prevent.
-const SYMPTOM_TIMEOUT: Duration = Duration::from_secs(30);
 const SERIAL_KEYS: &str = "nodes = ['compute-0']\nconcurrency = 1";
 
 /// Asserts that `scenario` returns a result. Only `known_code` gives the expected panic message.
@@ -51,31 +48,6 @@ pub fn deploy_worker(project: &Project, keys: &str, handler: &str) -> Result<()>
     );
     let keys = format!("kind = 'worker'\n{SERIAL_KEYS}\n{keys}");
     project.deploy_script("/worker", "1", &keys, &script)
-}
-
-#[test]
-#[should_panic(expected = "the request has no result")]
-fn healthy_request_survives_a_neighbour_that_crashes_the_node_slowly() {
-    assert_result("attempts-exhausted", |project| {
-        for name in ["healthy", "faulty"] {
-            let script = format!("echo >> $SHARED/{name}; wait_for_file released");
-            project.deploy_serial_program(&format!("/{name}"), &script)?;
-            project.run_command(&format!("submit /{name} --params {{}}"))?;
-        }
-        // Each run of `/faulty` ends the node, once `/healthy` has had time to start beside it.
-        for run_count in 1..=2 {
-            let has_started = |name| Ok(project.count_lines(name) >= run_count);
-            wait_until("/faulty runs", TIMEOUT, || has_started("faulty"))?;
-            let _ = wait_until("/healthy runs", SYMPTOM_TIMEOUT, || has_started("healthy"));
-            project
-                .cluster
-                .apply_fault(FaultAction::Restart, "compute-0")?;
-        }
-        let reply = wait_for_outcome(project, "call/faulty", TIMEOUT)?;
-        assert_failure(&reply, "attempts-exhausted", "");
-        fs::write(project.get_shared_path("released"), "")?;
-        wait_for_outcome(project, "call/healthy", TIMEOUT)
-    });
 }
 
 #[test]

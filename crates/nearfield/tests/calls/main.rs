@@ -2,6 +2,7 @@
 
 mod bindings;
 mod blobs;
+mod crashes;
 mod deployment;
 mod expiring_errors;
 mod failover;
