@@ -15,7 +15,7 @@ use nearfield_wire::limits::MAX_VERSION_BYTES;
 use crate::command_files::CommandFiles;
 use crate::external_scripts::is_external_copy;
 use crate::omissions::check_hidden_files;
-use crate::originals::check_original_references;
+use crate::originals::{check_original_references, check_unrecorded_directory};
 use crate::relocation::{align_directory, refers_to_directory};
 use crate::requirements::check_search_path;
 use crate::{FileScanner, Manifest, PackageError, Requirements, format_short_digest};
@@ -307,6 +307,13 @@ impl LocalDeclaration {
             return Err(format!("`{key}` differs"));
         }
         let mut manifest = self.manifest.clone()?;
+        // The digest omits `directory`. Here the paths that other nodes relocate would name unpinned files.
+        if pinned_config.relocates_embedded_paths
+            && !self.config.relocates_embedded_paths
+            && check_unrecorded_directory(&self.config, &manifest).is_err()
+        {
+            return Err("`directory` differs, and `command` or `environment` has absolute paths to its files".into());
+        }
         // Release 0.6.0 copied external scripts. No node runs such a version, so its files do not matter.
         if self.has_external_script && file_digests.keys().any(|path| is_external_copy(path)) {
             return Ok(manifest);
@@ -487,7 +494,8 @@ impl FunctionPlan {
             own,
         ) {
             (Some(pinned), _) if pinned.is_package() => {}
-            (Some(pinned), Ok(own)) if pinned.digest == own.digest => {}
+            (Some(pinned), Ok(own))
+                if pinned.digest == own.digest && pinned.state != VersionState::Published => {}
             (Some(pinned), _) => {
                 let problem = local
                     .match_files(pinned)

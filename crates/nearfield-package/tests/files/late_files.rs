@@ -139,3 +139,18 @@ fn an_edit_changes_no_setting_of_the_previous_code() {
     );
     assert_eq!(digests, [edited.digest]);
 }
+
+#[test]
+fn a_node_with_another_directory_does_not_serve_a_version_with_absolute_paths() {
+    let [first, second] = [(); 2].map(|()| create_directory(&["model"]));
+    let absolute_path = first.path().join("model").display().to_string();
+    for (path, assignment_count) in [(absolute_path.as_str(), 0), ("model", 1)] {
+        let [config, moved] = [&first, &second]
+            .map(|directory| declare_function(directory.path(), &["cat", path], Some(&["model"])));
+        let (pinned, moved_version) = (pin_version(&config), pin_version(&moved));
+        assert_eq!(pinned.digest, moved_version.digest);
+        let plan = plan_function(&moved, &[pinned]);
+        assert_eq!(plan.assignments.len(), assignment_count);
+        assert_eq!(plan.differences.len(), 1 - assignment_count);
+    }
+}

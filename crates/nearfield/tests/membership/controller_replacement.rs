@@ -35,6 +35,12 @@ struct Operator {
 impl Operator {
     fn new(cluster: &LocalCluster) -> Result<Self> {
         let (mut config, directory) = (cluster.load_config()?, tempfile::tempdir()?);
+        let token_path = "nodes/.admin-token";
+        std::fs::create_dir(directory.path().join("nodes"))?;
+        std::fs::copy(
+            config.data_directory.join(token_path),
+            directory.path().join(token_path),
+        )?;
         config.data_directory = directory.path().into();
         config.functions.clear();
         config.functions_file = None;
