@@ -52,6 +52,9 @@ Bug records:
 - [`array.array` parameters were refused](standard-array-refused.md)
 - [Legal float parameters were `too-large`](python-parameter-size.md)
 - [New map fields stalled the rolling upgrade](map-fields-stall-rolling-upgrade.md). **Superseded** by [tagged-control-messages](tagged-control-messages.md).
+- [A raw `+` in `params` gets the result for a space](plus-in-query.md)
+- [A version's digest omits `directory`, and keys hold 48 bits of it](digest-omits-directory.md)
+- [A mapping's repeated keys are dropped, so unequal parameters merge](repeated-keys-merge.md)
 
 Measurements and reviews:
 
@@ -89,6 +92,8 @@ Bug records:
 - [A draining edge router cut its last replies](drain-truncated-replies.md)
 - [One NDN client held an edge router's drain](stock-client-blocked-drain.md)
 - [A second backlog during a CPU overload](overload-relapse.md). **Superseded** by [transit-time-window](transit-time-window.md).
+- [An answered call ran again](answered-call-ran-again.md)
+- [A router served a superseded version](router-served-a-superseded-version.md)
 
 Measurements and reviews:
 
@@ -170,6 +175,7 @@ Bug records:
 - [Idle WebSocket connections kept their largest message's memory](websocket-idle-memory.md)
 - [Unread Pong frames grew an edge router without a bound](websocket-pong-memory.md)
 - [A device with one edge router aborted a working connection](sole-connection-aborted.md). **Superseded** by [roaming-devices](roaming-devices.md).
+- [A Rust call hangs under another executor inside tokio](call-hangs-in-tokio-task.md)
 
 Measurements and reviews:
 
@@ -195,6 +201,7 @@ Bug records:
 - [A request that crashes its node slowly exhausts its neighbours](slow-crash-exhausts-neighbours.md)
 - [A saved result was reported as queued, running or busy](saved-result-reported-as-pending.md)
 - [Accepted jobs starved after their node stopped](submitted-job-starved.md)
+- [A backlog in 1,000 functions stalled a node until its lease ended](scheduler-stalls-node.md)
 
 ## Jobs and cancellation
 
@@ -247,6 +254,15 @@ Bug records:
 - [Shards moved before their jobs](shards-moved-before-jobs.md). **Superseded** by [job-register](job-register.md).
 - [A returning node ran a submission that no peer had seen](unaccepted-copy-ran.md). **Superseded** by [job-register](job-register.md).
 - [A second submitter was accepted before any disk recorded it](unsynced-second-submitter.md). **Superseded** by [job-register](job-register.md).
+- [A job crashed for ever because its attempts expired](attempts-expire-beside-a-job.md)
+- [A job ran after its cancel had found it finished](cancel-answered-before-the-save.md)
+- [A cancel of unknown work failed beside one lost node](cancel-of-unknown-work.md)
+- [A cancel without a version stopped at a shared one](cancel-stopped-at-a-shared-version.md)
+- [A cancel failed if its worker or a disk took 2 s](cancel-timed-out-without-a-fault.md)
+- [An earlier call restarted cancelled work](earlier-call-restarted-cancelled-work.md)
+- [Jobs ran after `retire --force`](force-retired-jobs-ran.md)
+- [A finished job ran again after `delete`](job-stored-after-its-outcome.md)
+- [Queued calls were `not-found`](queued-calls-not-found.md)
 
 ## Workers and their failures
 
@@ -286,6 +302,22 @@ Bug records:
 - [A terminated reaper became the function's saved error](terminated-program-saved.md)
 - [A program's truncated output was saved](truncated-program-output.md)
 - [A Python worker's decoding of large parameters got `progress-timeout`](worker-decoding-progress.md)
+- [A job that blocked its own event loop reran for ever](blocking-job-reran-for-ever.md)
+- [A checkpoint returned with other keys and types](checkpoint-changed-types.md)
+- [A refused connection ended a job](combined-connection-errors.md)
+- [A function's daemon outlived its killed reaper](daemon-outlived-its-reaper.md)
+- [A file's name disabled `memory_bytes`](file-name-disabled-memory-limit.md)
+- [A kept array read later requests' images](kept-array-overwritten.md)
+- [A job that broke a kept process pool failed other requests](kept-broken-pool.md)
+- [A `long` function starved, and got a saved timeout](long-function-starved.md)
+- [On uvloop, a result held another request's bytes](partial-worker-message.md)
+- [One request kept a compute node from ever starting again](read-only-scratch-directory.md)
+- [A last attempt ran in a process with other requests' memory](rerun-inherited-memory.md)
+- [A result lost its labels and units](result-lost-labels.md)
+- [Requests behind a blocked event loop got a saved timeout](timeout-behind-blocked-loop.md)
+- [A failed handler's thread overlapped its rerun](unfinished-work-after-an-error.md)
+- [A unit test got other parameters than the cluster](unit-test-parameters.md)
+- [`memory_bytes` counted a subprocess's parent twice](vfork-doubled-memory.md)
 
 ## Sandbox
 
@@ -311,6 +343,12 @@ Bug records:
 - [One function could change another's Python code](shared-python-user-base.md)
 - [Protecting the Python user base denied unrelated writes](user-base-denies-writes.md)
 - [A user base in the temporary directory stayed writable](user-base-in-temporary-directory.md)
+- [A function could read replaced credentials](credentials-among-other-files.md)
+- [A script imported the host's packages](host-packages-in-the-sandbox.md)
+- [Landlock lost replaced files](outdated-landlock-rules.md)
+- [A version ran its originals](pinned-files-in-the-sandbox.md)
+- [`load_dotenv()` read the project's `.env`](search-above-the-copy.md)
+- [A function can administer a local cluster](function-administers-local-cluster.md)
 
 ## Calls between functions
 
@@ -343,6 +381,8 @@ Bug records:
 - [With two compute nodes, a stop waited for a parent that waited for the stopping node](stop-waits-for-a-parent.md)
 - [A timeout before the gateway's accept became a saved error](unaccepted-call-error-saved.md)
 - [A call that was never sent became its parent's saved error](unsent-call-error-saved.md)
+- [A submitted parent reran without a limit](parent-reran-for-ever.md)
+- [A stock NDN client took an earlier run's reply](stock-client-takes-earlier-reply.md)
 
 ## Packages and requirements
 
@@ -383,6 +423,15 @@ Bug records:
 - [The copy of an external script lacked a module with a computed name](external-script-computed-import.md). **Superseded** by [external-scripts-refused-again](external-scripts-refused-again.md).
 - [Self-contained external scripts were refused](external-script-false-refusals.md). **Superseded** by [external-scripts-refused-again](external-scripts-refused-again.md).
 - [Functions files that worked in 0.5.0 were refused](external-script-refused.md). **Superseded** by [external-scripts-refused-again](external-scripts-refused-again.md).
+- [An exact requirement loses its extras](extras-are-dropped.md)
+- [A range with a hash installs a later release](hashed-range-is-not-pinned.md)
+- [A function runs another function's wheel](installation-of-another-function.md)
+- [A lock file selects a release without a wheel for the nodes](lock-ignores-wheel-tags.md)
+- [An edit of nested constraints has no effect](nested-constraints-are-ignored.md)
+- [Files were missing from a version unnoticed](omitted-files.md)
+- [A log file changes a version's digest, and loses its results and jobs](published-digest-changes.md)
+- [A token in a declaration is stored on every node](token-in-declaration.md)
+- [A wheel replaces a function's own module](wheel-replaces-pinned-module.md)
 
 ## Deployment and activation
 
@@ -418,6 +467,7 @@ Bug records:
 - [An added node misjudged whether a confirmed node served the version](move-from-earlier-release.md). **Superseded** by [one-release-per-cluster](one-release-per-cluster.md).
 - [A deployment published the settings of an overlapping one that failed](overlapping-deployment-settings.md). **Superseded** by [rollouts-in-the-controller](rollouts-in-the-controller.md).
 - [`deploy --activate` activated a parent before its new callee](parent-activated-before-callee.md). **Superseded** by [rollouts-in-the-controller](rollouts-in-the-controller.md).
+- [A stopped deployment resumed from copies of the disks](stopped-rollout-resumes.md)
 
 ## Claims, replication and repair
 
@@ -448,6 +498,9 @@ Bug records:
 - [Two empty disks counted as returned](two-empty-disks.md)
 - [A copyset waited for ever for a voter that had its disk](voter-with-a-missing-disk.md)
 - [Six nodes still observe a whole zone in a cluster that has grown zone by zone](observers-of-grown-clusters.md). **Superseded** by [two-rooms](two-rooms.md).
+- [Neither `delete` nor `retention` cleared the attempts of node crashes](node-crashes-outlive-deletion.md)
+- [One worker crash exhausted a request while disks were missing](one-crash-exhausts-attempts.md)
+- [An old copy counted as a missing disk whose generation was unknown](old-copy-of-a-missing-disk.md)
 
 Measurements and reviews:
 
@@ -483,6 +536,8 @@ Bug records:
 - [A replaced controller could displace its replacement](replaced-controller-returns.md)
 - [The leader merged forks that needed a recovery](merge-misses-fork-changes.md). **Superseded** by [refusing-forks](refusing-forks.md).
 - [A node that returned after `bootstrap --recover --offline` stopped the controllers](offline-node-stops-controllers.md). **Superseded** by [refusing-forks](refusing-forks.md).
+- [A stop of the whole cluster killed running jobs](cluster-stop-kills-jobs.md)
+- [`bootstrap --recover` succeeded without recovering](recovery-succeeds-too-early.md)
 
 ## Sites and rooms
 
@@ -491,6 +546,15 @@ Design decisions:
 - [Routing between sites](routing-between-sites.md)
 - [The operator's commands loop over independent sites](operating-several-sites.md)
 - [Two rooms, and a zone with one more host](two-rooms.md)
+
+Bug records:
+
+- [Lookups and cancels missed a job in the function's home](cancel-missed-a-job-in-the-home.md)
+- [Commands took a silent or unasked site for one without the function](commands-missed-a-site.md)
+- [A cut-off room answers `not-found` for saved results](cut-off-room-denies-results.md)
+- [Two deployments gave one version different code](one-version-two-codes.md)
+- [Renaming a site stranded its jobs and stopped the functions of its home](renaming-a-site.md)
+- [Requests left a site that had forbidden it](requests-left-their-site.md)
 
 Measurements and reviews:
 
@@ -523,6 +587,10 @@ Bug records:
 - [A salvaged store without outcomes registered as empty](salvage-without-outcomes.md)
 - [A compute node with credentials could not restart on a full disk](secure-node-on-full-disk.md)
 - [A damaged copy of a dictionary was never repaired](unrepaired-dictionary-copy.md)
+- [One damaged byte in a table aborted a node for ever](damaged-table-crash-loop.md)
+- [A misdirected write in a result file lost results](misplaced-result-records.md)
+- [A value file with another's contents gave a device another request's bytes](misplaced-tree-blocks.md)
+- [The scrub read the page cache instead of the disk](scrub-read-page-cache.md)
 
 Measurements and reviews:
 
@@ -570,6 +638,7 @@ Bug records:
 - [With a slow clock, `delete --older-than` deleted nothing and exited 0](slow-clock-deletion.md). **Superseded** by [age-counter](age-counter.md).
 - [A time mark had one lag for all clocks](time-mark-lags.md). **Superseded** by [age-counter](age-counter.md).
 - [A new cluster ignored its controllers' clocks](unpublished-controller-clocks.md). **Superseded** by [age-counter](age-counter.md).
+- [An edit's shorter retention deletes the results of earlier code](edit-shortens-earlier-retention.md)
 
 ## Backup and old disks
 
@@ -606,6 +675,14 @@ Bug records:
 - [A running zone router refused a restored function](router-keeps-lost-epoch.md). **Superseded** by [router-survives-fork](router-survives-fork.md).
 - [A node that was paused during a restore served other code's results](running-fork-serves-other-code.md). **Superseded** by [qualified-versions](qualified-versions.md).
 - [A node whose map had a version only as staged brought back other code's results](staged-version-keeps-other-code.md). **Superseded** by [qualified-versions](qualified-versions.md).
+- [A deletion missed results on copies of running nodes of 0.6.0](copies-of-running-old-nodes.md)
+- [After a failed `delete`, `restore` erased later results](failed-delete-erases-later-results.md)
+- [After going back to 0.6.0, its `backup` and `restore` failed](going-back-breaks-backup.md)
+- [`backup` replaced a complete backup with an incomplete one](incomplete-backup.md)
+- [An older backup undid the activations of a newer one](older-backup-undoes-rollback.md)
+- [A backup lacked a cancellation that a later job had replaced](replaced-cancellation.md)
+- [After 256 elections, `restore` erased later results](restore-after-256-terms.md)
+- [`restore` put exposed keys back](restore-returns-exposed-keys.md)
 
 ## Credentials
 
@@ -649,6 +726,8 @@ Bug records:
 - [Replies without a route did not count for their function](replies-without-a-route.md)
 - [`requests --at` searched the day before](requests-at-future-time.md)
 - [A cluster with one controller reported that it had no leader](single-controller-outage.md)
+- [The install loop kills running jobs](install-loop-kills-jobs.md)
+- [`status --wait` succeeded before the cluster could lose a disk or a room](status-wait-took-unknown-for-safe.md)
 
 Measurements and reviews:
 
