@@ -2,6 +2,7 @@
 
 **Found by** an independent tester (a model). An edge router was paused for 65 s. Its calls moved to another and got their errors. When it resumed
 it forwarded its copies, and 8 of 8 requests ran again, since the errors had expired. A cut link, a deletion or an activation did the same.
+With a zone router paused for 4 s and an `error_retention` of 1 s, 5 of 8 ran again before the fix, and none after it.
 
 **Cause.** A copy was valid until its deadline, counted from its arrival. A node asked whether a caller still waited only after a cancel.
 

@@ -491,14 +491,18 @@ fn earlier_call_is_cancelled_although_another_device_has_cancelled_since() {
     assert_eq!(cluster.get_reply(token), Some(expected));
 }
 
-/// The call precedes the cancel by 1 ms, and its confirmation takes 5 ms.
 #[test]
 fn call_that_precedes_its_cancel_by_less_than_a_network_delay_is_cancelled() {
+    assert_recent_call_is_cancelled(Duration::from_millis(5));
+}
+
+/// The call precedes the cancel by 1 ms, and its confirmation takes 5 ms.
+fn assert_recent_call_is_cancelled(sync_delay: Duration) {
     let mut cluster = Cluster::with_slots(1);
     for number in 0..4 {
         cluster.send_interest(number as usize % 3, &create_plain_identity(number));
     }
-    (cluster.hosts.iter_mut()).for_each(|host| host.sync_delay = Duration::from_millis(5));
+    (cluster.hosts.iter_mut()).for_each(|host| host.sync_delay = sync_delay);
     let called_at = cluster.now;
     cluster.advance_time(1);
     let expected = Reply::Status(RequestState::Cancelled, None);
@@ -511,5 +515,20 @@ fn call_that_precedes_its_cancel_by_less_than_a_network_delay_is_cancelled() {
     cluster.hosts[0].is_paused = false;
     cluster.advance_time(10);
     let expected = Reply::Failure(ErrorCode::Cancelled);
-    assert_eq!(cluster.get_reply(token), Some(expected));
+    assert_eq!(
+        cluster.get_reply(token),
+        Some(expected),
+        "the call counts as later"
+    );
+}
+
+mod known_issues {
+    use super::*;
+
+    /// See `journal/earlier-call-restarted-cancelled-work.md`.
+    #[test]
+    #[should_panic(expected = "the call counts as later")]
+    fn call_is_cancelled_although_its_confirmation_is_slower_than_the_cancel() {
+        assert_recent_call_is_cancelled(Duration::ZERO);
+    }
 }

@@ -71,3 +71,18 @@ fn moved_entry_keeps_its_timestamp_unless_it_is_detached_and_advancing() {
         assert_eq!(take_age_seconds(&mut network, &zone), expected_seconds);
     }
 }
+
+mod known_issues {
+    use super::*;
+
+    /// The device sends its Interest, which has no timestamp, 65 s before it arrives.
+    #[test]
+    #[should_panic(expected = "the delayed request seems recent")]
+    fn delay_on_the_link_of_a_device_without_timestamps_is_measured() {
+        let (mut network, zone) = create_zone(1, 1);
+        network.advance_ms(65_000);
+        network.send_call(zone.devices[0], &Call::new(1));
+        let age_seconds = take_age_seconds(&mut network, &zone);
+        assert_eq!(age_seconds, 65, "the delayed request seems recent");
+    }
+}
