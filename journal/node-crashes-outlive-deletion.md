@@ -17,7 +17,8 @@ A background round for each dead grant: it competes with the rerun, counts grant
 tombstone, and one whose grants are released needs only a tombstone that has already ended.
 
 **Cost.** Each claim's message and write grow by the identity, which has at most 4 KiB of parameters, and a replica keeps it in memory for each
-dead grant. A snapshot omits identities beyond 8 MiB, so a new replica may have grants that only `reset --params` clears, like those of
+dead grant. In one run of a debug build, nodes grew by about 108 MiB over 133,000 interrupted runs, or 850 bytes each; the tester had measured
+350 on release 0.7.0. A snapshot omits identities beyond 8 MiB, so a new replica may have grants that only `reset --params` clears, like those of
 protocol version 1. A `delete` during a run also clears the attempt if the node then crashes.
 
 **Tests.** `deletion_clears_the_attempts_of_node_crashes_on_new_disks_too` and the two tests after it, and `request_that_has_crashed_one_node_is_found`.
