@@ -14,7 +14,7 @@ from local_cluster import BINARY, OCR, LocalCluster, start_cluster
 from test_worker import start_worker
 
 _PLAIN_SCRIPT = """
-import pickle, sqlite3
+import pickle, sqlite3, uuid
 from nearfield import worker
 
 @worker.function
@@ -106,6 +106,13 @@ def test_a_database_that_can_never_be_opened_gives_a_final_error(tmp_path: Path)
     reply = evaluate_in_worker(f"sqlite3.connect('file:{tmp_path}/missing.db?mode=ro', uri=True)")
     assert "unable to open database file" in reply
     check_behaviour(not reply.startswith("transient"), reply)
+
+
+@mark_known_bug("the worker has no JSON form for it, although the manual returns whole rows")
+def test_a_result_may_contain_a_uuid() -> None:
+    reply = evaluate_in_worker("{'id': uuid.UUID(int=0)}")
+    assert "UUID" in reply or "00000000-" in reply
+    check_behaviour("00000000-" in reply, reply)
 
 
 @mark_known_bug("`Request.blobs` raises a plain `KeyError`")

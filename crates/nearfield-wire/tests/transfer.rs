@@ -119,3 +119,30 @@ fn fetch_from_a_silent_or_closed_source_ends_and_stops_its_timer() {
         assert_eq!(fetcher.get_fetch_count(), 0);
     }
 }
+
+mod known_issues {
+    use super::*;
+
+    /// In TCP's slow start the first segment takes three round trips. From 350 ms each, that exceeds
+    /// `STALL_TIMEOUT`, so the transfer starts again at its only source.
+    #[test]
+    #[should_panic(expected = "the transfer has started again")]
+    fn transfer_waits_for_a_first_segment_that_takes_three_long_round_trips() {
+        let (mut fetcher, mut frames) = (Fetcher::new(1 << 30, None), VecDeque::new());
+        let sources = [((), TOKEN)];
+        fetcher.start(
+            Time::ZERO,
+            (),
+            [1; 32],
+            8 << 20,
+            sources,
+            &mut send_frames(&mut frames),
+        );
+        assert!(!std::mem::take(&mut frames).is_empty());
+        let arrival_time = Time::from_millis(3 * 450);
+        while let Some(now) = fetcher.poll_timeout().filter(|time| *time < arrival_time) {
+            fetcher.handle_timeout(now, &mut send_frames(&mut frames));
+        }
+        assert_eq!(frames.len(), 0, "the transfer has started again");
+    }
+}

@@ -3,7 +3,7 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-use nearfield_replication::{DiscardRules, ResultSnapshot, Storage};
+use nearfield_replication::{DiscardRules, ResultSnapshot, Storage, Table};
 use nix::errno::Errno;
 
 use crate::disk::{Disk, Fault};
@@ -67,4 +67,36 @@ fn deletion_frees_space_on_a_disk_without_a_free_block() {
     store.request_sync();
     let is_empty = poll_store(&mut store, || measure_result_bytes(disk.get_path()) == 0);
     assert!(is_empty, "the deleted results keep their space");
+}
+
+/// A node admits downloads of large results until its disk has no free block. Their deletion then
+/// waits for a flush, which needs space itself.
+#[test]
+#[should_panic(expected = "the deleted results keep their space")]
+fn deletion_of_large_results_frees_the_disk_that_they_have_filled() {
+    let disk = Disk::new(0);
+    let mut store = open_idle_store(&disk);
+    let measure_value_bytes = || -> u64 {
+        let files = std::fs::read_dir(disk.get_path().join("tree/blobs")).unwrap();
+        files
+            .flatten()
+            .flat_map(|file| file.metadata())
+            .map(|file| file.len())
+            .sum()
+    };
+    let keys = (0..40_u64).map(u64::to_be_bytes);
+    for key in keys.clone() {
+        store
+            .storage
+            .put(Table::Segments, &key, &[7; 20_000])
+            .unwrap();
+        store.sync_writes();
+    }
+    store.wait_until("values are flushed", |_| measure_value_bytes() > 400_000);
+    fill_disk(&disk);
+    keys.for_each(|key| store.storage.delete(Table::Segments, &key).unwrap());
+    store.storage.flush_deletions();
+    store.request_sync();
+    let has_shrunk = poll_store(&mut store, || measure_value_bytes() < 100_000);
+    assert!(has_shrunk, "the deleted results keep their space");
 }

@@ -94,3 +94,41 @@ fn the_end_of_the_lease_ends_reruns_that_wait_for_a_worker() {
     });
     assert!(have_ended, "a rerun has outlasted the kill");
 }
+
+/// Returns whether a killed worker is replaced while another function's workers load for ever.
+fn is_worker_replaced_during_loads() -> bool {
+    let mut runner = start_worker();
+    let pid = Pid::from_raw(get_worker_pid(&mut runner).parse().unwrap());
+    let permit_count = (std::thread::available_parallelism().unwrap().get() / 2).max(1);
+    // The loads share one core, so that they delay no other test.
+    let script = "import os\nos.sched_setaffinity(0, [max(os.sched_getaffinity(0))]); os.nice(19)\n\
+                  print(file=open('loads', 'a'), flush=True)\nwhile True: pass";
+    let model = FunctionConfig {
+        command: ["python3", "-c", script].map(String::from).into(),
+        directory: runner.get_path(""),
+        concurrency: Some(permit_count as u32),
+        ..FunctionConfig::new("/test/model".parse().unwrap(), "1", Worker)
+    };
+    (runner
+        .runtime
+        .block_on(async { runner.runner.add_function(1, model) }))
+    .unwrap();
+    let path = runner.get_path("loads");
+    runner.wait_until(|_| fs::read(&path).is_ok_and(|lines| lines.len() >= permit_count));
+    kill(pid, Signal::SIGKILL).unwrap();
+    runner.wait_until(|runner| runner.runner.get_status(0).ready == 0);
+    poll_runner(&mut runner, |runner| runner.runner.get_status(0).ready > 0)
+}
+
+/// A replacement waits for the same permits of `StartupLimiter` as a deployment.
+#[test]
+#[should_panic(expected = "the replacement waits for the other function")]
+fn a_crashed_worker_is_replaced_while_another_function_loads() {
+    // A load that the limiter has taken for idle lets a round pass.
+    for _ in 0..5 {
+        assert!(
+            is_worker_replaced_during_loads(),
+            "the replacement waits for the other function"
+        );
+    }
+}
