@@ -174,6 +174,15 @@ impl CancellationTable {
         }
     }
 
+    /// Returns `fence` for every caller if this node has missed an earlier one, which may have been.
+    pub fn widen_fence(&self, key: Key, fence: Fence) -> Fence {
+        let has_missed_fence = fence.epoch > self.get_epoch(key) + 1;
+        Fence {
+            caller: fence.caller.filter(|_| !has_missed_fence),
+            ..fence
+        }
+    }
+
     /// Returns 0 if this node knows of no cancellation of `key`.
     pub fn get_epoch(&self, key: Key) -> u64 {
         self.find_fence(key).map_or(0, |fence| fence.epoch)

@@ -217,7 +217,10 @@ impl Simulation {
         let test_request = &self.workload.test_requests[test_request_index];
         let state = &test_request.cancellations;
         let reply = (state.final_reply).filter(|reply| reply.code == ErrorCode::Cancelled);
-        let Some(reply) = reply.or(state.absent_reply) else {
+        // A silent node may have another device's detached call, which the canceller has no right to end.
+        let has_detached_call = (self.workload.calls.iter())
+            .any(|call| call.test_request_index == test_request_index && call.is_detached);
+        let Some(reply) = reply.or(state.absent_reply.filter(|_| !has_detached_call)) else {
             return;
         };
         let cancelled = nearfield_checker::Outcome::Failure(ErrorCode::Cancelled);

@@ -146,6 +146,7 @@ impl<S: Storage> Executor<S> {
             self.cancel_waiters(now, key, cancellation, lock_time, out);
         }
         let process_id = self.jobs.get_process_id();
+        let fence = self.cancellations.widen_fence(key, fence);
         let is_new_fence = (self.cancellations).record_fence(now, key, cancellation, process_id);
         if is_new_fence || lock_time.is_some() {
             // A cancelled rerun that is still queued has no execution whose end would discard it.

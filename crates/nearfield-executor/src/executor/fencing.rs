@@ -42,8 +42,9 @@ impl<S: Storage> Executor<S> {
         out: &mut impl Outbox,
     ) {
         let process_id = self.jobs.get_process_id();
+        let fence = self.cancellations.widen_fence(key, cancellation.fence);
         if (self.cancellations).record_fence(now, key, cancellation, process_id) {
-            self.apply_fence(now, key, cancellation.fence, out);
+            self.apply_fence(now, key, fence, out);
         }
     }
 

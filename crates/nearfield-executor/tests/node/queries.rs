@@ -953,6 +953,25 @@ fn call_on_a_silent_node_does_not_run_after_its_cancel_was_not_found() {
 }
 
 #[test]
+fn detached_call_on_a_silent_node_stays_cancelled_after_another_devices_cancel() {
+    let (mut cluster, _) = create_busy_cluster();
+    let call = Call::new().with_flags(InterestFlags::DETACH);
+    cluster.send_call(0, &create_plain_identity(3), call);
+    cluster.hosts[0].is_paused = true;
+    cluster.hosts[0].confirms_cancellations = false;
+    for caller in [1, 2] {
+        let cancel = send_cancel(&mut cluster, 3, caller, InterestFlags::empty());
+        cluster.advance_time(700);
+        assert_eq!(cluster.get_reply(cancel), Some(NOT_FOUND));
+    }
+    drop(cluster.network.hold_inputs(0));
+    cluster.hosts[0].is_paused = false;
+    cluster.finish_execution(0, Ok(b""));
+    cluster.advance_time(5000);
+    assert_eq!(cluster.count_executions(), 3);
+}
+
+#[test]
 fn cancel_waits_for_the_slow_save_of_an_outcome() {
     for executor in [0, 2] {
         let mut cluster = Cluster::new();
