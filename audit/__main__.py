@@ -18,6 +18,7 @@ from audit.local import EDGE_FAULT, FAULTS, LocalAudit, Schedule
 from audit.node_crashes import serve_crash_requests
 from audit.operations import OPERATIONS
 from audit.probes import run_probes
+from audit.process_exits import record_process_exits
 from audit.records import Isolation, Phase, Recorder
 from audit.replay import run_replay
 from audit.report import report_history
@@ -90,7 +91,7 @@ def build_parser() -> ArgumentParser:
     links.add_argument("--edges", nargs="+", default=(), help="HTTP addresses on this machine")
     links.add_argument("--seconds", type=float, default=60, help="duration of the recording")
     add_command("bulk-plans", "Send six plans of 4 s with 5 MB results", history, target)
-    add_command("serve-crashes", "Kill local nodes at their workers' request", history)
+    add_command("serve-crashes", "Kill local nodes on request, and record exits", history)
     add_command("crash", "Send two requests that kill their executors", history, target)
     add_command("replay", "Repeat every recorded request", history, target, processes)
     operator = (history, target, binary, config)
@@ -168,7 +169,7 @@ def run_command(arguments: Namespace) -> bool:
         case "bulk-plans":
             asyncio.run(send_bulk_plans(read_target(arguments), directory))
         case "serve-crashes":
-            with serve_crash_requests(directory):
+            with serve_crash_requests(directory), record_process_exits(directory):
                 signal.pause()
         case "crash":
             asyncio.run(send_crash_requests(read_target(arguments), directory))

@@ -118,12 +118,13 @@ class Client:
         return call
 
     async def _perform_call(self, request: Request, call: Call) -> None:
-        call.sent_at = self.clock.get_time()
+        call.sent_at = call.connected_at = self.clock.get_time()
         try:
             connection, token = await self._acquire_connection(call.edge)
         except (OSError, asyncio.TimeoutError) as error:
             call.code, call.message = NOT_CONNECTED, repr(error)
             return
+        call.connected_at = connection.opened_at = connection.opened_at or call.connected_at
         self._send_request(connection, token, request, call)
         try:
             timeout = call.abandon_after or call.deadline + LATE_REPLY_TIMEOUT

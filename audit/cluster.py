@@ -21,7 +21,8 @@ from audit.libraries import Driver
 from audit.load import STOP_FILE, LoadOptions, run_load
 from audit.node_crashes import serve_crash_requests
 from audit.process import Process
-from audit.records import Isolation, Phase, Recorder
+from audit.process_exits import record_process_exits
+from audit.records import EdgeExit, Isolation, Phase, Recorder
 from audit.replay import run_replay
 from audit.scenarios import run_scenario
 from audit.scenarios.scenario import ScenarioOptions
@@ -65,6 +66,7 @@ class LocalCluster:
         environment = os.environ | (self.clocks.build_library() if has_node_clocks else {})
         with (
             serve_crash_requests(self.history_directory),
+            record_process_exits(self.history_directory),
             subprocess.Popen(
                 command, stdout=subprocess.PIPE, text=True, env=environment
             ) as process,
@@ -138,6 +140,9 @@ class LocalCluster:
         print(f"Phase: {name}", flush=True)
         phase = Phase(name, self._clock.get_time(), version=version, **expectations)
         self.recorder.append_record(phase)
+
+    def record_edge_exit(self, edge: str) -> None:
+        self.recorder.append_record(EdgeExit(edge, self._clock.get_time()))
 
     def inject_fault(self, action: str, *nodes: str) -> None:
         command = [self._fault_binary, "fault", "--data-dir", str(self.data_directory), action]

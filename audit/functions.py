@@ -54,8 +54,10 @@ Declaration = dict[str, object]
 def declare_worker(
     history_directory: Path, name: str, version: str = "1", *arguments: str, **keys: object
 ) -> Declaration:
-    command = [*PYTHON_COMMAND, "audit.worker", str(history_directory.resolve()), name, version]
+    command = [*PYTHON_COMMAND, "audit.worker", name, version]
     declaration = {"name": name, "version": version, "kind": "worker", **SEARCH_PATH, **KEPT_ERRORS}
+    # A directory in `command` needs the key `files`, which release 0.3.0 lacks.
+    declaration["environment.AUDIT_HISTORY"] = str(history_directory.resolve())
     return declaration | {"command": [*command, *arguments]} | keys
 
 
@@ -93,7 +95,7 @@ def declare_parent(history: Path) -> Declaration:
 
 def declare_handler(history: Path, name: str, **keys: object) -> Declaration:
     """Needs the `nearfield` package in `python3`."""
-    command = [*PYTHON_COMMAND, "audit.handler", str(history.resolve()), name, "1"]
+    command = [*PYTHON_COMMAND, "audit.handler", name, "1"]
     return declare_worker(history, name, blobs=["chunks"], command=command) | keys
 
 

@@ -1,9 +1,9 @@
-"""An audited handler of the product's Python module: `python3 -m audit.handler HISTORY NAME 1`."""
+"""An audited handler of the product's Python module: `python3 -m audit.handler NAME 1`."""
 
 import asyncio
 import hashlib
+import os
 import sys
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -26,7 +26,7 @@ class Handler(RecordingWorker):
 
     def serve_requests(self) -> None:
         self._is_executing.set()
-        threading.Thread(target=self._record_heartbeats, daemon=True).start()
+        self.start_heartbeats()
         if self._function == ASYNC_FUNCTION:
             worker.function(self._execute_in_thread).serve()
         else:
@@ -51,4 +51,4 @@ class Handler(RecordingWorker):
 
 
 if __name__ == "__main__":
-    Handler(*sys.argv[1:]).serve_requests()
+    Handler(os.environ["AUDIT_HISTORY"], *sys.argv[1:]).serve_requests()

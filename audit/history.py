@@ -10,11 +10,12 @@ from pathlib import Path
 from typing import TypeVar
 
 from audit.clock import CLOCK_TOLERANCE
-from audit.functions import ELASTIC_FUNCTION
+from audit.functions import ASYNC_FUNCTION, ELASTIC_FUNCTION
 from audit.network import Network
 from audit.records import (
     Call,
     Deployment,
+    EdgeExit,
     Finish,
     Heartbeat,
     Isolation,
@@ -22,6 +23,7 @@ from audit.records import (
     Phase,
     Probe,
     ProbeAttempt,
+    ProcessExit,
     Removal,
     Stall,
     Start,
@@ -38,6 +40,8 @@ MIN_EVICTION_DELAY = 9.5
 # An idle worker's last heartbeat can precede its death by this many seconds.
 MAX_HEARTBEAT_AGE = 1.1
 MIN_LEASE_REMAINDER = MIN_LEASE_DURATION - MAX_HEARTBEAT_AGE
+# Their workers stop without a fault: when idle, or after another request's cancellation or timeout.
+EARLY_STOP_FUNCTIONS = (ELASTIC_FUNCTION, ASYNC_FUNCTION)
 
 
 def group_items(items: Iterable[Item], get_key: Callable[[Item], str]) -> dict[str, list[Item]]:
@@ -58,6 +62,8 @@ class History:
     probes: list[Probe]
     link_samples: list[LinkSample]
     worker_faults: list[WorkerFault] = field(default_factory=list)
+    process_exits: list[ProcessExit] = field(default_factory=list)
+    edge_exits: list[EdgeExit] = field(default_factory=list)
     isolations: list[Isolation] = field(default_factory=list)
     removals: list[Removal] = field(default_factory=list)
     deployments: list[Deployment] = field(default_factory=list)
@@ -148,6 +154,12 @@ class History:
         """Maps a worker to the latest time at which both it and its executor were alive."""
         return defaultdict(float, {beat.worker: beat.alive_at for beat in self.heartbeats})
 
+    @cached_property
+    def process_exited_at(self) -> dict[str, float]:
+        """Maps a worker or an executor to the earliest time at which it was provably dead."""
+        exits = sorted(self.process_exits, key=lambda process_exit: -process_exit.time)
+        return {process_exit.process: process_exit.time for process_exit in exits}
+
     def has_worker_crashed(self, start: Start) -> bool:
         """Returns whether the audit killed the worker before it must have sent its reply."""
         finish = self.finish_by_id.get(start.execution_id)
@@ -158,19 +170,38 @@ class History:
         """Returns the time until which no crash allows a rerun of `start`."""
         if self.has_worker_crashed(start):
             return max(self.worker_killed_at[start.worker], self.worker_alive_at[start.worker])
+        return min(self.executor_alive_at[start.executor], self.find_fencing_time(start))
+
+    def find_fencing_time(self, start: Start) -> float:
+        """Returns when the worker of `start` was provably dead, and its node's lease had ended.
+
+        It is infinite without both.
+        """
+        exited_at = self.process_exited_at.get(start.worker, math.inf)
         if start.worker in self._expired_workers:
-            return self.worker_alive_at[start.worker]
-        return min(
-            self.executor_alive_at[start.executor], self._find_eviction_after_idle_stop(start)
+            return exited_at
+        return max(exited_at, self._find_eviction_after_early_stop(start))
+
+    def has_lost_lease(self, start: Start, time: float) -> bool:
+        """Returns whether the executor of `start` ran until the end of its lease in an isolation.
+
+        The isolation must include `time`.
+        """
+        return any(
+            (beat.executor, beat.node) == (start.executor, isolation.node)
+            and isolation.started_at + MIN_LEASE_REMAINDER < beat.alive_at
+            for isolation in self.isolations
+            if isolation.started_at < time < isolation.ended_at
+            for beat in self.heartbeats
         )
 
-    def _find_eviction_after_idle_stop(self, start: Start) -> float:
+    def _find_eviction_after_early_stop(self, start: Start) -> float:
         """Returns the earliest eviction of an isolated node that could not save `start`.
 
-        It is infinite unless an elastic worker finished the run and stopped within the lease.
+        It is infinite unless the run finished, and its pool may stop a worker within the lease.
         """
         finish = self.finish_by_id.get(start.execution_id)
-        if not (finish and start.identity.startswith(f"{ELASTIC_FUNCTION} ")):
+        if not (finish and start.identity.split()[0] in EARLY_STOP_FUNCTIONS):
             return math.inf
         return min(
             (
@@ -189,8 +220,6 @@ class History:
         if (isolation := self._expired_workers.get(start.worker)) is None:
             return None
         earliest_expiry = isolation.started_at + MIN_LEASE_DURATION
-        if isolation.ended_at < earliest_expiry:
-            return None
         # The latest heartbeat dates the expiry. Workers without a run may outlive it by seconds.
         latest_time = self.worker_alive_at[start.worker] + MAX_HEARTBEAT_AGE
         expired_at = max(
@@ -214,6 +243,7 @@ class History:
             for isolation in self.isolations
             if beat.node == isolation.node
             and beat.worker not in self.worker_killed_at
+            and isolation.started_at + MIN_LEASE_DURATION < isolation.ended_at
             and isolation.started_at + MIN_LEASE_REMAINDER < beat.alive_at + CLOCK_TOLERANCE
             and beat.alive_at < isolation.ended_at + CLOCK_TOLERANCE
         }
@@ -267,6 +297,8 @@ def load_history(directory: Path, *, is_shared_host: bool = False) -> History:
         probes=list(read_records(directory, Probe)),
         link_samples=list(read_records(directory, LinkSample)),
         worker_faults=list(read_records(directory, WorkerFault)),
+        process_exits=list(read_records(directory, ProcessExit)),
+        edge_exits=list(read_records(directory, EdgeExit)),
         isolations=list(read_records(directory, Isolation)),
         removals=list(read_records(directory, Removal)),
         deployments=list(read_records(directory, Deployment)),

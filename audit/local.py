@@ -39,8 +39,6 @@ FAULTS = [
 ]
 # Is not in FAULTS, so that a seed selects the same rounds with and without libraries.
 EDGE_FAULT = "kill-edge"
-# The seconds in which the clients notice an edge router's exit, which must be in that phase.
-DISCONNECT_DELAY = 1
 
 
 @dataclass(frozen=True)
@@ -113,8 +111,12 @@ class LocalAudit:
         client = Client(target, self.cluster.history_directory)
         plan = asyncio.create_task(client.call_with_retries("plan/drain/8000", 20))
         await asyncio.sleep(0.2)
-        await asyncio.gather(plan, asyncio.to_thread(self.cluster.restart_gracefully, "edge-0"))
-        await asyncio.sleep(DISCONNECT_DELAY)
+        await asyncio.gather(plan, asyncio.to_thread(self._restart_first_edge_router))
+
+    def _restart_first_edge_router(self) -> None:
+        self.cluster.stop_gracefully("edge-0")
+        self.cluster.record_edge_exit(self._target.edges[0])
+        self.cluster.inject_fault("restart", "edge-0")
 
     def _run_fault_phases(self) -> None:
         cluster = self.cluster
@@ -144,7 +146,7 @@ class LocalAudit:
 
         cluster.mark_phase("router kills", stopped_edges=[self._target.edges[1]])
         cluster.inject_fault("restart", "zone-router-0", "edge-1")
-        time.sleep(DISCONNECT_DELAY)
+        cluster.record_edge_exit(self._target.edges[1])
         cluster.wait_until_recovered()
 
         cluster.mark_phase("kill of every compute node")
@@ -195,7 +197,7 @@ class LocalAudit:
                 cluster.restart_gracefully(node)
             case _ if fault == EDGE_FAULT:
                 self._hold_fault("kill", duration, cluster.list_names("edge")[0])
-                time.sleep(DISCONNECT_DELAY)
+                cluster.record_edge_exit(self._target.edges[0])
             case _ if fault in OPERATIONS:
                 run_operation(fault, cluster, self._target, random)
 

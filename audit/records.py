@@ -32,6 +32,7 @@ class Call:
     device: str = ""  # A digest of the token.
     client_port: int = 0  # Identifies the connection in a packet capture.
     may_cancel_running: bool = False
+    connected_at: float = 0  # When the client began to open the connection.
     sent_at: float = 0
     write_delay: float = 0  # From `sent_at` until the kernel had the request.
     ended_at: float = 0
@@ -125,6 +126,22 @@ class Heartbeat:
     worker: str = ""
     function: str = ""
     node: str = ""
+
+
+@dataclass(slots=True)
+class ProcessExit:
+    """Another process saw at `time` that `process` had exited, or had SIGKILL pending."""
+
+    process: str  # The name of a worker or an executor.
+    time: float
+
+
+@dataclass(slots=True)
+class EdgeExit:
+    """A process of the edge router with the HTTP address `edge` had exited at `time`."""
+
+    edge: str
+    time: float
 
 
 @dataclass(slots=True)

@@ -54,6 +54,7 @@ class Connection:
     reader: TimedReader
     writer: asyncio.StreamWriter
     local_port: int
+    opened_at: float = 0  # The value of `Call.connected_at` for its calls.
     is_reusable: bool = True  # False after a response with `Connection: close`.
 
     def send_request(self, method: str, path: str, headers: dict[str, str], body: bytes) -> None:

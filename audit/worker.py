@@ -1,6 +1,7 @@
-"""The audited function: `python3 -m audit.worker HISTORY_DIRECTORY FUNCTION VERSION [MODEL_FILE]`.
+"""The audited function: `python3 -m audit.worker FUNCTION VERSION [MODEL_FILE]`.
 
-It implements the protocol of docs/reference/worker-protocol.md, and records its executions.
+It implements the protocol of docs/reference/worker-protocol.md, and records its executions in the
+directory `AUDIT_HISTORY`.
 """
 
 import hashlib
@@ -77,24 +78,33 @@ class RecordingWorker:
         self._recorder.append_record(start)
         return start.execution_id
 
-    def _record_heartbeats(self) -> None:
+    def start_heartbeats(self) -> None:
+        """Records the first one in this thread, so that no run starts if that fails."""
         spawned_at = self._clock.convert_boot_time(self._executor.start_seconds)
         heartbeat = Heartbeat(self._executor.name, 0, spawned_at=spawned_at)
         heartbeat.worker, heartbeat.function = self._name, self._function
-        heartbeat.node = os.environ["NEARFIELD_NODE"]
+        # Release 0.3.0 does not set the variable. Only an isolation's checks need the name.
+        heartbeat.node = os.environ.get("NEARFIELD_NODE", "")
+        self._record_heartbeat(heartbeat)
+        threading.Thread(target=self._repeat_heartbeat, args=(heartbeat,), daemon=True).start()
+
+    def _record_heartbeat(self, heartbeat: Heartbeat) -> None:
+        # Reading the time first keeps `alive_at` a lower bound if this process is paused.
+        now = self._clock.get_time()
+        if self._executor.is_alive():
+            heartbeat.alive_at = heartbeat.existed_at = now
+        else:
+            heartbeat.orphaned_for += REPORT_INTERVAL
+            if not self._executor.has_exited():
+                heartbeat.existed_at = now
+        self._recorder.replace_record(heartbeat)
+
+    def _repeat_heartbeat(self, heartbeat: Heartbeat) -> None:
         while True:
-            # Reading the time first keeps `alive_at` a lower bound if this process is paused.
-            now = self._clock.get_time()
-            if self._executor.is_alive():
-                heartbeat.alive_at = heartbeat.existed_at = now
-            else:
-                heartbeat.orphaned_for += REPORT_INTERVAL
-                if not self._executor.has_exited():
-                    heartbeat.existed_at = now
-            self._recorder.replace_record(heartbeat)
             time.sleep(REPORT_INTERVAL)
             if self._function != SHORT_FUNCTION and not heartbeat.orphaned_for:
                 self._is_executing.wait(IDLE_HEARTBEAT_DELAY)
+            self._record_heartbeat(heartbeat)
 
 
 class Worker(RecordingWorker):
@@ -109,7 +119,7 @@ class Worker(RecordingWorker):
             self._parent = Parent(self._history_directory)
 
     def serve_requests(self) -> None:
-        threading.Thread(target=self._record_heartbeats, daemon=True).start()
+        self.start_heartbeats()
         self._send_message({"type": "ready", "protocol": 1, "batch": True, "pipeline": True})
         reader = self._socket.makefile("rb")
         while first := read_request(reader):
@@ -193,4 +203,4 @@ class Worker(RecordingWorker):
 
 
 if __name__ == "__main__":
-    Worker(*sys.argv[1:]).serve_requests()
+    Worker(os.environ["AUDIT_HISTORY"], *sys.argv[1:]).serve_requests()

@@ -50,6 +50,12 @@ def check_one_reply(history: History) -> Iterator[Verdict]:
 
 
 def is_edge_stopped(history: History, call: Call) -> bool:
+    # A client without CPU time notices an exit only in the next phase.
+    if call.code in (NOT_CONNECTED, DISCONNECTED) and any(
+        call.edge == edge_exit.edge and call.connected_at < edge_exit.time < call.ended_at
+        for edge_exit in history.edge_exits
+    ):
+        return True
     phases = history.get_phases(call.ended_at - CLOCK_TOLERANCE, call.ended_at)
     return any(call.edge in phase.stopped_edges for phase in phases)
 

@@ -1,5 +1,6 @@
 """An identity runs once while its executor lives, and at most once more after a crash."""
 
+import math
 from collections.abc import Iterator
 from itertools import combinations, pairwise
 
@@ -23,15 +24,30 @@ SIMULTANEITY_WINDOW = 0.5
 
 
 def check_single_run(history: History) -> Iterator[Verdict]:
+    executors_with_heartbeats = {heartbeat.executor for heartbeat in history.heartbeats}
     for starts in list_generations(history):
         violation = ""
         for earlier, later in pairwise(starts):
             overlap = history.get_holder_alive_at(earlier) - later.time
             if earlier.executor == later.executor and not history.has_worker_crashed(earlier):
                 violation = f"{earlier.executor} ran it twice"
+            elif earlier.executor not in executors_with_heartbeats:
+                violation = f"no heartbeat shows when {earlier.executor} died"
             elif overlap > CLOCK_TOLERANCE:
                 violation = f"{earlier.executor} was alive {overlap:.3f} s after the rerun began"
+            elif history.has_lost_lease(earlier, later.time) and not is_proven_dead(
+                history, earlier, later.time
+            ):
+                violation = f"nobody saw {earlier.worker} or its cut-off node die before the rerun"
         yield Verdict(starts[-1].time, starts, violation)
+
+
+def is_proven_dead(history: History, start: Start, time: float) -> bool:
+    """A cut-off node may outlive its workers' heartbeats. Check 4d covers a dead node's workers."""
+    return any(
+        history.process_exited_at.get(process, math.inf) < time + CLOCK_TOLERANCE
+        for process in (start.worker, start.executor)
+    )
 
 
 def check_rerun_limit(history: History) -> Iterator[Verdict]:
@@ -107,7 +123,7 @@ def find_lease_expiries(history: History, notice: Call) -> dict[str, float]:
         start.executor: expired_at
         for start in list_attempts(history, notice)
         if (expired_at := history.find_lease_expiry(start)) is not None
-        and expired_at < notice.ended_at + CLOCK_TOLERANCE
+        and max(expired_at, history.find_fencing_time(start)) < notice.ended_at + CLOCK_TOLERANCE
     }
 
 

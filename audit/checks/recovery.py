@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from itertools import pairwise
 
-from audit.checks.generations import list_generations
+from audit.checks.generations import REAPER_TIMEOUT, list_generations
 from audit.checks.verdict import Verdict
 from audit.clock import CLOCK_TOLERANCE
 from audit.history import History
@@ -22,8 +22,12 @@ def get_fatal_phase(history: History, start: Start) -> Phase:
 
 def is_cancelled_before(history: History, start: Start, phase: Phase) -> bool:
     """Returns whether a cancellation had ended `start` when `phase` began."""
+    finish = history.finish_by_id.get(start.execution_id)
+    ended_at = finish.time if finish else history.worker_alive_at[start.worker]
     return any(
-        call.code == "cancelled" and start.time < call.ended_at < phase.time
+        call.code == "cancelled"
+        and start.time < call.ended_at < phase.time
+        and ended_at < call.ended_at + REAPER_TIMEOUT
         for call in history.cancellations_by_request.get(start.get_request(), [])
     )
 

@@ -40,7 +40,7 @@ def declare_function(history_directory: Path, name: str, version: str = "1") -> 
     function = FUNCTIONS[name]
     command = ["python3", "-S", "-m", "audit.partitions.worker", str(history_directory), version]
     declaration: Declaration = {"name": name, "version": version, "kind": "worker", **SEARCH_PATH}
-    declaration |= {"command": command, "blobs": ["input"]}
+    declaration |= {"command": command, "files": [], "blobs": ["input"]}
     declaration["concurrency"] = CONCURRENCY.get(function.kind, 1)
     declaration["class"] = "long" if function.kind == "plan" else "short"
     if function.callee:

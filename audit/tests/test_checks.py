@@ -9,17 +9,20 @@ from typing import Any
 
 from audit.checks import CHECKS
 from audit.checks.delivery import EXIT_MESSAGE, SHUTDOWN_MESSAGE
+from audit.checks.recovery import check_no_rerun
 from audit.functions import SHORT_FUNCTION
 from audit.history import History
 from audit.records import (
     DISCONNECTED,
     NO_REPLY,
     Call,
+    EdgeExit,
     Finish,
     Heartbeat,
     Isolation,
     Phase,
     Probe,
+    ProcessExit,
     Stall,
     Start,
 )
@@ -167,6 +170,7 @@ DEFECTS: list[tuple[str, str, Mutation]] = [
     ("3c", "missing replay", change_record("calls", REPLAY, replayed=False)),
     ("3d", "busy", change_record("calls", REPLAY, code="busy", execution_id="")),
     ("4a", "overlap", change_record("heartbeats", 0, alive_at=52.2)),
+    ("4a", "no heartbeat", change_record("heartbeats", 0, executor="other")),
     ("4a", "same executor", change_record("starts", 3, executor="first")),
     ("4b", "third run", add_start("crash", 60)),
     ("4c", "one run", make_crash_unrelated),
@@ -219,10 +223,45 @@ class CheckTests(unittest.TestCase):
                 history.isolations.append(isolation)
                 history.starts[2].worker = "killed"
                 history.heartbeats[0].alive_at = 54
+                history.process_exits.append(ProcessExit("killed", worker_alive_at))
                 history.heartbeats.append(
                     Heartbeat("first", worker_alive_at, worker="killed", node="compute-0")
                 )
                 assert ("4a" not in find_violated_checks(history)) == is_allowed
+
+    def test_edge_routers_exit_excuses_only_a_connection_that_preceded_it(self) -> None:
+        for edge_exit, is_allowed in [
+            (EdgeExit("edge", 45), True),
+            (EdgeExit("edge", 43.9), False),
+            (EdgeExit("edge", 45.6), False),
+            (EdgeExit("other", 45), False),
+        ]:
+            with self.subTest(edge_exit=edge_exit):
+                history = build_history()
+                history.edge_exits.append(edge_exit)
+                call = build_call("read", 45.2, 45.5, code=DISCONNECTED, connected_at=44)
+                history.calls.append(replace(call, reply_count=0))
+                assert ("2a" not in find_violated_checks(history)) == is_allowed
+
+    def test_cancellation_excuses_only_a_run_that_it_has_ended(self) -> None:
+        for worker_alive_at, finished_at, is_allowed in [
+            (31, None, True),
+            (51, 30.9, True),
+            (51, None, False),
+            (51, 50, False),
+        ]:
+            with self.subTest(worker_alive_at=worker_alive_at, finished_at=finished_at):
+                history = build_history()
+                history.phases[1].no_reruns = True
+                history.starts[2].time, history.starts[2].worker = 30, "cancelled"
+                history.heartbeats.append(Heartbeat("first", worker_alive_at, worker="cancelled"))
+                history.calls.append(
+                    build_call("crash", 30.5, 31, method="cancel", code="cancelled")
+                )
+                if finished_at:
+                    history.finishes.append(Finish("crash-1", "body", finished_at))
+                violations = [verdict.violation for verdict in check_no_rerun(history)]
+                assert any(violations) != is_allowed
 
     def test_each_defect_is_detected(self) -> None:
         for number, defect, mutate_history in DEFECTS:

@@ -3,9 +3,9 @@
 import unittest
 
 from audit.checks.execution import check_single_run
-from audit.functions import ELASTIC_FUNCTION, SHORT_FUNCTION
+from audit.functions import ASYNC_FUNCTION, ELASTIC_FUNCTION, SHORT_FUNCTION
 from audit.history import History
-from audit.records import Finish, Heartbeat, Isolation, Start, WorkerFault
+from audit.records import Finish, Heartbeat, Isolation, ProcessExit, Start, WorkerFault
 from audit.tests.test_checks import build_history, find_violated_checks
 
 
@@ -13,6 +13,7 @@ def add_expiry(history: History, executor: str, worker: str, expired_at: float) 
     """The process of `executor` survives the expiry, and `worker` does not."""
     history.heartbeats.append(Heartbeat(executor, 99))
     history.heartbeats.append(Heartbeat(executor, expired_at, worker=worker, node=executor))
+    history.process_exits.append(ProcessExit(worker, expired_at))
     history.isolations.append(Isolation(executor, expired_at - 9, expired_at + 3))
 
 
@@ -38,6 +39,45 @@ class LeaseExpiryTests(unittest.TestCase):
         history = build_expiry_history(90)
         add_expiry(history, "second", "earlier", 10)
         assert not is_exhaustion_accepted(history)
+
+    def test_expiry_does_not_count_until_the_worker_is_provably_dead(self) -> None:
+        for exits in ([], [ProcessExit("busy", 56)]):
+            with self.subTest(exits=exits):
+                history = build_expiry_history(53)
+                history.process_exits = exits
+                assert not is_exhaustion_accepted(history)
+
+    def test_rerun_beside_a_cut_off_node_needs_proof_of_a_death(self) -> None:
+        """The node is cut off at 60 s, and the rerun starts at 71 s."""
+        for function, worker_alive_at, executor_alive_at, exits, is_allowed in [
+            (SHORT_FUNCTION, 69, 99, [ProcessExit("w", 69.1)], True),
+            (SHORT_FUNCTION, 69, 99, [ProcessExit("w", 72)], False),
+            (SHORT_FUNCTION, 69, 99, [], False),
+            (SHORT_FUNCTION, 69, 69, [ProcessExit("cut-off", 70)], True),
+            (SHORT_FUNCTION, 69, 69, [ProcessExit("cut-off", 73)], False),
+            (SHORT_FUNCTION, 69, 69, [], False),
+            (ELASTIC_FUNCTION, 61, 99, [], False),
+            (ASYNC_FUNCTION, 61, 99, [ProcessExit("w", 72)], False),
+        ]:
+            with self.subTest(function, times=(worker_alive_at, executor_alive_at), exits=exits):
+                history, identity = build_history(), f"{function} 1 unsaved"
+                history.isolations, history.process_exits = [Isolation("n", 60, 73)], exits
+                history.starts.append(Start("unsaved", identity, "cut-off", 60, "w"))
+                history.finishes.append(Finish("unsaved", "body", 60.2))
+                history.heartbeats += [
+                    Heartbeat("cut-off", worker_alive_at, worker="w", node="n"),
+                    Heartbeat("cut-off", executor_alive_at, worker="other", node="n"),
+                ]
+                history.starts.append(Start("rerun", identity, "third", 71))
+                violations = [verdict.violation for verdict in check_single_run(history)]
+                assert any(violations) != is_allowed
+
+    def test_isolation_within_the_lease_allows_no_rerun(self) -> None:
+        history = build_history()
+        history.starts[2].worker = "busy"
+        add_expiry(history, "first", "busy", 51)
+        history.isolations = [Isolation("first", 43.4, 51.4)]
+        assert "4a" in find_violated_checks(history)
 
     def test_expiry_of_another_worker_does_not_count(self) -> None:
         history = build_expiry_history(53)
@@ -96,7 +136,7 @@ class LeaseExpiryTests(unittest.TestCase):
         history.heartbeats.append(Heartbeat("second", 55.9, worker="idle", node="second"))
         assert is_exhaustion_accepted(history)
 
-    def test_unsaved_run_of_a_stopped_elastic_worker_is_repeated_only_after_the_lease(self) -> None:
+    def test_unsaved_run_of_a_stopped_worker_is_repeated_only_after_the_lease(self) -> None:
         for function, isolation, worker_alive_at, rerun_time, is_allowed in [
             (ELASTIC_FUNCTION, Isolation("n", 60, 73), 61.2, 71, True),
             (ELASTIC_FUNCTION, Isolation("n", 60, 73), 61.2, 69, False),
@@ -104,6 +144,8 @@ class LeaseExpiryTests(unittest.TestCase):
             (ELASTIC_FUNCTION, Isolation("n", 60, 64), 61.2, 71, False),
             (ELASTIC_FUNCTION, Isolation("n", 61, 74), 61.2, 71, False),
             (ELASTIC_FUNCTION, Isolation("other", 60, 73), 61.2, 71, False),
+            (ASYNC_FUNCTION, Isolation("n", 60, 73), 61.2, 71, True),
+            (ASYNC_FUNCTION, Isolation("n", 60, 73), 61.2, 69, False),
             (SHORT_FUNCTION, Isolation("n", 60, 73), 61.2, 71, False),
         ]:
             with self.subTest(function, isolation=isolation, times=(worker_alive_at, rerun_time)):
@@ -114,6 +156,7 @@ class LeaseExpiryTests(unittest.TestCase):
                 history.heartbeats.append(
                     Heartbeat("survivor", worker_alive_at, worker="w", node="n")
                 )
+                history.process_exits.append(ProcessExit("w", worker_alive_at))
                 history.starts.append(Start("rerun", identity, "third", rerun_time))
                 violations = [verdict.violation for verdict in check_single_run(history)]
                 assert any(violations) != is_allowed
