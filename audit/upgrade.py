@@ -25,7 +25,7 @@ SCENARIOS = ["cancellation", "running-cancellation", "deletion"]
 SCENARIO_DURATION = 22
 # Seconds of load before the stop.
 STEADY_DURATION = 8
-STOP_ORDER = ("edge", "controller", "compute", "zone-router")
+STOP_ORDER = ("edge", "compute", "controller", "zone-router")
 
 
 def install_binary(cluster: LocalCluster, binary: str) -> None:

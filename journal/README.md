@@ -538,6 +538,7 @@ Bug records:
 - [A node that returned after `bootstrap --recover --offline` stopped the controllers](offline-node-stops-controllers.md). **Superseded** by [refusing-forks](refusing-forks.md).
 - [A stop of the whole cluster killed running jobs](cluster-stop-kills-jobs.md)
 - [`bootstrap --recover` succeeded without recovering](recovery-succeeds-too-early.md)
+- [A controller or a command of 0.7.0 dropped fields of the map](old-binary-drops-map-fields.md)
 
 ## Sites and rooms
 

@@ -10,6 +10,7 @@ If the nodes that pinned the version had such a path outside their `directory`, 
 
 **48 bits.** No change is needed. A key has the label beside those bits, and a map compares all 256 bits before it accepts a label again, also a label that is derived
 from the digest. So within one history, two codes never share a key, whatever their bits. The bits only separate two codes that forked maps have given the *same*
-label. That is one comparison for each label of a fork, with a chance of 2^-48, and not a birthday problem among all versions. More bits would change the keys of all stored results.
+label. For an explicit label that is one comparison, with a chance of 2^-48. A derived label is those bits, so forks with n and m derived versions of one function
+collide with a chance of n × m × 2^-48, which is 4 in a billion for 1,000 each. More bits would change the keys of all stored results.
 
 **Test.** `a_node_with_another_directory_does_not_serve_a_version_with_absolute_paths`.

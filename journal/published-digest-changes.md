@@ -18,6 +18,9 @@ installed after the first start, a node proposes no version whose script is miss
 | Require a majority for the replacement | The second restart would lose the same results. |
 | Keep the old keys for the new digest | Two codes would share a key. |
 
+A first version also took the value of `--log=FILE` for a script, if it had a script's extension or followed a word such as `node`. A second tester found that, and
+such a value is now always data. An output with a script's extension that is an argument of its own still stops its version.
+
 **Cost.** A data file that `command` names, and that is installed after the version was pinned, is no longer added to it.
 
 **Tests.** `a_version_without_files_keeps_its_digest` in the membership tests, and `late_files.rs` in the package's. The simulator compares the digests

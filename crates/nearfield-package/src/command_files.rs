@@ -41,7 +41,9 @@ impl CommandFiles {
                     files.missing_script.get_or_insert(full_path);
                 }
             } else if full_path.is_file() && !listed_paths.contains(&*text) {
-                match is_executable || is_script_file(config, &prefix, &full_path) {
+                // Nothing runs the value of `--key=value`, whatever its name.
+                let is_option = config.command[index].starts_with('-');
+                match is_executable || !is_option && is_script_file(config, &prefix, &full_path) {
                     true => files.script_paths.push(text.into()),
                     false => files.data_paths.push(text.into()),
                 }

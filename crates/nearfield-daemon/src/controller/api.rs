@@ -54,6 +54,11 @@ pub async fn handle_request(process: Rc<Process>, request: Request) -> Response 
     {
         return response;
     }
+    if let Some(map) = process.get_map()
+        && let Err(failure) = http::check_command_protocol(&request, map.get_protocol_version())
+    {
+        return http::create_failure_response(&failure);
+    }
     match (request.method(), request.uri().path()) {
         (&Method::POST, BOOTSTRAP_PATH) => create_response(bootstrap_cluster(&process).await),
         (&Method::POST, RECOVER_PATH) => create_response(recover_map(&process, request).await),

@@ -96,6 +96,13 @@ impl<L: ReplicatedLog> Endpoint for ControllerEndpoint<L> {
     }
 
     fn handle_frame(&mut self, now: Time, face: FaceId, frame: &Frame, out: &mut impl Outbox) {
+        // A controller that has just started has no map when its links open.
+        if let Some(peer) = (self.peers.get(&face)).filter(|peer| peer.role == Role::Controller)
+            && let Some(problem) = self.controller.describe_outdated_peer(&peer.name)
+        {
+            tracing::error!(problem, "refusing a controller");
+            return out.close(face);
+        }
         if let Err(error) = self.dispatch_frame(now, face, frame) {
             tracing::warn!(%error, peer = self.peers.get(&face).map(|peer| &peer.name), "closing a link after an invalid frame");
             out.close(face);

@@ -42,12 +42,12 @@ fn an_output_changes_no_version() {
     ] {
         for version in ["1", ""] {
             let directory = create_directory(paths);
-            let command = ["tool", "weights", "a.log", "--log=z.log"];
+            let command = ["tool", "weights", "a.log", "node", "--report=z.js"];
             let mut config = declare_function(directory.path(), &command, files);
             config.version = version.into();
             let pinned = [pin_version(&config)];
             let expected = plan_function(&config, &pinned).assignments;
-            for name in ["z.log", "a.log"] {
+            for name in ["z.js", "a.log"] {
                 fs::write(directory.path().join(name), "line").unwrap();
                 let plan = plan_function(&config, &pinned);
                 assert_eq!(plan.assignments, expected, "{} files", paths.len());

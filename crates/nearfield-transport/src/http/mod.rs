@@ -33,6 +33,7 @@ pub use multipart::{Blobs, MAX_MULTIPART_BYTES};
 use nearfield_wire::config::Listener;
 use nearfield_wire::limits::MAX_REFERENCE_COUNT;
 use nearfield_wire::{ErrorCode, Failure, Traceparent};
+pub use release::check_command_protocol;
 use tokio::sync::Notify;
 
 use self::half_close::{HalfCloseStream, RequestState};

@@ -1,13 +1,14 @@
 //! Keeps an administration command from acting on a node of another wire version.
 
 use hyper::header::{self, HeaderMap, HeaderValue};
-use nearfield_wire::limits::{RELEASE, WIRE_VERSION};
+use nearfield_wire::limits::{PROTOCOL_VERSION, RELEASE, WIRE_VERSION};
 use nearfield_wire::{ErrorCode, Failure};
 
 use super::{REVOCATIONS_PATH, Request};
 
 const RELEASE_HEADER: &str = "nearfield-release";
 const WIRE_VERSION_HEADER: &str = "nearfield-wire-version";
+const PROTOCOL_VERSION_HEADER: &str = "nearfield-protocol-version";
 
 /// Revocations are signed text that every release reads, and must reach a node that awaits its upgrade.
 pub(crate) fn depends_on_release(path: &str) -> bool {
@@ -17,6 +18,7 @@ pub(crate) fn depends_on_release(path: &str) -> bool {
 pub(crate) fn add_release_headers(headers: &mut HeaderMap) {
     headers.insert(RELEASE_HEADER, HeaderValue::from_static(RELEASE));
     headers.insert(WIRE_VERSION_HEADER, WIRE_VERSION.into());
+    headers.insert(PROTOCOL_VERSION_HEADER, PROTOCOL_VERSION.into());
 }
 
 pub(super) fn has_release_headers(headers: &HeaderMap) -> bool {
@@ -31,6 +33,25 @@ pub(super) fn check_command_release(request: &Request, node_name: &str) -> Resul
         && let Some(release) = find_other_release(headers)
     {
         return Err(create_failure(release, node_name, RELEASE));
+    }
+    Ok(())
+}
+
+/// Refuses a command that would drop the fields of a map with `protocol_version`.
+pub fn check_command_protocol(request: &Request, protocol_version: u32) -> Result<(), Failure> {
+    let headers = request.headers();
+    let value = headers.get(PROTOCOL_VERSION_HEADER);
+    // Release 0.7.0 sends none.
+    let command_version = (value.and_then(|value| value.to_str().ok()?.parse().ok())).unwrap_or(1);
+    if depends_on_release(request.uri().path())
+        && has_release_headers(headers)
+        && command_version < protocol_version
+    {
+        let message = format!(
+            "this command supports protocol version {command_version}, but the cluster has moved to version \
+             {protocol_version}; use the `nearfield` binary of the cluster's release"
+        );
+        return Err(Failure::new(ErrorCode::InvalidParams, message));
     }
     Ok(())
 }

@@ -6,7 +6,7 @@ use std::net::{TcpListener, TcpStream};
 use anyhow::Result;
 use nearfield_testkit::local::FaultAction;
 use nearfield_testkit::local::harness::{send_get, wait_until};
-use nearfield_wire::limits::RELEASE;
+use nearfield_wire::limits::{RELEASE, WIRE_VERSION};
 use nearfield_wire::{Channel, Role, encode_message};
 
 use crate::support::*;
@@ -103,4 +103,23 @@ fn command_sends_no_change_to_a_controller_of_another_release() -> Result<()> {
     }
     assert!(requests.try_iter().all(|line| !line.starts_with("POST")));
     Ok(())
+}
+
+#[test]
+fn command_of_an_earlier_protocol_version_gets_no_map() -> Result<()> {
+    let cluster = start_cluster(&[])?;
+    for controller in cluster.list_nodes(Role::Controller)? {
+        wait_until("the controller refuses the command", TIMEOUT, || {
+            let mut stream = TcpStream::connect(&controller.http_address)?;
+            write!(
+                stream,
+                "GET /v1/admin/map HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\
+                 Nearfield-Release: 0.7.0\r\nNearfield-Wire-Version: {WIRE_VERSION}\r\n\r\n"
+            )?;
+            let mut reply = String::new();
+            stream.read_to_string(&mut reply)?;
+            Ok(reply.contains("this command supports protocol version 1"))
+        })?;
+    }
+    cluster.run_command(&["function", "list"]).map(drop)
 }

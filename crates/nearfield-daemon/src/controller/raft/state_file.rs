@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::time::Duration;
 
+use nearfield_membership::Command;
 use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -20,7 +21,8 @@ use tokio::sync::Mutex;
 use super::{Entry, LogId, SnapshotData, SnapshotMeta, Vote, format_1, format_2};
 
 const FILE_NAME: &str = "raft-state";
-const FORMAT_VERSION: u8 = 3;
+/// Has the JSON of format 3. Release 0.7.0 would drop the fields of protocol version 2, and refuses this number.
+const FORMAT_VERSION: u8 = 4;
 const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Debug, thiserror::Error)]
@@ -65,6 +67,25 @@ impl RaftState {
         logged
             .or(snapshot.map(|meta| meta.last_membership.membership()))
             .map_or(&[], |membership| membership.get_joint_config())
+    }
+
+    /// A controller may return to release 0.7.0 until a map or a delta has protocol version 2.
+    fn get_format_version(&self) -> u8 {
+        let snapshot = self.snapshot.iter().filter_map(|(_, map)| map.as_ref());
+        let logged = self
+            .entries
+            .values()
+            .filter_map(|entry| match &entry.payload {
+                EntryPayload::Normal(Command::Update(delta)) => delta.protocol_version,
+                EntryPayload::Normal(Command::Bootstrap(map) | Command::Recover { map, .. }) => {
+                    Some(map.get_protocol_version())
+                }
+                _ => None,
+            });
+        match (snapshot.map(|map| map.get_protocol_version()).chain(logged)).max() {
+            Some(2..) => FORMAT_VERSION,
+            _ => 3,
+        }
     }
 
     pub fn get_last_log_id(&self) -> Option<&LogId> {
@@ -136,7 +157,7 @@ impl StateFile {
     }
 
     async fn save_state(&self, directory: PathBuf) -> io::Result<()> {
-        let mut body = vec![FORMAT_VERSION];
+        let mut body = vec![self.get_state().get_format_version()];
         serde_json::to_writer(&mut body, &*self.get_state())?;
         let write_file = move || {
             let path = directory.join(FILE_NAME);
@@ -154,7 +175,7 @@ impl StateFile {
 
 fn decode_state(body: &[u8]) -> anyhow::Result<RaftState> {
     Ok(match body {
-        [FORMAT_VERSION, json @ ..] => serde_json::from_slice(json)?,
+        [3 | FORMAT_VERSION, json @ ..] => serde_json::from_slice(json)?,
         [2, json @ ..] => format_2::decode_state(json)?,
         [1, content @ ..] => format_2::decode_state(&format_1::convert_to_json(content)?)?,
         _ => anyhow::bail!("this release reads format versions 1 to {FORMAT_VERSION}"),
@@ -191,6 +212,27 @@ mod tests {
         assert_eq!(read_latest_map(directory.path()), expected);
     }
 
+    #[tokio::test]
+    async fn the_format_excludes_release_0_7_0_from_protocol_version_2_on() {
+        let directory = tempfile::tempdir().unwrap();
+        let content = include_bytes!("../../../tests/data/raft-state-0.3.0");
+        fs::write(directory.path().join(FILE_NAME), content).unwrap();
+        let mut fields = serde_json::json!(read_latest_map(directory.path()));
+        for (protocol_version, format_version) in [(1, 3), (2, 4)] {
+            fields["protocol_version"] = protocol_version.into();
+            let map: ClusterMap = serde_json::from_value(fields.clone()).unwrap();
+            let file = StateFile::open(directory.path()).unwrap();
+            file.update_state(|state| {
+                state.snapshot = Some((SnapshotMeta::default(), Some(map.clone().into())));
+                state.entries.clear();
+            })
+            .await;
+            let content = fs::read(directory.path().join(FILE_NAME)).unwrap();
+            assert_eq!(content[32], format_version);
+            assert_eq!(read_latest_map(directory.path()), map);
+        }
+    }
+
     #[test]
     fn a_later_format_is_refused_rather_than_discarded() {
         let directory = tempfile::tempdir().unwrap();
@@ -207,7 +249,7 @@ mod tests {
     }
 
     mod known_issues {
-        use nearfield_membership::{AgeCounter, Command};
+        use nearfield_membership::AgeCounter;
         use openraft::storage::{IOFlushed, RaftLogStorage};
 
         use super::*;
