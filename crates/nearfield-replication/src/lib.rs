@@ -60,7 +60,7 @@ pub use job::{
 pub use limits::{GAP_REPORT_VALIDITY, MAX_ATTEMPTS};
 pub use message::describe_message;
 #[cfg(feature = "simulation")]
-pub use message_kind::{MessageKind, classify_message};
+pub use message_kind::{MessageKind, classify_message, find_queued_upload};
 pub use migration::record_last_write_time;
 pub use outcome::{Outcome, OutcomeKind};
 pub use replica::read_age_report;

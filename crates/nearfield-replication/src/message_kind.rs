@@ -1,8 +1,10 @@
 //! Classifies the messages of the Replica channel, so that the simulator can aim faults at them.
 
-use nearfield_wire::{Key, decode_message};
+use nearfield_wire::{Key, Priority, decode_message};
 
-use crate::message::{ClaimMessage, Header, Message, Reply, Request, StepMessage, Vote};
+use crate::message::{
+    ClaimMessage, Header, Message, Reply, Request, StepMessage, UploadMessage, Vote,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::VariantArray)]
 pub enum MessageKind {
@@ -35,6 +37,19 @@ pub fn classify_message(payload: &[u8]) -> (MessageKind, Option<Key>) {
         Ok(Message::Step(..)) => (MessageKind::Step, None),
         Ok(Message::CatchUp(..)) => (MessageKind::CatchUp, None),
         _ => (MessageKind::Other, None),
+    }
+}
+
+/// Returns the identity and the priority, if `payload` says that its sender has the inputs and is queued.
+pub fn find_queued_upload(payload: &[u8]) -> Option<(Key, Priority)> {
+    match decode_message::<(Header, Message)>(payload).ok()?.1 {
+        Message::Upload(
+            key,
+            UploadMessage::Progress {
+                queued_priority, ..
+            },
+        ) => Some((key, queued_priority?)),
+        _ => None,
     }
 }
 

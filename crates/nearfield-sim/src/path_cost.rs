@@ -13,6 +13,8 @@ pub struct PathCost {
     pub round_trip_count: u32,
     /// The frames that the request has caused, by kind.
     pub message_counts: BTreeMap<String, u32>,
+    /// The probes and version ages meanwhile, of which an idle cluster has some too.
+    pub probe_count: u32,
     pub(crate) result: Option<CallResult>,
 }
 
@@ -38,7 +40,7 @@ impl PathCost {
                     LinkMessage::Probe(_)
                     | LinkMessage::ProbeReply(_)
                     | LinkMessage::VersionAge { .. },
-                ) => return,
+                ) => return self.probe_count += 1,
                 _ => "other link message".into(),
             },
             _ => "other".into(),

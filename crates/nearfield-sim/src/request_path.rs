@@ -25,6 +25,8 @@ const SAMPLE_DURATION: Duration = Duration::from_millis(200);
 
 #[derive(Debug)]
 pub struct PathReport {
+    /// The probes and version ages of the idle cluster, in the duration of all image requests.
+    pub idle_probe_count: u32,
     /// Requests with four new chunks of 16 KiB.
     pub image_requests: Vec<PathCost>,
     /// The same requests later, from another zone, where no router has their results.
@@ -77,8 +79,13 @@ pub fn measure_request_paths(is_tracing: bool) -> PathReport {
             (cost, false) => remote_references.push(cost),
         }
     }
+    simulation.run_for(Duration::from_secs(3));
+    simulation.recorder.path_cost = Some(PathCost::default());
+    simulation.run_for(SAMPLE_DURATION * SAMPLE_COUNT as u32);
+    let idle_cost = simulation.recorder.path_cost.take();
     simulation.check_promises();
     PathReport {
+        idle_probe_count: idle_cost.expect("the frames were counted").probe_count,
         image_requests,
         stored_results,
         local_references,

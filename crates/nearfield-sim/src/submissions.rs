@@ -50,7 +50,7 @@ impl Simulation {
         self.start_cluster();
         self.wait_until("the cluster starts", Self::check_membership);
         self.run_for(Duration::from_secs(1));
-        let (mut unfinished_indexes, mut ended_jobs) = (Vec::new(), Vec::new());
+        let mut ended_jobs = Vec::new();
         for _ in 0..ROUND_COUNT {
             let indexes = Vec::from_iter((0..JOBS_PER_ROUND).map(|_| self.submit_job()));
             let delay = self.timeline.draw_duration(0.0..=0.6);
@@ -91,12 +91,15 @@ impl Simulation {
                 self.restart_compute_nodes();
             }
             self.wait_for_recovery();
+            let mut unfinished_indexes = Vec::new();
             for index in indexes {
                 match self.check_job(index) {
                     true => ended_jobs.push((index, self.count_runs(index))),
                     false => unfinished_indexes.push(index),
                 }
             }
+            // A deletion clears the attempts, after which an exhausted job looks like a lost one.
+            self.call_unfinished_jobs(&unfinished_indexes);
             self.delete_random_outcomes();
         }
         self.wait_for_recovery();
@@ -110,17 +113,37 @@ impl Simulation {
                 "the ended job {key:?} has run again"
             );
         }
-        self.verify_unfinished_jobs(unfinished_indexes);
+        self.verify_final_state();
+    }
+
+    fn call_unfinished_jobs(&mut self, indexes: &[usize]) {
+        if indexes.is_empty() {
+            return;
+        }
+        for &index in indexes {
+            let call = Call {
+                remaining_retries: u32::MAX,
+                obeys_retryable: true,
+                ..Call::new(index)
+            };
+            self.schedule_call(call, Duration::ZERO);
+        }
+        self.wait_for_recovery();
+        self.assert_jobs_are_exhausted(indexes);
     }
 
     /// Verifies the final state, and that the accepted jobs of `indexes`, which have no outcome, are
     /// exhausted. The final call of such a request fails. That of a lost one runs it.
     pub fn verify_unfinished_jobs(&mut self, indexes: Vec<usize>) {
         self.verify_final_state();
-        for index in indexes {
+        self.assert_jobs_are_exhausted(&indexes);
+    }
+
+    fn assert_jobs_are_exhausted(&self, indexes: &[usize]) {
+        for &index in indexes {
             let test_request = &self.workload.test_requests[index];
             assert!(
-                !test_request.is_saved || !test_request.deletions.is_empty(),
+                !test_request.is_saved,
                 "the accepted job {:?} was lost",
                 test_request.key
             );

@@ -17,6 +17,13 @@ fn an_image_request_takes_four_round_trips_and_a_stored_result_two() {
             message_count <= max_mean_message_count * costs.len() as u32,
             "{costs:?}"
         );
+        // A request may cause one probe or reply, on average.
+        let probe_count: u32 = costs.iter().map(|cost| cost.probe_count).sum();
+        assert!(
+            probe_count <= report.idle_probe_count + costs.len() as u32,
+            "{probe_count} probes, against {} without requests",
+            report.idle_probe_count
+        );
     }
 }
 

@@ -393,6 +393,38 @@ fn removed_node_stays_until_two_others_have_each_package() {
     assert!(cluster.hosts[0].has_left);
 }
 
+/// `status --wait` requires that every replica has caught up with a time after the last problem.
+#[test]
+fn replica_has_not_caught_up_until_it_has_synced_a_job() {
+    for is_full in [false, true] {
+        let mut cluster = Cluster::with_settings(create_settings());
+        cluster.get_disk(2).set_full(is_full);
+        cluster.hosts[2].are_syncs_paused = true;
+        let call = Call {
+            method: Method::Submit,
+            ..Call::new()
+        };
+        let token = cluster.send_call(0, &create_plain_identity(0), call);
+        cluster.advance_time(1000);
+        assert!(matches!(cluster.get_reply(token), Some(Reply::Status(..))));
+        let accepted_at = cluster.now;
+        for is_expected in [false, true] {
+            cluster.advance_time(5000);
+            let engine = cluster.hosts[2].node.get_executor().unwrap().get_engine();
+            let age = engine.get_catch_up_age(cluster.now);
+            let has_caught_up = age.is_some_and(|age| cluster.now - age >= accepted_at);
+            assert_eq!(has_caught_up, is_expected, "is_full: {is_full}");
+            cluster.hosts[2].are_syncs_paused = false;
+        }
+        let mut disk = cluster.get_disk(2).clone();
+        disk.lose_power(0);
+        disk.set_full(false);
+        cluster.restart_with_disks([MemoryStorage::new(), MemoryStorage::new(), disk]);
+        cluster.advance_time(15_000);
+        assert_eq!(cluster.count_executions(), 1, "is_full: {is_full}");
+    }
+}
+
 #[test]
 fn loaded_job_runs_beside_a_live_node_with_a_placeholder() {
     let mut cluster = Cluster::with_settings(create_settings());
@@ -560,6 +592,19 @@ fn receiver_has_synced_a_job_when_it_reports_its_copy() {
     for recovery in [Recovery::Quorum, Recovery::Disks] {
         let mut cluster = create_cluster_with_job();
         assert_step_awaits_copies(&mut cluster, Phase::Copying, recovery, StepKind::Copied);
+        let run_count = count_runs_after_handover(&mut cluster, MemoryStorage::new());
+        assert_eq!(run_count, 1);
+    }
+}
+
+/// The controllers release a removed node's disk only after this report.
+#[test]
+fn receiver_with_a_full_disk_has_synced_a_job_when_it_reports_its_copy() {
+    for recovery in [Recovery::Quorum, Recovery::Disks] {
+        let mut cluster = create_cluster_with_job();
+        cluster.get_disk(2).set_full(true);
+        assert_step_awaits_copies(&mut cluster, Phase::Copying, recovery, StepKind::Copied);
+        cluster.get_disk(2).set_full(false);
         let run_count = count_runs_after_handover(&mut cluster, MemoryStorage::new());
         assert_eq!(run_count, 1);
     }

@@ -251,6 +251,8 @@ fn silent_next_hops_get_few_inputs_and_no_refusal_follows() {
     load.network.set_paused(load.zone.routers[0], false);
     let outcome = load.run_seconds(1, &rates);
     assert!(outcome.max_attached_backlog <= 60 / 3, "{outcome:?}");
+    // The other Interests arrive without their inputs, and none arrives twice.
+    assert!(outcome.max_backlog <= 60, "{outcome:?}");
     assert_eq!(load.run_seconds(2, &rates).failure_counts, [0; 10]);
 }
 

@@ -39,13 +39,17 @@ fn restart_transfers_only_what_is_missing() {
 /// others save `requests_per_step` more every 10 ms.
 fn measure_copy_duration(requests_per_step: u32) -> Duration {
     let mut cluster = Cluster::start(3);
-    let mut next_request = 12_000;
     cluster.run_for_millis(100);
     cluster.kill_node(2);
-    cluster.expect_outcomes(Call::Claim, 0, 0..next_request);
+    cluster.expect_outcomes(Call::Claim, 0, 0..12_000);
     cluster.run_for_millis(3000);
     cluster.start_node(2);
-    let start_time = cluster.now;
+    measure_time_until_ready(&mut cluster, requests_per_step)
+}
+
+/// Node 2 lacks the first 12,000 outcomes.
+fn measure_time_until_ready(cluster: &mut Cluster, requests_per_step: u32) -> Duration {
+    let (start_time, mut next_request) = (cluster.now, 12_000);
     while !(cluster.nodes[2].get_engine()).is_some_and(|engine| engine.is_ready()) {
         assert!(cluster.now - start_time < Duration::from_secs(10));
         for _ in 0..requests_per_step {
@@ -68,6 +72,15 @@ fn only_a_replica_that_saves_outcomes_limits_its_copy_rate() {
 #[test]
 fn a_copy_ends_although_writes_exceed_the_base_copy_rate() {
     assert!(measure_copy_duration(80) < Duration::from_secs(3));
+}
+
+#[test]
+fn an_empty_disk_is_filled_although_writes_exceed_the_base_copy_rate() {
+    let mut cluster = Cluster::start(3);
+    cluster.expect_outcomes(Call::Claim, 0, 0..12_000);
+    cluster.run_for_millis(3000);
+    cluster.replace_disk(2, MemoryStorage::new());
+    assert!(measure_time_until_ready(&mut cluster, 80) < Duration::from_secs(3));
 }
 
 #[test]

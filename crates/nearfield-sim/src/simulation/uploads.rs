@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use nearfield_client::Blob;
+use nearfield_replication::find_queued_upload;
 use nearfield_wire::link::{LinkMessage, TransferMessage, decode_token};
 use nearfield_wire::{Channel, Key, Packet, Priority, Role};
 use rand::rngs::SmallRng;
@@ -19,8 +20,10 @@ pub struct Uploads {
     interests: BTreeMap<(HostId, HostId, u64), Key>,
     /// The highest priority of an identity's Interests at each compute node.
     priorities: BTreeMap<(Key, HostId), Priority>,
+    /// The lowest priority with which a peer has told each compute node that it is queued.
+    queued_priorities: BTreeMap<(Key, HostId), Priority>,
     pullers: BTreeMap<Key, BTreeSet<HostId>>,
-    /// The identities with a second puller that had no higher priority than an earlier one.
+    /// The identities with a second puller that did not overtake a queued one of a lower priority.
     duplicate_pulls: BTreeSet<Key>,
     /// The pulls that have not fired [`Trigger::UploadStart`] yet.
     new_pulls: Vec<(Key, HostId)>,
@@ -53,17 +56,32 @@ impl Uploads {
                 LinkMessage::decode(payload)
         {
             let key = self.interests[&(receiver, sender, request.token)];
-            let pullers = self.pullers.entry(key).or_default();
-            if pullers.insert(sender) {
-                // A node with a higher priority does not wait for a puller that is queued.
-                let get_priority = |host| self.priorities[&(key, host)];
-                let mut earlier_pullers = pullers.iter().filter(|host| **host != sender);
-                if earlier_pullers.any(|host| get_priority(*host) >= get_priority(sender)) {
-                    self.duplicate_pulls.insert(key);
-                }
-                self.new_pulls.push((key, sender));
-            }
+            self.record_pull(key, sender);
+        } else if roles == [Role::Compute; 2]
+            && let Ok(Packet::Message(Channel::Replica, payload)) = Packet::parse(frame)
+            && let Some((key, priority)) = find_queued_upload(payload)
+        {
+            let lowest = (self.queued_priorities.entry((key, receiver))).or_insert(priority);
+            *lowest = priority.min(*lowest);
         }
+    }
+
+    /// A node with a higher priority does not wait for a puller that is queued. Any other must.
+    fn record_pull(&mut self, key: Key, puller: HostId) {
+        let pullers = self.pullers.entry(key).or_default();
+        if !pullers.insert(puller) {
+            return;
+        }
+        let priority = self.priorities[&(key, puller)];
+        let has_queued_peer =
+            (self.queued_priorities.get(&(key, puller))).is_some_and(|queued| *queued < priority);
+        let mut earlier_pullers = pullers.iter().filter(|host| **host != puller);
+        if earlier_pullers
+            .any(|host| !has_queued_peer || self.priorities[&(key, *host)] >= priority)
+        {
+            self.duplicate_pulls.insert(key);
+        }
+        self.new_pulls.push((key, puller));
     }
 }
 
@@ -121,6 +139,35 @@ impl Simulation {
                     || was_interrupted,
                 "{} nodes pulled the inputs of {key:?} without a fault",
                 pullers.len()
+            );
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn second_pull_is_a_duplicate_unless_it_overtakes_a_queued_puller() {
+        let key = Key([0; 32]);
+        for (priority, queued_priority, is_duplicate) in [
+            (Priority::High, Some(Priority::Normal), false),
+            (Priority::High, None, true),
+            (Priority::Normal, Some(Priority::Normal), true),
+        ] {
+            let mut uploads = Uploads::default();
+            uploads
+                .priorities
+                .extend([((key, 0), Priority::Normal), ((key, 1), priority)]);
+            uploads
+                .queued_priorities
+                .extend(queued_priority.map(|queued| ((key, 1), queued)));
+            (0..2).for_each(|host| uploads.record_pull(key, host));
+            assert_eq!(
+                uploads.duplicate_pulls.contains(&key),
+                is_duplicate,
+                "{priority:?} after {queued_priority:?}"
             );
         }
     }
