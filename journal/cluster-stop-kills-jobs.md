@@ -20,6 +20,9 @@ those nodes stayed in the witness sets.
 
 Released binaries cannot change, so the manual now stops their compute nodes first. That gave one run and a result with 0.6.0.
 
+At first such a replica kept refusing claims after the controllers had returned, while the leader still counted on it. A second tester found that the
+next stop of a node then failed all new requests. The drain now resumes when a controller answers.
+
 **Rejected, by argument.** A node that has asked to leave cannot keep renewing, since the leader may have declared it dead. Holding witnesses
 for unsaved outcomes too could block a stop for ever, whereas `max_runtime` bounds a run. Controllers that wait for the compute nodes could
 not be restarted alone.
@@ -31,4 +34,4 @@ A first version relied on a claim's replicas to stay as the last witnesses of a 
 in other groups, so there the last witness of such a node waits for its runs too.
 
 **Tests.** The five in `crates/nearfield-replication/tests/cluster/cluster_stops.rs`, and
-`a_serving_node_keeps_a_witness_for_its_runs_while_other_groups_serve`. All failed without the fix.
+`a_serving_node_keeps_a_witness_for_its_runs_while_other_groups_serve`. All failed without the fix. `draining_replica_grants_claims_again_once_the_controllers_return` covers the second find.

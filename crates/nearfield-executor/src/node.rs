@@ -222,6 +222,12 @@ impl<S: Storage> ComputeNode<S> {
                         executor.engine.finish_drain(now);
                     }
                 }
+                AgentAction::DrainResumed => {
+                    self.has_moved_shards = false;
+                    if let Some(executor) = self.get_executor_mut() {
+                        executor.engine.resume_drain();
+                    }
+                }
                 AgentAction::Exit(reason) => self.exit(reason.into()),
             }
         }

@@ -118,6 +118,7 @@ impl Agent {
         };
         let is_map_behind = map.get_version() < map_version;
         self.unanswered_since = None;
+        self.resume_drain();
         self.lease.handle_controller_renewal(now, request);
         self.cancel_retry();
         if is_map_behind {

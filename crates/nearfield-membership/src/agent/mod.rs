@@ -69,6 +69,8 @@ pub enum AgentAction {
     MapChanged,
     /// No more shards will move away. Call [`Agent::leave`] once the node holds no claim.
     Drained,
+    /// Takes back a `Drained` that only the controllers' silence has caused. The leader still counts on this replica.
+    DrainResumed,
     Exit(ExitReason),
 }
 
@@ -477,6 +479,19 @@ impl Agent {
     fn finish_drain(&mut self) {
         if !mem::replace(&mut self.is_drained, true) {
             self.actions.push_back(AgentAction::Drained);
+        }
+    }
+
+    /// Must be called when a controller has answered.
+    fn resume_drain(&mut self) {
+        if self.is_drained
+            && self.intent == LifecycleState::Drain
+            && let Some((incarnation, map)) = &self.membership
+            && (map.get_record(*incarnation))
+                .is_some_and(|record| record.liveness != Liveness::Drained)
+        {
+            self.is_drained = false;
+            self.actions.push_back(AgentAction::DrainResumed);
         }
     }
 

@@ -307,6 +307,7 @@ impl Cluster {
                     host.report_steps(self.is_copying_stalled)
                 }
                 AgentAction::Drained => host.agent.leave(),
+                AgentAction::DrainResumed => unreachable!("the host leaves once it is drained"),
                 AgentAction::Exit(reason) => {
                     (host.exit_reason, host.is_running) = (Some(reason), false)
                 }

@@ -115,6 +115,11 @@ impl ReplicaDrain {
             && !is_drained(topology, topology.local)
     }
 
+    pub fn forget_claims(&mut self) {
+        (self.claims_at_drain, self.serving_holder_deadline) = (None, Time::ZERO);
+        self.remote_callers.clear();
+    }
+
     /// Lists the claims once, at the end of the drain. Later ones could delay the exit for ever.
     pub fn record_claims(&mut self, shared: &mut Shared, acceptor: &Acceptor<impl Storage>) {
         if self.claims_at_drain.is_some() {

@@ -75,6 +75,11 @@ impl<S: Storage> Engine<S> {
         });
     }
 
+    /// Takes back [`finish_drain`](Self::finish_drain), so that this replica grants claims again.
+    pub fn resume_drain(&mut self) {
+        self.drain.forget_claims();
+    }
+
     /// Like [`holds_claims`](Self::holds_claims), but a draining node disregards an outcome that it
     /// has synced, if the shard's only other replica has left. That replica may never return, and
     /// every quorum of the shard will read this disk.

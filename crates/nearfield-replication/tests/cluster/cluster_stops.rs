@@ -126,3 +126,19 @@ fn replicas_that_stop_without_controllers_grant_no_claim_that_they_would_abandon
     let counts = [1, later_request].map(|request| cluster.history.count_executions(request));
     assert_eq!(counts, [1, 0]);
 }
+
+#[test]
+fn draining_replica_grants_claims_again_once_the_controllers_return() {
+    let mut cluster = start_cluster(3);
+    cluster.start_execution(0, 1, 60);
+    cluster.run_for_millis(1500);
+    start_drain(&mut cluster, 0);
+    cluster.is_controller_down = true;
+    cluster.run_for_millis(8000);
+    cluster.is_controller_down = false;
+    cluster.run_for_millis(3000);
+    cluster.kill_node(1);
+    cluster.start_call(Call::Claim, 2, 2);
+    cluster.run_for_millis(3000);
+    assert_eq!(cluster.history.count_executions(2), 1);
+}

@@ -138,6 +138,10 @@ impl Cluster {
                     process.is_drained = true;
                     (process.engine.iter_mut()).for_each(|engine| engine.finish_drain(self.now));
                 }
+                AgentAction::DrainResumed => {
+                    process.is_drained = false;
+                    (process.engine.iter_mut()).for_each(|engine| engine.resume_drain());
+                }
                 AgentAction::Exit(ExitReason::Evicted) => self.restart_node(index),
                 AgentAction::Exit(_) => self.kill_node(index),
                 _ => {}
