@@ -11,7 +11,10 @@ named dimensions. Anything else is a `TypeError` that says what to convert. That
 
 The message no longer quotes the value. A `repr` with an address made the error of a request in a batch differ from its error alone.
 
-**Cost.** A pandas `Index` or extension array is an error too, though its list omits nothing. A result of 20 NumPy scalars takes 107, 114 and 99 µs of worker
+The first fix also refused a pandas `Index` or extension array, though its list omits nothing. An independent tester (a model) found that this broke
+`Series.unique()` of strings, which worked on 0.7.0. Those are lists again, except for times and a `MultiIndex` with named levels.
+
+**Cost.** A result of 20 NumPy scalars takes 107, 114 and 99 µs of worker
 CPU, against 93, 67 and 79 (alternating runs on a busy host).
 
-**Test.** `test_a_value_whose_list_omits_labels_or_units_is_an_error`.
+**Tests.** `test_a_value_whose_list_omits_labels_or_units_is_an_error` and `test_the_unique_strings_of_a_series_are_a_list`.

@@ -703,6 +703,11 @@ def _is_plain_array(value: Any) -> bool:
         return False
     if type(value).__module__.partition(".")[0] == "numpy":
         return value.dtype.kind not in "mM" and not value.dtype.names
+    if type(value).__module__.partition(".")[0] == "pandas":
+        pandas = sys.modules["pandas"]
+        is_array = isinstance(value, (pandas.Index, pandas.api.extensions.ExtensionArray))
+        has_level_names = isinstance(value, pandas.MultiIndex) and any(value.names)
+        return is_array and not has_level_names and value.dtype.kind not in "mM"
     if hasattr(type(value), "__dlpack__"):
         # A framework's tensor. Another library's subclass of NumPy's array inherits that method.
         is_subclass = isinstance(value, getattr(sys.modules.get("numpy"), "ndarray", ()))

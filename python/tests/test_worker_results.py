@@ -7,7 +7,7 @@ import pytest
 from test_worker import Node, start_worker
 
 _SCRIPT = """
-import array, numpy
+import array, numpy, pandas
 from nearfield import worker
 
 class Series:
@@ -37,6 +37,10 @@ def node() -> Iterator[Node]:
     "code",
     [
         "Series()",
+        "pandas.Series(['a', 'a']).value_counts()",
+        "pandas.Series([90], dtype='timedelta64[ns]').unique()",
+        "pandas.Index([90], dtype='timedelta64[ns]').astype('category')",
+        "pandas.MultiIndex.from_tuples([(1, 2)], names=['row', 'tier'])",
         "Tensor('lane')",
         "numpy.arange(2).view(Quantity)",
         "numpy.timedelta64(90, 'ns')",
@@ -58,6 +62,9 @@ def test_a_value_whose_list_omits_labels_or_units_is_an_error(node: Node, code: 
     "code",
     [
         "Tensor(None)",
+        "pandas.array([2, 1], 'Int64')",
+        "pandas.Categorical([2, 1])",
+        "pandas.Series([2, 2, 1], name='lane').value_counts().index",
         "array.array('i', [2, 1])",
         "memoryview(bytes([2, 1]))",
         "numpy.ma.array([2, 1])",
@@ -66,3 +73,8 @@ def test_a_value_whose_list_omits_labels_or_units_is_an_error(node: Node, code: 
 )
 def test_an_array_without_labels_or_units_is_a_list(node: Node, code: str) -> None:
     assert node.run_request(code=code) == b'{"value":[2,1]}'
+
+
+def test_the_unique_strings_of_a_series_are_a_list(node: Node) -> None:
+    code = "pandas.Series(['b', 'a', 'b'], dtype='string').unique()"
+    assert node.run_request(code=code) == b'{"value":["b","a"]}'
