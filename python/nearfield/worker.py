@@ -40,13 +40,13 @@ import traceback
 import weakref
 from base64 import b64decode, b64encode
 from collections import Counter, OrderedDict, deque
-from collections.abc import Awaitable, Callable, Container, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Container, Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from contextvars import Context, ContextVar
 from dataclasses import dataclass, field
 from decimal import Decimal
 from functools import cache, partial
-from itertools import chain, islice
+from itertools import chain, count, islice
 from types import CodeType
 from typing import TYPE_CHECKING, Any, Generic, NoReturn, TypeVar, cast
 
@@ -73,6 +73,8 @@ _MAX_BLOCKED_SHARE = 0.25
 _IDLE_CHECK_COUNT = 25
 _IDLE_CHECK_INTERVAL = 0.01
 _GIL_RELEASE_DURATION = 0.0002
+# A request frees its dropped views whenever their list has grown to twice its length plus this.
+_MIN_VIEW_LIMIT = 64
 # A longer request line is decoded with progress reports.
 _MAX_SHORT_LINE_LENGTH = 64 << 10
 _FRACTIONS_PER_REPORT = 10_000
@@ -807,6 +809,48 @@ class _Blobs(dict[str, bytes]):
     get = Mapping.get  # type: ignore[assignment]
 
 
+def _count_references(items: Mapping[int, object], key: int) -> int:
+    return sys.getrefcount(items[key])
+
+
+# The count of an object that only its dict refers to.
+_SOLE_REFERENCE_COUNT = _count_references({0: object()}, 0)
+
+
+class _ViewList:
+    """The views of one extent that may be in use. One refers only to those before it.
+
+    Any thread may add or drop a view at any time, so no key is used twice.
+    """
+
+    __slots__ = ("_keys", "_length_limit", "_views")
+
+    def __init__(self, views: Iterable[memoryview]) -> None:
+        self._views = dict(enumerate(views))
+        self._keys = count(len(self._views))
+        self._length_limit = _MIN_VIEW_LIMIT
+
+    def add_view(self, view: memoryview) -> None:
+        self._views[next(self._keys)] = view
+        if len(self._views) > self._length_limit:
+            for key in reversed(list(self._views)):
+                self._drop_unused_view(key)
+            self._length_limit = 2 * len(self._views) + _MIN_VIEW_LIMIT
+
+    def drop_all_views(self) -> bool:
+        """Stops at the first view that is in use. Returns whether no view is left."""
+        return all(map(self._drop_unused_view, reversed(list(self._views)))) and not self._views
+
+    def _drop_unused_view(self, key: int) -> bool:
+        try:
+            if _count_references(self._views, key) > _SOLE_REFERENCE_COUNT:
+                return False
+            del self._views[key]
+        except KeyError:
+            pass
+        return True
+
+
 class _SharedBlobs:
     """One request's blobs in the node's shared memory, or else the copies that have been made."""
 
@@ -814,8 +858,7 @@ class _SharedBlobs:
 
     def __init__(self, views: dict[str, memoryview]) -> None:
         self.contents: Mapping[str, bytes | memoryview] = views
-        # Every view of the request's extent. One refers only to those before it.
-        self.views = list(views.values())
+        self.views = _ViewList(views.values())
 
     def copy_contents(self) -> dict[str, bytes]:
         self.contents = copies = {key: bytes(value) for key, value in self.contents.items()}
@@ -829,7 +872,8 @@ class _SharedBlobs:
         # makes `content` the `obj` of `exporter`, whose slices then refer to a listed view too.
         exporter = memoryview(pickle.PickleBuffer(content))
         view = memoryview(pickle.PickleBuffer(exporter))
-        self.views += (exporter, view)
+        self.views.add_view(exporter)
+        self.views.add_view(view)
         return view
 
 
@@ -853,14 +897,6 @@ class _SharedRequest(Request):
         return self._shared_blobs.get_view(digest)
 
 
-def _count_references(items: Sequence[object], index: int) -> int:
-    return sys.getrefcount(items[index])
-
-
-# The count of an object that only its list refers to.
-_SOLE_REFERENCE_COUNT = _count_references([object()], 0)
-
-
 class _Extent:
     """The part of the shared memory that the node keeps unchanged for one request.
 
@@ -881,13 +917,7 @@ class _Extent:
         """Gives a request that is still in use copies. Returns whether no view is left."""
         if blobs := self._blobs():
             blobs.copy_contents()
-        # Another thread may append a view meanwhile, or release this extent before its fork.
-        with suppress(IndexError):
-            for index in reversed(range(len(self._views))):
-                if _count_references(self._views, index) > _SOLE_REFERENCE_COUNT:
-                    break
-                del self._views[index]
-        return not self._views and not self.is_inherited
+        return self._views.drop_all_views() and not self.is_inherited
 
 
 class _SharedMemory:
@@ -921,8 +951,8 @@ class _SharedMemory:
 
     def release_retained_extents(self, max_count: int) -> list[int]:
         """Checks up to `max_count` extents in turn. Returns the IDs of those that it releases."""
-        count = min(max_count, len(self._retained_ids))
-        request_ids = [self._retained_ids.popleft() for _ in range(count)]
+        extent_count = min(max_count, len(self._retained_ids))
+        request_ids = [self._retained_ids.popleft() for _ in range(extent_count)]
         return list(filter(self.release_extent, request_ids))
 
     def has_retained_extents(self) -> bool:

@@ -7,7 +7,7 @@ import pytest
 from test_worker import start_worker
 
 _SCRIPT = """
-import array, ctypes, gc, io, pickle, numpy
+import array, ctypes, gc, io, pickle, tracemalloc, numpy
 from nearfield import worker
 
 kept = []
@@ -28,6 +28,14 @@ def wrap_and_release(wrap, view):
     with view:
         return wrap(view)
 
+def measure_memory(request, call_count):
+    tracemalloc.start()
+    for index in range(call_count):
+        view = request.get_blob_view("aa")
+        if index == 100:
+            kept.append(wrap_and_release(Tensor, view))
+    return tracemalloc.get_traced_memory()[1]
+
 def add_cycle(value):
     cycle = [value]
     cycle.append(cycle)
@@ -35,7 +43,8 @@ def add_cycle(value):
 
 @worker.function
 def handle_request(request):
-    return eval(request.params["code"], globals() | {"view": request.get_blob_view("aa")})
+    variables = {"request": request, "view": request.get_blob_view("aa")}
+    return eval(request.params["code"], globals() | variables)
 
 handle_request.serve()
 """
@@ -92,4 +101,14 @@ def test_a_view_that_only_garbage_refers_to_is_released_by_its_collection() -> N
         code = "gc.disable() or len(add_cycle([view, create_array(view), view[1:]]))"
         assert node.run_with_shared_blob(code, 0, 4)[0]["retained"]
         release, _, _ = node.run_with_shared_blob("gc.collect()", 4, 4)
+        assert release == {"type": "release", "id": 1}
+
+
+def test_a_running_request_frees_its_dropped_views_and_retains_the_others() -> None:
+    with start_worker(_SCRIPT) as node:
+        node.send_arena(b"keptnext")
+        reply, peak_bytes = node.run_with_shared_blob("measure_memory(request, 20_000)", 0, 4)
+        assert int(peak_bytes) < 1 << 20
+        assert reply["retained"]
+        release, _, _ = node.run_with_shared_blob("kept.clear()", 4, 4)
         assert release == {"type": "release", "id": 1}
