@@ -16,7 +16,9 @@ withholds it until the worker is dead, as after a cancel. That applies to plain 
 first request. Without that, one exporter of metrics would replace a worker at every transient error. It misses a consumer that polls its queue, and native threads.
 
 After a saved error only the request's own tasks count. Threads cannot be attributed, and [a replacement after each bad input](corrupt-worker.md) cut a worker's
-rate to a sixth. Such a thread must outlast `error_retention` to overlap, which remains a known issue.
+rate to a sixth. Such a thread must outlast `error_retention` to overlap, which remains a known issue. A prototype applied the check after saved errors
+too. One bad input then ended a worker that used `tqdm`, or that started a `QueueListener` in its first request, since each keeps a thread that is not where
+any waited before. It was not kept.
 
 A first version kept a reference to its own frame while it read the threads' stacks. That cycle retained a request's parameters, so its result no longer
 counted as independent of its batch.
@@ -30,7 +32,7 @@ counted as independent of its batch.
 | 1%, with a thread of 2 s | 10, 10, 10 | 106, 109, 106 | 111, 114, 112 | 115, 129, 122 | 254, 273, 287 |
 
 The new binary was a test build, and the old one a release. That worker starts in a fraction of a second, and one with a model is out of service for its load.
-A worker that uses subprocesses is replaced after every transient error. Each error of an `async def` handler takes 10 ms longer.
+Each error of an `async def` handler takes 10 ms longer. The first version [replaced idle workers](idle-workers-replaced.md), and [missed some tasks](coroutines-overlapped-rerun.md).
 
 **Tests.** `python/tests/test_worker_unfinished_work.py`, `a_request_that_fails_while_its_thread_continues_ends_only_after_its_worker_is_dead` and
 `an_error_with_unfinished_work_in_a_batch_ends_after_the_others_and_their_worker`.

@@ -46,8 +46,8 @@ from contextvars import Context, ContextVar
 from dataclasses import dataclass, field
 from decimal import Decimal
 from functools import cache, partial
-from itertools import chain, count, islice
-from types import CodeType
+from itertools import chain, compress, count, islice, repeat, starmap, tee
+from types import CodeType, FrameType
 from typing import TYPE_CHECKING, Any, Generic, NoReturn, TypeVar, cast
 
 # Functions import it when they need it, since it adds to the startup and memory of every worker.
@@ -73,6 +73,8 @@ _MAX_BLOCKED_SHARE = 0.25
 _IDLE_CHECK_COUNT = 25
 _IDLE_CHECK_INTERVAL = 0.01
 _GIL_RELEASE_DURATION = 0.0002
+# The first argument of the node's process that adopts the orphans of this worker.
+_REAPER_SUBCOMMAND = b"reap-function"
 # A request frees its dropped views whenever their list has grown to twice its length plus this.
 _MIN_VIEW_LIMIT = 64
 # A longer request line is decoded with progress reports.
@@ -113,6 +115,21 @@ _STICKY_CUDA_MESSAGE = re.compile(
     "device-side assert triggered|an illegal (memory access|instruction) was encountered|"
     "misaligned address|unspecified launch failure|uncorrectable ECC error"
 )
+# These wait for work: the threads of a pool, and the hub of greenlets.
+_SCHEDULER_FUNCTIONS = (
+    "/concurrent/futures/thread.py:_worker",
+    "/gevent/threadpool.py:run",
+    "/gevent/hub.py:run",
+    "/eventlet/hubs/hub.py:run",
+)
+# Under gevent and eventlet, they wait in these functions.
+_QUEUE_FUNCTION = re.compile(
+    r"/(gevent|eventlet)/.*:(get|wait|switch|acquire)\w*$|"
+    r"/queue\.py:get$|/threading\.py:(wait|acquire)$"
+)
+_LOOP_CLASS = ("asyncio", "AbstractEventLoop")
+_TASK_CLASS = ("asyncio", "Task")
+_GREENLET_CLASS = ("greenlet", "greenlet")
 _SCALAR_TYPES = (str, bytes, int, bool, float, Decimal, type(None))
 _CONTAINER_TYPES = {dict, list, tuple}
 _PLAIN_TYPES = {*_CONTAINER_TYPES, *_SCALAR_TYPES}
@@ -1052,26 +1069,55 @@ class _SendLock:
             self._thread_ids.discard(threading.get_ident())
 
 
-_Stack = list[tuple[CodeType, int]]
+_Stack = list[tuple[CodeType, object]]
 
 
 class _ActivityMonitor:
     """Finds whatever could continue a request after its handler has failed.
 
-    A handler can pass work to any thread, task or process in ways that no hook sees. So each counts
-    as active unless it waits in a thread pool, or where it waited before the first request.
+    A handler can pass work to any thread, task, greenlet or process in ways that no hook sees. So
+    each counts as active unless it waits in a thread pool, or where it waited before the first
+    request.
     """
 
-    def __init__(self, tasks: Iterable[asyncio.Task[Any]] = ()) -> None:
-        self._idle_stacks = _read_thread_stacks() | {task: _read_task_stack(task) for task in tasks}
+    def __init__(self, loops: Iterable[asyncio.AbstractEventLoop]) -> None:
+        coroutines = [*_list_tasks(loops), *_find_instances(_GREENLET_CLASS)]
+        self._idle_stacks = _read_thread_stacks() | _read_coroutine_stacks(coroutines)
+        self._start_ticks = int(time.clock_gettime(time.CLOCK_BOOTTIME) * os.sysconf("SC_CLK_TCK"))
+        # The PID and the inode in /proc of each process that predates the first request.
+        self._old_processes: set[tuple[int, int]] = set()
         self._child_usage = resource.getrusage(resource.RUSAGE_CHILDREN)
 
     def may_have_descendants(self) -> bool:
         """A child that has exited, such as a shell, may have left children of its own."""
-        with suppress(ChildProcessError):
-            os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+        try:
+            if os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT) is None:
+                return True
+        except ChildProcessError:
+            if resource.getrusage(resource.RUSAGE_CHILDREN) == self._child_usage:
+                return False
+        try:
+            ancestor_pids = _list_ancestors_to_reaper()
+            # One scan misses the child of a process that exits during it.
+            return any(self._scan_for_descendant(ancestor_pids) for _ in range(2))
+        except OSError:
             return True
-        return resource.getrusage(resource.RUSAGE_CHILDREN) != self._child_usage
+
+    def _scan_for_descendant(self, ancestor_pids: set[int]) -> bool:
+        """An orphan is a child of an ancestor. An older one is the command's, as in a pipeline."""
+        own_pids = {os.getpid(), *ancestor_pids}
+        entries = (entry for entry in os.scandir("/proc") if entry.name.isdigit())
+        processes = {(int(entry.name), entry.inode()) for entry in entries}
+        self._old_processes &= processes
+        for pid, inode in processes - self._old_processes:
+            with suppress(FileNotFoundError, PermissionError, ProcessLookupError):
+                status = _read_process_status(pid)
+                is_old = 0 < status.start_ticks < self._start_ticks or pid in own_pids
+                if is_old and status.parent_pid != os.getpid():
+                    self._old_processes.add((pid, inode))
+                elif status.is_alive and status.parent_pid in own_pids:
+                    return True
+        return False
 
     def find_active_threads(self) -> set[object]:
         thread_ids = self._sample_threads()
@@ -1081,28 +1127,71 @@ class _ActivityMonitor:
 
     def _sample_threads(self) -> set[object]:
         runnable_ids = {thread.ident for thread in threading.enumerate() if _is_runnable(thread)}
-        pool_loop = getattr(sys.modules.get("concurrent.futures.thread"), "_worker", None)
         return {
             thread_id
             for thread_id, stack in _read_thread_stacks().items()
-            if thread_id in runnable_ids
-            or not (
-                stack == self._idle_stacks.get(thread_id)
-                or stack[0][0] is getattr(pool_loop, "__code__", None)
-            )
+            if thread_id in runnable_ids or not self._is_stack_idle(thread_id, stack)
         }
+
+    def _is_stack_idle(self, owner: object, stack: _Stack) -> bool:
+        if stack == self._idle_stacks.get(owner):
+            return True
+        function_paths = (f"{code.co_filename}:{code.co_name}" for code, _ in stack)
+        for path in function_paths:
+            if path.endswith(_SCHEDULER_FUNCTIONS):
+                return True
+            if not _QUEUE_FUNCTION.search(path):
+                break
+        return False
 
     def is_task_idle(self, task: asyncio.Task[Any]) -> bool:
         return task in self._idle_stacks and self._idle_stacks[task] == _read_task_stack(task)
 
+    def _select_active_coroutines(self, coroutines: Iterable[object]) -> set[object]:
+        stacks = _read_coroutine_stacks(coroutines)
+        return {key for key, stack in stacks.items() if not self._is_stack_idle(key, stack)}
+
     def wait_until_idle(self) -> bool:
-        """Returns whether each other thread has been idle, and no descendant process can exist."""
+        """Returns whether each other thread and coroutine has been idle, and no descendant runs."""
         thread_ids: set[object] = set(_read_thread_stacks())
-        for _ in range(_IDLE_CHECK_COUNT):
-            if thread_ids:
+        coroutines: set[object] = set()
+        for index in range(_IDLE_CHECK_COUNT):
+            # A greenlet that has just been given work looks idle until this one yields.
+            if thread_ids or index or "greenlet" in sys.modules:
                 time.sleep(_IDLE_CHECK_INTERVAL)
                 thread_ids &= self.find_active_threads()
-        return not thread_ids and not self.may_have_descendants()
+            coroutines = self._select_active_coroutines(coroutines)
+            if thread_ids or coroutines or self.may_have_descendants():
+                continue
+            if not (coroutines := self._select_active_coroutines(_find_coroutines())):
+                return True
+        return False
+
+
+@dataclass(slots=True)
+class _ProcessStatus:
+    is_alive: bool
+    parent_pid: int
+    start_ticks: int
+
+
+def _read_process_status(pid: int) -> _ProcessStatus:
+    """See proc_pid_stat(5). A process whose main thread has exited is shown as a zombie."""
+    with open(f"/proc/{pid}/stat", "rb", buffering=0) as file:
+        fields = file.read(4096).rpartition(b") ")[2].split(maxsplit=20)
+    is_alive = fields[0] not in b"XZ" or int(fields[17]) > 1
+    return _ProcessStatus(is_alive, parent_pid=int(fields[1]), start_ticks=int(fields[19]))
+
+
+def _list_ancestors_to_reaper() -> set[int]:
+    """Includes the reaper. Raises `OSError` if it is not visible, as in a PID namespace."""
+    pids, pid = set(), os.getppid()
+    while True:
+        pids.add(pid)
+        with open(f"/proc/{pid}/cmdline", "rb") as file:
+            if file.read().split(b"\0")[1:2] == [_REAPER_SUBCOMMAND]:
+                return pids
+        pid = _read_process_status(pid).parent_pid
 
 
 def _is_runnable(thread: threading.Thread) -> bool:
@@ -1118,8 +1207,7 @@ def _read_thread_stacks() -> dict[object, _Stack]:
     stacks: dict[object, _Stack] = {}
     for thread_id, top_frame in sys._current_frames().items():
         if top_frame.f_code is not _read_thread_stacks.__code__:
-            frames = traceback.walk_stack(top_frame)
-            stacks[thread_id] = [(frame.f_code, frame.f_lasti) for frame, _ in frames]
+            stacks[thread_id] = _read_stack(top_frame)
     # A reference to this frame would be a cycle, which retains the callers' variables.
     del top_frame
     return stacks
@@ -1129,9 +1217,69 @@ def _read_task_stack(task: asyncio.Task[Any]) -> _Stack:
     stack: _Stack = []
     coroutine: Any = task.get_coro()
     while frame := getattr(coroutine, "cr_frame", None):
-        stack.append((frame.f_code, frame.f_lasti))
+        stack.append(_get_position(frame))
         coroutine = coroutine.cr_await
     return stack
+
+
+def _read_stack(top_frame: FrameType) -> _Stack:
+    return [_get_position(frame) for frame, _ in traceback.walk_stack(top_frame)]
+
+
+def _get_position(frame: FrameType) -> tuple[CodeType, object]:
+    """Specialization changes a call's `f_lasti` on Python 3.11, and a line may have two calls."""
+    code, offset = frame.f_code, frame.f_lasti
+    positions: Iterable[Any] = getattr(code, "co_positions", tuple)()
+    position = next(islice(positions, max(offset, 0) // 2, None), [None])
+    return code, offset if None in position else position
+
+
+def _find_instances(*class_paths: tuple[str, str]) -> list[Any]:
+    """Searches the heap for instances of the classes, by module and name, that are imported."""
+    classes = tuple(
+        filter(None, (getattr(sys.modules.get(module), name, None) for module, name in class_paths))
+    )
+    if not classes:
+        return []
+    # This runs no bytecode while the heap's list exists, so no other thread runs. One could not
+    # resize a tuple that it is building while that list refers to the tuple.
+    values, copies = tee(chain.from_iterable(starmap(gc.get_objects, [()])))
+    return list(compress(values, map(issubclass, map(type, copies), repeat(classes))))
+
+
+def _find_coroutines() -> list[Any]:
+    """Returns the tasks of all event loops, and all greenlets. Neither library lists them."""
+    return _find_instances(_TASK_CLASS, _GREENLET_CLASS)
+
+
+def _list_tasks(loops: Iterable[asyncio.AbstractEventLoop]) -> set[asyncio.Task[Any]]:
+    return {task for loop in loops for task in sys.modules["asyncio"].all_tasks(loop)}
+
+
+def _read_coroutine_stacks(coroutines: Iterable[Any]) -> dict[object, _Stack]:
+    """Returns the position of each task or greenlet that can continue."""
+    stacks: dict[object, _Stack] = {}
+    for coroutine in coroutines:
+        if hasattr(coroutine, "gr_frame"):
+            if (stack := _read_greenlet_stack(coroutine)) is not None:
+                stacks[coroutine] = stack
+            continue
+        # A task whose constructor has failed has no loop.
+        with suppress(RuntimeError):
+            if not (coroutine.done() or coroutine.get_loop().is_closed()):
+                stacks[coroutine] = _read_task_stack(coroutine)
+    return stacks
+
+
+def _read_greenlet_stack(greenlet: Any) -> _Stack | None:
+    """Returns `None` for a greenlet that has ended, or is its thread's main or current one."""
+    if greenlet.parent is None:
+        return None
+    if (top_frame := greenlet.gr_frame) is None:
+        # For gevent, a greenlet is true once it is scheduled. For its base class, once it starts.
+        has_started = sys.modules["greenlet"].greenlet.__bool__(greenlet)
+        return [] if greenlet and not has_started else None
+    return _read_stack(top_frame)
 
 
 def _find_request_id(task: asyncio.Task[Any]) -> int | None:
@@ -1163,6 +1311,8 @@ class _Connection:
         self._reply_count = 0
         self._shared_reply_count = memoryview(mmap.mmap(-1, 8)).cast("Q")
         self._next_step_report_time = 0.0
+        # The search takes time, so it precedes `ready`.
+        self.loops: set[asyncio.AbstractEventLoop] = set(_find_instances(_LOOP_CLASS))
         self._monitor: _ActivityMonitor | None = None
         self._has_unfinished_work = False
         # When the event loop last read from the socket.
@@ -1228,7 +1378,7 @@ class _Connection:
         batch: list[_RequestMessage] = []
         batch_size = 1
         self._wait_for_request()
-        self._monitor = self._monitor or _ActivityMonitor()
+        self._monitor = self._monitor or _ActivityMonitor(self.loops)
         while len(batch) < batch_size:
             if (line := self._read_line()) is None:
                 return []
@@ -1454,6 +1604,8 @@ class _AsyncServer:
         self._connection = connection
         self._handler = handler
         self._loop = asyncio.get_running_loop()
+        # A later loop has a later thread, which counts as active.
+        self._loops = {self._loop, *connection.loops}
         self._executions: dict[int, _Execution] = {}
         self._blocked_time = 0.0
         # When `_check_loop` is due, if it is scheduled.
@@ -1462,15 +1614,15 @@ class _AsyncServer:
         self._monitor: _ActivityMonitor | None = None
         self._activity: tuple[set[object], set[int]] = (set(), set())
         self._activity_time = 0.0
+        self._has_descendants = False
+        self._scan_time = 0.0
 
     async def serve(self) -> None:
         await self._connection.receive_messages(self._start_request, self._stop_request)
 
     def _start_request(self, message: _RequestMessage) -> None:
         if self._monitor is None:
-            import asyncio
-
-            self._monitor = _ActivityMonitor(asyncio.all_tasks())
+            self._monitor = _ActivityMonitor(self._loops)
         if self._check_time is None:
             self._schedule_check()
         execution = _Execution(self._connection.read_time, self._measure_blocked_time())
@@ -1534,23 +1686,30 @@ class _AsyncServer:
             if not is_transient:
                 return True
             remaining = unattributed if remaining is None else remaining & unattributed
-            if not remaining:
-                return not self._monitor.may_have_descendants()
+            if not remaining and not self._may_have_descendants():
+                return True
         return False
+
+    def _may_have_descendants(self) -> bool:
+        """During an outage, many requests share one scan of the host's processes."""
+        assert self._monitor is not None
+        if time.monotonic() - self._scan_time >= _IDLE_CHECK_INTERVAL / 2:
+            self._has_descendants = self._monitor.may_have_descendants()
+            self._scan_time = time.monotonic()
+        return self._has_descendants
 
     def _find_activity(self) -> tuple[set[object], set[int]]:
         """Returns the threads and tasks that may work for any request, and the requests with tasks.
 
         During an outage, many requests share one search.
         """
-        import asyncio
-
         assert self._monitor is not None
         if time.monotonic() - self._activity_time >= _IDLE_CHECK_INTERVAL / 2:
             self._activity_time = time.monotonic()
             unattributed, request_ids = self._activity = self._monitor.find_active_threads(), set()
             handler_tasks = {execution.task for execution in self._executions.values()}
-            for task in asyncio.all_tasks() - handler_tasks - {self._server_task}:
+            tasks = _list_tasks(loop for loop in self._loops if loop.is_running())
+            for task in tasks - handler_tasks - {self._server_task}:
                 if (request_id := _find_request_id(task)) in self._executions:
                     request_ids.add(request_id)
                 elif not self._monitor.is_task_idle(task):

@@ -10,6 +10,7 @@ from concurrent.futures import BrokenExecutor, ProcessPoolExecutor, ThreadPoolEx
 from nearfield import worker
 
 POOL, THREAD_QUEUE, TASK_QUEUE = ThreadPoolExecutor(1), queue.SimpleQueue(), asyncio.Queue()
+(INPUT_READER, INPUT_WRITER), (OUTPUT_READER, OUTPUT_WRITER) = os.pipe(), os.pipe()
 POOL.submit(int).result()
 get_process_pool = functools.cache(ProcessPoolExecutor)
 
@@ -26,6 +27,15 @@ def start_in_pool():
     while not future.running():
         time.sleep(0.01)
     return future
+
+def echo_bytes():
+    while True:
+        os.write(OUTPUT_WRITER, os.read(INPUT_READER, 1))
+
+def wake_thread(count):
+    for _ in range(count):
+        os.write(INPUT_WRITER, b'x')
+        os.read(OUTPUT_READER, 1)
 
 def raise_error(name):
     raise eval(name)()
@@ -54,6 +64,7 @@ async def serve_with_task():
     await worker.function(await_request).serve_async()
 
 threading.Thread(target=consume_in_thread, daemon=True).start()
+threading.Thread(target=echo_bytes, daemon=True).start()
 while any(map(worker._is_runnable, threading.enumerate()[1:])):
     time.sleep(0.01)
 """
@@ -112,7 +123,22 @@ def test_a_cancelled_wait_beside_the_tasks_of_other_requests_keeps_its_worker() 
         assert reply == "transient TimeoutError: "
 
 
-def test_a_request_that_breaks_a_kept_process_pool_fails_no_other() -> None:
+@pytest.mark.parametrize("script", [_PLAIN_SCRIPT, _ASYNC_SCRIPT], ids=["plain", "async"])
+def test_a_thread_is_idle_after_the_interpreter_has_specialized_its_call(script: str) -> None:
+    with start_worker(script) as node:
+        assert node.run_request(code="wake_thread(100)") == b"null"
+        assert node.run_request(code="raise_error('TimeoutError')") == "transient TimeoutError: "
+
+
+@pytest.mark.parametrize("script", [_PLAIN_SCRIPT, _ASYNC_SCRIPT], ids=["plain", "async"])
+def test_a_bad_input_keeps_a_worker_whose_library_has_started_a_thread(script: str) -> None:
+    code = "threading.Thread(target=threading.Event().wait).start(), raise_error('ValueError')"
+    with start_worker(script) as node:
+        assert node.run_request(code=code) == "ValueError: "
+        assert node.run_request(code="1") == b"1"
+
+
+def test_a_broken_process_pool_ends_its_worker() -> None:
     expected = "transient local unfinished TransientError: the decoder has crashed"
     with start_worker(_PLAIN_SCRIPT, exit_code=1) as node:
         assert node.run_request(code="break_pool()") == expected
