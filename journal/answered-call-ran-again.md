@@ -19,8 +19,8 @@ to start a run. The confirmation is the one that cancelled work already used.
 
 A first version probed each new next hop unconditionally, to show it the router's clock. A forwarder test that counts turns noticed the duplicate of the probe
 that confirms versions, so one probe now serves both.
-At first compute nodes did not probe each other, so the first hand-offs on a link needed a confirmation. With slow disks, the simulator's
-`stalls_at_a_light_load_fail_no_request` then had 45 timeouts. Peers now probe once when they connect.
+At first compute nodes did not probe each other, so the first hand-offs on a link needed a confirmation. Peers now probe once when they connect.
+That was also taken for the cause of 45 timeouts in the simulator, which had [another](claims-withdrew-in-step.md).
 
 **Cost.** An Interest has 12 more bytes, and each hop makes one subtraction. No ordinary request has a further message. A delayed one that needs a run takes a lookup
 and a round trip to its device. That includes the rerun of a call that is over 1 s old, and an attachment that takes that long to upload.

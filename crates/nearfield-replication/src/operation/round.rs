@@ -245,6 +245,17 @@ impl Round {
             .count()
     }
 
+    /// Returns whether a slow claim may still be granted by replicas that are syncing. Two contenders
+    /// would otherwise both withdraw, and repeat their syncs in step. A fast round is cheaper to repeat,
+    /// and a stalled one waits no longer.
+    fn awaits_deciding_vote(&self, votes: &Votes) -> bool {
+        matches!(self.request, Request::Claim { .. })
+            && (1..STALLED_ROUND_TIMEOUTS).contains(&self.timeout_count)
+            && count_votes(votes, |vote| {
+                matches!(vote, Vote::Accepted | Vote::Abstained)
+            }) >= QUORUM
+    }
+
     /// Decides a round that has not succeeded with the votes that can be expected.
     fn decide_conflict(&self, votes: &Votes, voters: VoterSet) -> Option<Decision> {
         let mut holders = Holders::new();
@@ -280,7 +291,7 @@ impl Round {
             // used. If the third replica has named a holder instead, its attempt may still be lower.
             Some(Decision::Refused { dead_attempt })
         } else if !holders.is_empty() {
-            Some(Decision::Held(holders))
+            (!self.awaits_deciding_vote(votes)).then_some(Decision::Held(holders))
         } else if full_count > 0
             && votes.len() >= QUORUM
             && dead_attempts.len() + self.count_undecided_voters(voters) < QUORUM

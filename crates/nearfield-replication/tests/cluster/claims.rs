@@ -160,6 +160,26 @@ fn outcome_is_reported_only_after_two_syncs() {
     assert!(!cluster.get_engine(0).holds_claims());
 }
 
+/// Each contender's own replica grants its claim, and neither disk completes a second sync.
+#[test]
+fn third_replica_decides_between_two_claims_on_slow_disks() {
+    let mut cluster = Cluster::start(3);
+    let run_with_stalled_disks = |cluster: &mut Cluster, stalled: [bool; 3], duration_ms| {
+        for (node, is_stalled) in cluster.nodes.iter_mut().zip(stalled) {
+            node.is_sync_stalled = is_stalled;
+        }
+        cluster.run_for_millis(duration_ms);
+    };
+    cluster.start_call(Call::Claim, 0, 1);
+    cluster.start_call(Call::Claim, 1, 1);
+    run_with_stalled_disks(&mut cluster, [true; 3], 200);
+    run_with_stalled_disks(&mut cluster, [false, false, true], 2);
+    run_with_stalled_disks(&mut cluster, [true; 3], 10);
+    assert_eq!(cluster.history.count_executions(1), 0);
+    run_with_stalled_disks(&mut cluster, [true, true, false], 20);
+    assert_eq!(cluster.history.count_executions(1), 1);
+}
+
 #[test]
 fn contender_attaches_and_receives_progress() {
     let mut cluster = Cluster::start(3);
