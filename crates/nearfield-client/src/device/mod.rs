@@ -21,10 +21,7 @@ use foldhash::fast::FixedState;
 use nearfield_wire::limits::PROGRESS_TIMEOUT;
 use nearfield_wire::link::{InterestUpdate, LinkMessage};
 use nearfield_wire::transfer::{Fetcher, LinkActivity, WorkSpawner, send_to};
-use nearfield_wire::{
-    Endpoint, ErrorCode, FaceId, Failure, Frame, InterestFlags, Method, Outbox, Peer, Priority,
-    Time,
-};
+use nearfield_wire::{Endpoint, ErrorCode, FaceId, Failure, Frame, Method, Outbox, Peer, Time};
 
 use self::call::Call;
 use self::connection::Connection;
@@ -404,13 +401,7 @@ impl Device {
 
 /// Tells the edge router on `face` that the call `id` needs neither its work nor its result.
 fn send_withdrawal(face: FaceId, id: u64, out: &mut impl Outbox) {
-    let update = InterestUpdate {
-        token: id,
-        lifetime_ms: 0,
-        priority: Priority::Low,
-        flags: InterestFlags::ABANDONED,
-    };
-    LinkMessage::Update(update).send(face, out);
+    LinkMessage::Update(InterestUpdate::new_withdrawal(id)).send(face, out);
 }
 
 impl Endpoint for Device {

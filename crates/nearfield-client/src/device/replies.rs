@@ -254,6 +254,10 @@ impl Device {
                 self.handle_probe_reply(now, source.edge, Time::from_nanos(sent_at), out)
             }
             LinkMessage::Probe(value) => LinkMessage::ProbeReply(value).send(source.face, out),
+            // The call has had its reply, perhaps from another edge router.
+            LinkMessage::CheckCall(id, _) if !self.calls.contains_key(&id) => {
+                send_withdrawal(source.face, id, out)
+            }
             LinkMessage::CheckWaiter(id) | LinkMessage::CheckCall(id, _) => {
                 if let Some(call) = self.calls.get_mut(&id)
                     && call.edge == source.edge

@@ -250,6 +250,20 @@ fn cancellation_is_confirmed_only_until_it_has_failed() {
 }
 
 #[test]
+fn withdraws_a_checked_call_that_has_ended() {
+    let (mut harness, face) = Harness::start();
+    harness.submit(1, build_request().with_deadline(Duration::from_millis(50)));
+    harness.advance_to(1000);
+    assert!(harness.take_reply().is_some());
+    harness.out.frames.clear();
+    harness.send_message(face, LinkMessage::CheckCall(1, 7));
+    let withdrawal = nearfield_wire::link::InterestUpdate::new_withdrawal(1);
+    let mut expected = Vec::new();
+    LinkMessage::Update(withdrawal).encode(&mut expected);
+    assert_eq!(harness.out.take_frames(face), [expected]);
+}
+
+#[test]
 fn confirms_a_moved_call_with_its_original_start_time() {
     let (mut harness, first) = Harness::start();
     harness.submit(1, build_request());

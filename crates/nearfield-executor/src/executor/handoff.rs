@@ -65,10 +65,12 @@ impl<S: Storage> Executor<S> {
                         self.interest_ages.record_timestamp(now, face, value);
                     }
                     // A job that is blocked has ended its hand-off.
-                    Ok(LinkMessage::CheckWaiter(token))
-                        if self.find_handoff(face, Some(token)).is_some() =>
-                    {
-                        LinkMessage::ConfirmWaiter(token).send(face, out)
+                    Ok(LinkMessage::CheckWaiter(token)) => {
+                        let answer = match self.find_handoff(face, Some(token)) {
+                            Some(_) => LinkMessage::ConfirmWaiter(token),
+                            None => LinkMessage::Update(InterestUpdate::new_withdrawal(token)),
+                        };
+                        answer.send(face, out)
                     }
                     Ok(LinkMessage::ConfirmWaiter(token)) => {
                         self.handle_confirmation(now, face, token, out)

@@ -6,7 +6,9 @@ use nearfield_membership::{ClusterMap, Incarnation};
 use nearfield_replication::Storage;
 use nearfield_wire::link::{FunctionRoute, LinkMessage, TransferMessage};
 use nearfield_wire::transfer::send_to;
-use nearfield_wire::{Channel, FaceId, Frame, FunctionName, Outbox, Packet, Peer, Role, Time};
+use nearfield_wire::{
+    Channel, FaceId, Frame, FunctionName, InterestFlags, Outbox, Packet, Peer, Role, Time,
+};
 
 use super::Executor;
 use crate::job::Phase;
@@ -168,7 +170,10 @@ impl<S: Storage> Executor<S> {
                         if let Some(key) = self.jobs.apply_update(now, face, &update) {
                             self.inputs.fetcher.renew_source(&key, (face, update.token));
                             self.handle_options_change(now, key, out);
-                            self.check_callers(now, key, out);
+                            // A withdrawal may be the answer to a check.
+                            if !update.flags.contains(InterestFlags::ABANDONED) {
+                                self.check_callers(now, key, out);
+                            }
                             self.revalidate_orphan(now, key, out);
                         }
                     }

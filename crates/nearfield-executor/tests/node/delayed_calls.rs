@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use nearfield_wire::link::LinkMessage;
-use nearfield_wire::{ErrorCode, InterestFlags, Method, Selector, Time};
+use nearfield_wire::{
+    ErrorCode, InterestFlags, InterestOptions, Method, OutgoingInterest, Selector, Time,
+    compute_parameters_digest,
+};
 
 use crate::cluster::*;
 use crate::deletion::apply_deletion;
@@ -112,4 +115,43 @@ fn call_that_was_queued_during_a_pause_needs_a_confirmation() {
     cluster.hosts[0].confirms_cancellations = true;
     cluster.advance_time(1_300);
     assert_eq!(cluster.count_executions(), 2);
+}
+
+#[test]
+fn withdrawal_ends_a_delayed_call_without_another_check() {
+    let mut cluster = start_cluster();
+    let call = create_call(cluster.now);
+    cluster.advance_time(4_000);
+    let token = cluster.send_call(0, &create_plain_identity(1), call);
+    assert_eq!(cluster.hosts[0].check_count, 1);
+    cluster.send_update(0, token, InterestFlags::ABANDONED);
+    cluster.advance_time(500);
+    assert_eq!(cluster.hosts[0].check_count, 1);
+    cluster.assert_idle();
+}
+
+/// Node 0 has finished the job since it sent the Interest.
+#[test]
+fn delayed_handoff_that_its_sender_has_ended_leaves_the_table() {
+    let mut cluster = Cluster::new();
+    cluster.advance_time(100);
+    let identity = create_plain_identity(1);
+    let interest = OutgoingInterest {
+        token: &1_u64.to_be_bytes(),
+        flags: InterestFlags::NATIVE | InterestFlags::PROGRESS | InterestFlags::MAY_QUEUE,
+        options: InterestOptions {
+            timestamp_ns: cluster.now.as_nanos(),
+            ..InterestOptions::default()
+        },
+        identity: identity.as_ref(),
+        digest: &compute_parameters_digest(identity.as_ref().params),
+        lifetime_ms: Some(120_000),
+    };
+    cluster.advance_time(4_000);
+    cluster.hosts[1].push_frame(0, |buffer| interest.encode(buffer));
+    cluster.advance_time(0);
+    assert_eq!(cluster.hosts[1].get_statistics().job_count, 1);
+    cluster.advance_time(1_000);
+    assert_eq!(cluster.count_executions(), 0);
+    cluster.assert_idle();
 }

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use nearfield_wire::link::{CallCutoff, LinkMessage, PendingCall};
+use nearfield_wire::link::{CallCutoff, InterestUpdate, LinkMessage, PendingCall};
 use nearfield_wire::{Failure, InterestFlags, Method, Outbox, Time};
 
 use super::Forwarder;
@@ -27,6 +27,11 @@ impl<O: Observer> Forwarder<O> {
         check_id: u64,
         out: &mut impl Outbox,
     ) {
+        // The next hop is not told when an entry ends, and its progress reports would keep its own copy pending.
+        if check_id != 0 && self.pit.find_token(token).is_none() {
+            let withdrawal = InterestUpdate::new_withdrawal(token);
+            return LinkMessage::Update(withdrawal).send(self.fib.get_hop(hop).face, out);
+        }
         let Some(id) = self.find_awaiting_entry(hop, token) else {
             return;
         };

@@ -1,9 +1,9 @@
 //! An Interest tells its compute node when a caller was last known to wait, whichever hop has delayed it.
 
 use nearfield_wire::link::{LinkMessage, ProgressReport};
-use nearfield_wire::{InterestFlags, Time};
+use nearfield_wire::{ErrorCode, InterestFlags, Time};
 
-use crate::network::Network;
+use crate::network::{Network, parse_link_message};
 use crate::peers::*;
 
 /// The device's clock is an hour ahead of the routers'.
@@ -70,6 +70,31 @@ fn moved_entry_keeps_its_timestamp_unless_it_is_detached_and_advancing() {
         network.disconnect_node(job.node);
         assert_eq!(take_age_seconds(&mut network, &zone), expected_seconds);
     }
+}
+
+/// The edge router has ended its entry, after the failure of a copy that it sent to another zone router.
+#[test]
+fn router_withdraws_a_checked_interest_whose_entry_has_ended() {
+    let (mut network, zone) = create_zone(2, 1);
+    let first = network.start_job(&zone, &Call::new(1));
+    let is_used = |router: &&_| network.get_statistics(**router).pit_entries > 0;
+    let router = *zone.routers.iter().find(is_used).unwrap();
+    network.set_paused(router, true);
+    network.advance_ms(1000);
+    let second = expect_one(network.take_jobs(&zone.computes));
+    network.send_failure(&second, ErrorCode::FunctionError);
+    network.assert_failure(zone.devices[0], ErrorCode::FunctionError);
+    network.set_paused(router, false);
+
+    network.send_frame(first.face, |buffer| {
+        LinkMessage::CheckCall(first.token, 7).encode(buffer)
+    });
+    network.advance_ms(100);
+    let updates = network.take_frames(first.node, |_, frame| match parse_link_message(frame)? {
+        LinkMessage::Update(update) => Some((update.token, update.flags)),
+        _ => None,
+    });
+    assert_eq!(updates, [(first.token, InterestFlags::ABANDONED)]);
 }
 
 mod known_issues {

@@ -216,6 +216,18 @@ pub struct InterestUpdate {
     pub flags: InterestFlags,
 }
 
+impl InterestUpdate {
+    /// Tells the next hop that no caller waits for the Interest with `token`.
+    pub fn new_withdrawal(token: u64) -> Self {
+        Self {
+            token,
+            lifetime_ms: 0,
+            priority: Priority::Low,
+            flags: InterestFlags::ABANDONED,
+        }
+    }
+}
+
 /// The one reply to a lookup, a cancellation or a submission that has neither an outcome nor a failure.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StatusReply<'a> {
