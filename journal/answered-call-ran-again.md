@@ -23,7 +23,7 @@ At first compute nodes did not probe each other, so the first hand-offs on a lin
 That was also taken for the cause of 45 timeouts in the simulator, which had [another](claims-withdrew-in-step.md).
 
 **Cost.** An Interest has 12 more bytes, and each hop makes one subtraction. No ordinary request has a further message. A delayed one that needs a run takes a lookup
-and a round trip to its device. That includes the rerun of a call that is over 1 s old, and an attachment that takes that long to upload.
+and a round trip to its device. That includes the rerun of a call that is over 1 s old, but [not a slow upload](upload-counted-as-delay.md).
 A detached call that was delayed by over 3 s is dropped if its caller has left; it used to run.
 
 **Limits.** An HTTP client or an earlier library sends no timestamp, so a cut of its own link is not seen. A delay is underestimated by 0.2% of the time since

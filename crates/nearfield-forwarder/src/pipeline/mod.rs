@@ -189,7 +189,7 @@ impl<O: Observer> Forwarder<O> {
         let Some(face) = self.faces.get(id).map(Rc::clone) else {
             return;
         };
-        face.received_at.set(now);
+        face.record_input(now);
         self.shedder.record_read(now, out.get_read_delay());
         // A busy reply would only lengthen the queue of a device that does not read.
         if face.is_device()
@@ -419,7 +419,7 @@ impl<O: Observer> Endpoint for Forwarder<O> {
 
     fn handle_slow_frame(&mut self, now: Time, id: FaceId, out: &mut impl Outbox) {
         if let Some(face) = self.faces.get(id).map(Rc::clone) {
-            face.received_at.set(now);
+            face.record_input(now);
             self.record_link_activity(now, &face, LinkActivity::SlowFrame, out);
         }
     }

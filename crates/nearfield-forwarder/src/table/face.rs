@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::net::SocketAddr;
 use std::rc::{Rc, Weak};
+use std::time::Duration;
 
 use hashbrown::HashMap;
 use nearfield_wire::link::PeerClock;
@@ -17,6 +18,9 @@ use crate::timing::DEVICE_SILENCE_TIMEOUT;
 
 /// A face whose request index has grown beyond this returns the memory when the index empties.
 const RETAINED_REQUEST_COUNT: usize = 1024;
+
+/// A link that carries an upload has no longer gap between two reads, unless it has failed.
+const MAX_INPUT_GAP: Duration = Duration::from_millis(500);
 
 /// Pending requests and the bytes that they hold.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -46,7 +50,9 @@ pub struct Face {
     /// When a device's last probe arrived. A native device that waits sends at least one per second.
     pub probed_at: Cell<Time>,
     /// When the peer's last frame, or part of one, arrived.
-    pub received_at: Cell<Time>,
+    received_at: Cell<Time>,
+    /// When the last gap of over [`MAX_INPUT_GAP`] in the peer's input ended.
+    input_resumed_at: Cell<Time>,
     pub clock: RefCell<PeerClock>,
     /// The site of a device that has stated its origin, unless that is known to be this router's.
     pub device_site: RefCell<Option<Box<str>>>,
@@ -65,6 +71,22 @@ impl Face {
 
     pub fn is_silent_device(&self, now: Time) -> bool {
         self.is_device() && self.received_at.get() + DEVICE_SILENCE_TIMEOUT < now
+    }
+
+    /// Records the arrival of a frame, or of part of one.
+    #[inline]
+    pub fn record_input(&self, now: Time) {
+        if now - self.received_at.replace(now) > MAX_INPUT_GAP {
+            self.input_resumed_at.set(now);
+        }
+    }
+
+    /// Returns whether a packet of `age` has only waited for a device's own uploads. A device keeps its
+    /// calls on a link that carries bytes, and a confirmation would wait behind the next upload.
+    pub fn is_upload_delay(&self, now: Time, age: Duration) -> bool {
+        self.is_device()
+            && age > MAX_INPUT_GAP
+            && self.input_resumed_at.get() <= now - age + MAX_INPUT_GAP
     }
 
     pub fn get_usage(&self) -> Usage {
@@ -203,6 +225,7 @@ impl FaceTable {
             probed_at: Cell::new(Time::ZERO),
             clock: PeerClock::new(None).into(),
             received_at: Cell::new(Time::ZERO),
+            input_resumed_at: Cell::new(Time::ZERO),
             usage,
         })
     }

@@ -266,7 +266,7 @@ impl Waiter {
     pub fn set_timestamp(&mut self, now: Time, timestamp_ns: u64) {
         if timestamp_ns != 0 {
             let age = (self.face.clock.borrow_mut()).record_timestamp(now, timestamp_ns);
-            if age > MIN_RECORDED_AGE {
+            if age > MIN_RECORDED_AGE && !self.face.is_upload_delay(now, age) {
                 self.token.ensure_boxed().timestamp = Some(now - age);
             }
         }

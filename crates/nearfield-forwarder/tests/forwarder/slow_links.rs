@@ -13,7 +13,7 @@ use crate::network::{Network, NodeId};
 use crate::peers::*;
 
 /// Tells the edge router of `device` that part of a frame has arrived.
-fn report_slow_frame(network: &mut Network, device: NodeId) {
+pub fn report_slow_frame(network: &mut Network, device: NodeId) {
     let edge = network.out.get_peer(network.list_faces(device)[0]);
     let face = network.out.ensure_face(edge, device);
     network.run_handler(edge, |forwarder, now, out| {

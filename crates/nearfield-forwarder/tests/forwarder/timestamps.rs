@@ -5,6 +5,7 @@ use nearfield_wire::{ErrorCode, InterestFlags, Time};
 
 use crate::network::{Network, parse_link_message};
 use crate::peers::*;
+use crate::slow_links::report_slow_frame;
 
 /// The device's clock is an hour ahead of the routers'.
 fn read_device_clock(network: &Network) -> u64 {
@@ -34,6 +35,20 @@ fn timestamp_includes_the_delay_on_the_link_of_a_device() {
         network.advance_ms(1000 * delay_seconds);
         network.send_call(zone.devices[0], &call);
         assert_eq!(take_age_seconds(&mut network, &zone), delay_seconds.into());
+    }
+}
+
+#[test]
+fn timestamp_omits_the_time_of_an_upload_unless_its_link_was_cut() {
+    for (cut_ms, expected_seconds) in [(0, 0), (1000, 3)] {
+        let (mut network, zone) = create_zone(1, 1);
+        let call = create_timed_call(&mut network, &zone);
+        for index in 0..20 {
+            network.advance_ms(100 + if index == 10 { cut_ms } else { 0 });
+            report_slow_frame(&mut network, zone.devices[0]);
+        }
+        network.send_call(zone.devices[0], &call);
+        assert_eq!(take_age_seconds(&mut network, &zone), expected_seconds);
     }
 }
 
