@@ -53,6 +53,8 @@ struct FenceEntry {
     cutoff_margin: Duration,
     /// The known cutoffs of the earlier fences, by their callers.
     earlier_cutoffs: BTreeMap<Option<u64>, Time>,
+    /// This cancellation or an earlier one may have ended work.
+    may_have_ended_work: bool,
 }
 
 #[derive(Debug, Default)]
@@ -97,6 +99,15 @@ impl CancellationTable {
             cutoff => cutoff,
         };
         Some((entry.cancellation.fence, cutoff))
+    }
+
+    /// Returns the latest cutoff of `key` if none of its cancellations has found work.
+    pub fn find_cutoff_of_absent_work(&self, key: Key) -> Option<Time> {
+        let entry = self.fences.get(key)?;
+        match entry.cutoff {
+            Cutoff::Known(time) | Cutoff::Bounded(time) if !entry.may_have_ended_work => Some(time),
+            _ => None,
+        }
     }
 
     /// Returns the latest cutoff that applies to the calls of `caller`, with the caller of its fence.
@@ -201,6 +212,9 @@ impl CancellationTable {
         let is_new = Some(get_rank(cancellation)) > self.find_cancellation(key).map(get_rank);
         if is_new {
             let previous = self.find_cutoff(key);
+            let may_have_ended_work = cancellation.may_have_found_work()
+                || cancellation.fence.epoch > self.get_epoch(key) + 1
+                || (self.fences.get(key)).is_some_and(|entry| entry.may_have_ended_work);
             let mut earlier_cutoffs = (self.fences.get_mut(key))
                 .map(|entry| std::mem::take(&mut entry.earlier_cutoffs))
                 .unwrap_or_default();
@@ -216,6 +230,7 @@ impl CancellationTable {
                 recorded_at: now,
                 cutoff_margin: Duration::ZERO,
                 earlier_cutoffs,
+                may_have_ended_work,
             };
             self.fences.insert(key, entry);
         }

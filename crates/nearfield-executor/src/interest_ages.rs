@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use nearfield_wire::limits::{MIN_STALE_DELAY, PROGRESS_TIMEOUT};
 use nearfield_wire::link::PeerClock;
-use nearfield_wire::{FaceId, Interest, InterestFlags, Method, Role, Time};
+use nearfield_wire::{FaceId, Role, Time};
 
 use crate::HashMap;
+use crate::waiters::Waiter;
 
 /// Outcomes' ages count in whole seconds. A lower limit would add round trips to an overload.
 pub(crate) const MAX_INTEREST_AGE: Duration = Duration::from_secs(1);
@@ -41,14 +42,18 @@ impl InterestAges {
         self.clocks.entry(face).and_modify(PeerClock::reset_offset);
     }
 
-    /// Records the arrival of `interest`, and returns whether it needs a confirmation to start a run.
-    pub fn record_interest(&mut self, now: Time, face: FaceId, interest: &Interest<'_>) -> bool {
-        let age = self.record_timestamp(now, face, interest.options.timestamp_ns);
-        // Routers move such a call without a caller, for as long as its entry lives.
-        if interest.options.method == Method::Call && interest.flags.contains(InterestFlags::DETACH)
-        {
-            return age > PROGRESS_TIMEOUT;
+    /// Dates `waiter` by the `timestamp_ns` of its Interest, and decides whether it needs a confirmation
+    /// to start a run.
+    pub fn record_interest(&mut self, now: Time, timestamp_ns: u64, waiter: &mut Waiter) {
+        let age = self.record_timestamp(now, waiter.face, timestamp_ns);
+        if timestamp_ns != 0 {
+            waiter.timestamp = now - age;
         }
-        age > (now - self.last_invalidation).clamp(MIN_STALE_DELAY, MAX_INTEREST_AGE)
+        let max_age = match waiter.is_detached_call() {
+            // Routers move such a call without a caller, for as long as its entry lives.
+            true => PROGRESS_TIMEOUT,
+            false => (now - self.last_invalidation).clamp(MIN_STALE_DELAY, MAX_INTEREST_AGE),
+        };
+        waiter.is_delayed = age > max_age;
     }
 }

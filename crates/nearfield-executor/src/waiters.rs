@@ -39,6 +39,8 @@ pub(crate) struct Waiter {
     pub is_handoff: bool,
     /// The call may have been answered on another path since its Interest was sent.
     pub is_delayed: bool,
+    /// The Interest's timestamp on this node's clock, or zero if it has none.
+    pub timestamp: Time,
     pub received_at: Time,
     pub deadline: Time,
     /// The job's last advance that was reported to this waiter.
@@ -73,6 +75,7 @@ impl Waiter {
                 .into(),
             is_handoff,
             is_delayed: false,
+            timestamp: Time::ZERO,
             received_at: now,
             deadline: now + Duration::from_millis(interest.lifetime_ms),
             reported_advance: None,
@@ -90,6 +93,10 @@ impl Waiter {
 
     pub fn has_arrived_by(&self, time: Option<Time>) -> bool {
         Some(self.received_at) <= time
+    }
+
+    pub fn is_detached_call(&self) -> bool {
+        self.method == Method::Call && self.flags.contains(InterestFlags::DETACH)
     }
 
     pub fn is_submitter(&self) -> bool {

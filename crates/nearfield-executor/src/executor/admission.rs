@@ -63,7 +63,7 @@ impl<S: Storage> Executor<S> {
             return out.close(face);
         };
         self.replier.counters.requests += 1;
-        waiter.is_delayed = self.interest_ages.record_interest(now, face, interest);
+        (self.interest_ages).record_interest(now, interest.options.timestamp_ns, &mut waiter);
         match waiter.method {
             Method::Call | Method::Submit
                 if !is_handoff && self.catalog.is_of_other_site(identity) =>

@@ -194,6 +194,16 @@ impl<S: Storage> Executor<S> {
         self.leave_phase(now, key, out).into_work()
     }
 
+    /// A detached call may outlive its caller, so its timestamp must replace the confirmation. That is
+    /// sound only if no work was cancelled, since progress renews the timestamp of an earlier call.
+    fn has_later_detached_call(&self, key: Key) -> bool {
+        let cutoff = self.cancellations.find_cutoff_of_absent_work(key);
+        let mut calls = self.jobs.get_job(key).waiters.iter_calls();
+        cutoff.is_some_and(|cutoff| {
+            calls.any(|call| call.is_detached_call() && !call.is_handoff && call.timestamp > cutoff)
+        })
+    }
+
     pub(super) fn revalidate_suspended_job(&mut self, now: Time, key: Key, out: &mut impl Outbox) {
         let is_locked = self.cancellations.is_locked(now, key);
         let is_unconfirmed = self.needs_confirmation(key);
@@ -203,6 +213,10 @@ impl<S: Storage> Executor<S> {
         } else if job.waiters.has_only_delayed_calls() {
             self.revalidate_delayed_job(now, key, out);
         } else if is_unconfirmed && now - job.callers_checked_at >= CONFIRMATION_TIMEOUT {
+            if self.has_later_detached_call(key) {
+                self.jobs.get_job_mut(key).has_confirmed_caller = true;
+                return self.update_suspension(now, key, out);
+            }
             let message = "the work was cancelled, and no device has confirmed a later call";
             let reply = Reply::new_failure(ErrorCode::Unavailable, message);
             self.finish_job(now, key, reply, out);

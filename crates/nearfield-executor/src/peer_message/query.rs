@@ -26,6 +26,9 @@ pub(crate) struct LockedJob {
     pub locked_at_ns: u64,
 }
 
+/// Among [`Cancellation::jobs`], marks a cancellation that has found no work. Release 0.7.0 ignores it.
+const NO_WORK_JOB_ID: u64 = u64::MAX;
+
 /// One cancellation. Its first round determines the epoch and the jobs.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Cancellation {
@@ -56,6 +59,17 @@ impl Cancellation {
         for job in &mut self.jobs {
             job.locked_at_ns += subtract_drift(duration).as_nanos() as u64;
         }
+    }
+
+    pub fn record_absent_work(&mut self) {
+        self.jobs.push(LockedJob {
+            id: NO_WORK_JOB_ID,
+            locked_at_ns: 0,
+        });
+    }
+
+    pub fn may_have_found_work(&self) -> bool {
+        self.find_lock_time(NO_WORK_JOB_ID).is_none()
     }
 
     pub fn find_lock_time(&self, job_id: u64) -> Option<Time> {

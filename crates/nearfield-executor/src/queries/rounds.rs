@@ -256,6 +256,9 @@ impl CancellationRequest {
         let rounds = rounds.into_iter().filter(|(_, is_needed)| *is_needed);
         self.remaining_rounds = rounds.map(|(round, _)| round).collect();
         result.complete_cancellation(&mut self.cancellation);
+        if !has_work {
+            self.cancellation.record_absent_work();
+        }
         Ok(())
     }
 

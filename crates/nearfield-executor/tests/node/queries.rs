@@ -972,6 +972,36 @@ fn detached_call_on_a_silent_node_stays_cancelled_after_another_devices_cancel()
 }
 
 #[test]
+fn unconfirmed_detached_call_runs_only_if_it_follows_a_cancel_that_found_no_work() {
+    for (number, is_later, must_run) in [(4, true, true), (4, false, false), (3, true, false)] {
+        let (mut cluster, _) = create_busy_cluster();
+        let probe = nearfield_wire::link::LinkMessage::Probe(cluster.now.as_nanos());
+        cluster.hosts[0].push_frame(ROUTER, |buffer| probe.encode(buffer));
+        cluster.hosts[0].confirms_cancellations = false;
+        let earlier_time = cluster.now;
+        cluster.advance_time(100);
+        let cancel = send_cancel(&mut cluster, number, 1, InterestFlags::MAY_CANCEL_RUNNING);
+        cluster.advance_time(700);
+        assert_eq!(cluster.get_reply(cancel) == Some(NOT_FOUND), number == 4);
+        let call = Call {
+            timestamp: if is_later { cluster.now } else { earlier_time },
+            ..Call::new().with_flags(InterestFlags::DETACH)
+        };
+        let identity = create_plain_identity(number);
+        let token = cluster.send_call(0, &identity, call);
+        cluster.advance_time(2000);
+        let has_failed = cluster.get_reply(token).is_some();
+        assert_eq!(has_failed, !must_run, "{number}, {is_later}");
+        if must_run {
+            cluster.finish_execution(0, Ok(b""));
+            cluster.finish_execution(0, Ok(b""));
+            cluster.finish_execution(0, Ok(b"a"));
+            assert_eq!(cluster.get_reply(token), Some(Reply::Result(b"a".into())));
+        }
+    }
+}
+
+#[test]
 fn cancel_waits_for_the_slow_save_of_an_outcome() {
     for executor in [0, 2] {
         let mut cluster = Cluster::new();
