@@ -263,7 +263,8 @@ def test_the_hosts_isolated_interpreter_imports_no_replaced_module(
 
 
 def test_a_wheel_has_no_directory_of_the_project_above_it(cluster: LocalCluster) -> None:
-    expression = "importlib.import_module('early').__file__.startswith('/proc/')"
+    mount_points = ("/proc/fs/", "/var/empty/", "/var/opt/", "/usr/games/")
+    expression = f"importlib.import_module('early').__file__.startswith({mount_points})"
     assert call_function(cluster, "/evaluate", {"expression": expression}) == [True] * 5
 
 

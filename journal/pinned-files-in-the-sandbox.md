@@ -45,5 +45,6 @@ profile, on four cores of a host at load 60. A node without the originals mounts
 | 5,000 directly in `directory` | 103, 131, 112 | 41, 42, 43 |
 
 Under Landlock, a function that used an original's path now fails, and a running one cannot read the files that appear beside an original.
+That broke programs, so Landlock [now denies only edited originals](unedited-originals-under-landlock.md).
 
 **Tests.** `crates/nearfield/tests/functions/originals.rs` makes five kinds of edit under both mechanisms, with programs and with a running worker.

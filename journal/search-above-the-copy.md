@@ -20,4 +20,6 @@ ancestors, and the search fails loudly. It still lets a search find other names 
 None of those was built. The two mounts are included in [the measured cost](pinned-files-in-the-sandbox.md). Tracebacks show the new path, and
 processes outside the sandbox cannot open it.
 
+[Later changes](regressions-of-covered-originals.md) moved the mount out of `/proc`, and deny only `.env`.
+
 **Test.** `a_search_above_the_copy_reads_no_file_of_the_project`.

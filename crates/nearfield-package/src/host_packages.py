@@ -20,6 +20,7 @@ STANDARD_LIBRARY = os.path.dirname(os.__file__)
 STARTUP_MODULES = ("sitecustomize", "usercustomize")
 
 copies_by_path: "dict[str, str | None]" = {}
+installation_roots: "set[str]" = set()
 
 
 def list_directory(path: str) -> "list[str]":
@@ -53,7 +54,19 @@ def is_namespace_package(path: str) -> bool:
     return "extend_path" in source or "declare_namespace" in source
 
 
+def may_hold_data(path: str) -> bool:
+    """Returns whether `path` is no module, and is outside the directories that installers manage.
+
+    An editable install puts a project on `sys.path`, whose `datasets` or `wandb` is its own.
+    """
+    if os.path.isfile(path) or any(name.startswith("__init__.") for name in list_directory(path)):
+        return False
+    return not any(path.startswith(f"{root}/") for root in installation_roots)
+
+
 def redirect_path(path: str, copy: "str | None") -> None:
+    if may_hold_data(path):
+        return
     copies_by_path[path] = copies_by_path.get(path) or copy
     if path.endswith(".py") and os.path.exists(path):
         # Python never opens a source whose bytecode seems current.
@@ -126,6 +139,8 @@ def redirect_found_module(copy: str) -> None:
 def main(installation: str) -> None:
     pinned_roots = list_pinned_roots(installation)
     for root in filter(is_host_root, [*sys.path, site.getusersitepackages()]):
+        if root.endswith(("/site-packages", "/dist-packages")) or list_distributions(root):
+            installation_roots.add(root)
         replaced_files = list_replaced_files(root, installation)
         for pinned_root in pinned_roots:
             redirect_directory(root, pinned_root, replaced_files)

@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
+use glob::Pattern;
 use nearfield_membership::function::FunctionConfig;
 
 use crate::disk::list_directory;
@@ -16,13 +17,16 @@ use crate::{Manifest, PackageError};
 /// The Python source that lists the redirections from the host's packages to a function's requirements.
 pub const HOST_PACKAGES_QUERY: &str = include_str!("host_packages.py");
 
+/// A loader that searches a directory of originals would find a later version's files with these extensions.
+const MODULE_EXTENSIONS: [&str; 8] = ["py", "so", "js", "mjs", "cjs", "ts", "rb", "class"];
+
 /// A path of the host, and the pinned file or directory that replaces it. With `None`, it is hidden.
 pub type Redirection = (PathBuf, Option<PathBuf>);
 
 /// Lists the redirections from `config.directory` to `copy_directory`, which has the files of `manifest`. It blocks.
 ///
-/// A subdirectory is replaced as a whole, unless it has entries that `files` does not match. The function may
-/// open those, and the other entries of `config.directory`, by their absolute paths.
+/// A subdirectory is replaced as a whole, unless it has entries that `files` does not match, or `files` has an
+/// exclusion for it. The function may open those, and the other entries of `config.directory`, by their absolute paths.
 pub fn list_redirections(
     config: &FunctionConfig,
     copy_directory: &Path,
@@ -38,9 +42,20 @@ pub fn list_redirections(
                 .difference(&excluded_paths)
                 .map(PathBuf::as_path),
         ),
+        exclusions: (config.files.iter().flatten())
+            .filter_map(|glob| glob.strip_prefix('!'))
+            .collect(),
         link_targets: Vec::new(),
     };
     let mut redirections = planner.list_entries(Path::new("")).0;
+    let covered_paths = BTreeSet::from_iter(redirections.iter().map(|entry| entry.0.clone()));
+    let added_modules = (included_paths.difference(&excluded_paths))
+        .filter(|path| !planner.pinned_paths.contains(path.as_path()) && is_module(path))
+        .map(|path| config.directory.join(path))
+        // Hiding a link would hide its target.
+        .filter(|path| !path.is_symlink())
+        .filter(|path| !(path.ancestors()).any(|ancestor| covered_paths.contains(ancestor)));
+    redirections.extend(added_modules.map(|path| (path, None)));
     redirections.append(&mut planner.link_targets);
     redirections
 }
@@ -71,6 +86,27 @@ pub fn add_host_packages(
     Ok(())
 }
 
+fn is_module(path: &Path) -> bool {
+    (path.extension())
+        .is_some_and(|extension| MODULE_EXTENSIONS.iter().any(|text| extension == *text))
+}
+
+/// Returns whether `glob` can match a file below `directory`, other than a tool's.
+fn can_match_below(glob: &str, directory: &Path) -> bool {
+    let parts = Vec::from_iter(glob.split('/').filter(|part| !matches!(*part, "" | ".")));
+    if glob.ends_with(".pyc") || parts.iter().any(|part| is_tool_file(part.as_ref())) {
+        return false;
+    }
+    for (part, name) in parts.iter().zip(directory) {
+        if *part == "**" {
+            return true;
+        } else if !Pattern::new(part).is_ok_and(|pattern| pattern.matches_path(name.as_ref())) {
+            return false;
+        }
+    }
+    true
+}
+
 fn add_ancestors<'a>(paths: impl Iterator<Item = &'a Path>) -> BTreeSet<&'a Path> {
     paths.flat_map(Path::ancestors).collect()
 }
@@ -82,6 +118,8 @@ struct Planner<'a> {
     pinned_paths: BTreeSet<&'a Path>,
     /// What a new version would pin.
     matching_paths: BTreeSet<&'a Path>,
+    /// The globs that start with `!`, without it.
+    exclusions: Vec<&'a str>,
     link_targets: Vec<Redirection>,
 }
 
@@ -96,6 +134,7 @@ impl Planner<'_> {
                 || self.pinned_paths.contains(&*entry)
                 || self.matching_paths.contains(&*entry)
         });
+        is_replaceable &= !(self.exclusions.iter()).any(|glob| can_match_below(glob, relative));
         let entries = (self.pinned_paths.range::<&Path, _>(relative..).skip(1))
             .take_while(|path| path.starts_with(relative))
             .filter(|path| path.parent() == Some(relative));

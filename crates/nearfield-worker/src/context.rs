@@ -10,6 +10,7 @@ use nearfield_membership::function::FunctionConfig;
 
 use crate::gateway::Gateway;
 use crate::process::{IdleWorkers, ResourceMonitor, SecretsStatus};
+use crate::sandbox::RetriedRequests;
 use crate::startup::StartupLimiter;
 use crate::{Event, FunctionCounters, Sandbox, SandboxMechanism, WorkerStatus};
 
@@ -61,6 +62,7 @@ pub(crate) struct FunctionContext {
     pub secrets: SecretsStatus,
     /// The node has killed one of its processes for exceeding `memory_bytes`.
     pub has_exceeded_memory: Cell<bool>,
+    pub retried_requests: Rc<RetriedRequests>,
 }
 
 impl FunctionContext {

@@ -114,6 +114,7 @@ impl Runner {
             counters: Cell::default(),
             secrets: Default::default(),
             has_exceeded_memory: Cell::new(false),
+            retried_requests: Rc::default(),
         });
         let create_stand_in = |plan_execution, cpu_share| {
             let options = &self.context.options;

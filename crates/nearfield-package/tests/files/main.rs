@@ -6,6 +6,7 @@ mod late_files;
 mod omissions;
 mod placement;
 mod privacy;
+mod redirections;
 mod relocation;
 mod requirements;
 mod scanning;

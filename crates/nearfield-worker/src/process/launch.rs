@@ -23,10 +23,10 @@ use super::environment::defer_variables;
 use super::resource_monitor::TreeUsage;
 use super::sandbox_probe::choose_mechanism;
 use super::secrets::wait_for_secrets;
-use super::{home, reaper};
+use super::{edited_originals, home, reaper};
 use crate::context::FunctionContext;
 use crate::file_limit::get_original_limit;
-use crate::sandbox::{RuleSnapshot, SANDBOX_VARIABLE};
+use crate::sandbox::{RuleSnapshot, SANDBOX_VARIABLE, UneditedOriginals};
 use crate::startup::CORE_COUNT;
 
 /// Its presence makes the clients mark their calls as nested.
@@ -149,6 +149,11 @@ impl ProcessTree {
             (sandbox.redirections_file).clone_from(&function.config.redirections_file);
         }
         home::share_python_user_base(function, &mut command, sandbox.as_mut()).await;
+        let mut unedited_originals = UneditedOriginals::default();
+        if let Some(sandbox) = sandbox.as_mut().filter(|sandbox| sandbox.uses_landlock()) {
+            unedited_originals =
+                edited_originals::deny_originals(sandbox, &mut command, &home_directory).await?;
+        }
         defer_variables(command.as_std_mut());
         // The function's own value, if it has one, is among the deferred variables.
         command
@@ -169,7 +174,12 @@ impl ProcessTree {
             }
             command.env(SANDBOX_VARIABLE, sandbox.to_json()?);
             if sandbox.uses_landlock() {
-                rule_snapshot = RuleSnapshot::record(sandbox).await?;
+                rule_snapshot = RuleSnapshot::record(
+                    sandbox,
+                    unedited_originals,
+                    function.retried_requests.clone(),
+                )
+                .await;
             }
         }
         Ok(PreparedCommand(command, rule_snapshot))

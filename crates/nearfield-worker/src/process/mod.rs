@@ -7,6 +7,7 @@ mod calls;
 mod child;
 mod diagnostics;
 mod dispatcher;
+mod edited_originals;
 mod environment;
 mod gpus;
 mod groups;

@@ -174,7 +174,11 @@ impl Program {
             execution_result = watch_process(config, reaper_pid, &assignment) => Ok(execution_result),
         };
         process.kill_and_wait().await;
-        outcome.map(|execution_result| process.rule_snapshot.classify_result(execution_result))
+        outcome.map(|execution_result| {
+            process
+                .rule_snapshot
+                .classify_result(&run.params, execution_result)
+        })
     }
 
     /// Returns the command and the text for its stdin.

@@ -257,8 +257,10 @@ impl Worker {
             runtime: Cell::default(),
         };
         let rule_snapshot = self.get_rule_snapshot();
-        let on_reply =
-            |run, execution_result| on_reply(run, rule_snapshot.classify_result(execution_result));
+        let on_reply = |run: Run, execution_result| {
+            let execution_result = rule_snapshot.classify_result(&run.params, execution_result);
+            on_reply(run, execution_result)
+        };
         let may_send_early = is_queue_empty
             && self.accepts_early_requests
             && self.request_count < self.request_limit
@@ -287,7 +289,8 @@ impl Worker {
         let failure = match outcome {
             Ok(Ok(Some((run, execution_result)))) => {
                 slot.predecessor_id.take();
-                return BatchEnd::Answered(run, rule_snapshot.classify_result(execution_result));
+                let execution_result = rule_snapshot.classify_result(&run.params, execution_result);
+                return BatchEnd::Answered(run, execution_result);
             }
             Ok(Ok(None)) => {
                 self.kill_and_wait().await;
@@ -317,10 +320,8 @@ impl Worker {
         }
         let Some(execution_result) = failure else {
             let (run, execution_result) = last_reply.expect("the batch has withheld a reply");
-            return BatchEnd::Interrupted(
-                vec![run],
-                rule_snapshot.classify_result(execution_result),
-            );
+            let execution_result = rule_snapshot.classify_result(&run.params, execution_result);
+            return BatchEnd::Interrupted(vec![run], execution_result);
         };
         let runs = Vec::from_iter(batch.runs.take().into_iter().map(|(_, run)| run));
         match execution_result {

@@ -1,6 +1,7 @@
 //! Gives the node's packages a second path in a namespace, which has no directory of the project above it.
 
 use std::ffi::{OsStr, OsString};
+use std::fs;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -10,30 +11,39 @@ use anyhow::Result;
 use super::namespace::{bind_path, mount_empty_directory};
 use super::open_path;
 
-/// A user namespace cannot add an entry to `/`. No user can write to the ancestors of this directory,
-/// and it holds only the statistics of file systems.
-const MOUNT_POINT: &str = "/proc/fs";
-const ALIAS: &str = "/proc/fs/nearfield";
+/// A user namespace cannot add an entry to `/`. Only root can write to the ancestors of these directories,
+/// and most hosts have one that is empty.
+const MOUNT_POINTS: [&str; 3] = ["/var/empty", "/var/opt", "/usr/games"];
+/// It holds only the statistics of file systems. Deno needs `--allow-all` to read below `/proc`.
+const FALLBACK_MOUNT_POINT: &str = "/proc/fs";
+const ALIAS_NAME: &str = "nearfield";
 
 pub(crate) struct PackagesAlias {
     directory: PathBuf,
+    alias: PathBuf,
 }
 
 impl PackagesAlias {
     /// Mounts `directory` again, and moves the working directory there. The calling process must be in
-    /// the function's namespaces. Returns `None` on a kernel that only emulates `/proc`.
+    /// the function's namespaces. Returns `None` if the host has no mount point for it.
     pub(super) fn mount(directory: &Path) -> Result<Option<Self>> {
-        if !Path::new(MOUNT_POINT).is_dir() {
+        let is_empty =
+            |path: &&str| fs::read_dir(path).is_ok_and(|mut entries| entries.next().is_none());
+        let mount_point = MOUNT_POINTS.into_iter().find(is_empty);
+        let mount_point = Path::new(mount_point.unwrap_or(FALLBACK_MOUNT_POINT));
+        if !mount_point.is_dir() {
             return Ok(None);
         }
+        let alias = mount_point.join(ALIAS_NAME);
         let working_directory = std::env::current_dir()?;
-        mount_empty_directory(MOUNT_POINT.as_ref())?;
-        bind_path(&open_path(directory)?, ALIAS.as_ref())?;
+        mount_empty_directory(mount_point)?;
+        bind_path(&open_path(directory)?, &alias)?;
         if let Ok(relative) = working_directory.strip_prefix(directory.canonicalize()?) {
-            std::env::set_current_dir(Path::new(ALIAS).join(relative))?;
+            std::env::set_current_dir(alias.join(relative))?;
         }
         Ok(Some(Self {
             directory: directory.join(""),
+            alias,
         }))
     }
 
@@ -54,7 +64,7 @@ impl PackagesAlias {
         let directory = self.directory.as_os_str().as_bytes();
         let (mut output, mut rest) = (Vec::new(), text.as_bytes());
         while let Some(index) = memchr::memmem::find(rest, directory) {
-            output.extend([&rest[..index], ALIAS.as_bytes(), b"/"].concat());
+            output.extend([&rest[..index], self.alias.as_os_str().as_bytes(), b"/"].concat());
             rest = &rest[index + directory.len()..];
         }
         OsString::from_vec([&output, rest].concat())

@@ -1,6 +1,6 @@
 //! The paths at which the host has, or may get, other bytes for a version's pinned files.
 //!
-//! A namespace mounts the pinned copy on each. Landlock cannot do that, and denies reading them.
+//! A namespace mounts the pinned copy on each. Landlock cannot do that, and denies reading those that differ.
 //! See `journal/pinned-files-in-the-sandbox.md`.
 
 use std::io::{self, Write};
@@ -65,6 +65,14 @@ impl Redirections {
         .filter_map(|entries| Some((entries[0].0.parent()?, entries)))
     }
 
+    pub(crate) fn has_path_below(&self, directory: &Path) -> bool {
+        directory.canonicalize().is_ok_and(|directory| {
+            (self.iter_directories())
+                .filter_map(|(parent, _)| parent.canonicalize().ok())
+                .any(|parent| parent.starts_with(&directory))
+        })
+    }
+
     /// Returns the canonical paths that Landlock must deny, including missing entries of existing directories.
     pub(super) fn list_unreadable_paths(&self) -> Vec<PathBuf> {
         let mut paths = Vec::new();
@@ -80,17 +88,10 @@ impl Redirections {
                 paths.push(path);
             }
         }
-        // The copy cannot move away from these. Files that apply to a directory's descendants are
-        // usually hidden, and the function may open the others by their absolute paths.
+        // The copy cannot move away from these. Libraries search them for `.env` unasked, and the
+        // function may open the other files by their absolute paths.
         let ancestors = (self.shared_ancestor.iter()).flat_map(|shared| shared.path.ancestors());
-        let entries = ancestors.flat_map(fs::read_dir).flatten().flatten();
-        let hidden_entries =
-            entries.filter(|entry| entry.file_name().as_encoded_bytes()[0] == b'.');
-        paths.extend(
-            hidden_entries
-                .map(|entry| entry.path())
-                .filter(|path| path.is_file()),
-        );
+        paths.extend((ancestors.map(|path| path.join(".env"))).filter(|path| path.is_file()));
         paths
     }
 
@@ -178,5 +179,7 @@ fn hide_original(path: &Path) -> io::Result<()> {
 
 fn is_mount_point(directory: &Path) -> io::Result<bool> {
     let get_device = |path: &Path| path.metadata().map(|metadata| get_file_id(&metadata).0);
-    Ok(get_device(directory)? != get_device(&directory.join(".."))?)
+    // Resolving `..` would need the permission to search `directory`.
+    let directory = directory.canonicalize()?;
+    Ok(get_device(&directory)? != get_device(directory.parent().unwrap_or(&directory))?)
 }

@@ -4,7 +4,7 @@
 //! file. So a replacement of such an entry is unreadable, and an original becomes readable if such an entry
 //! replaces it.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::os::unix::fs::MetadataExt;
@@ -12,11 +12,12 @@ use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
 use foldhash::HashSet;
+use nearfield_wire::{Sha256Digest, compute_sha256};
 
-use super::Sandbox;
 use super::directory_stamp::{DirectoryStamp, FileId, get_file_id};
 use super::landlock_rules::{list_readable_paths, list_unreadable_paths};
 use super::private_directory::list_spellings;
+use super::{Sandbox, UneditedOriginals};
 use crate::ExecutionResult;
 
 /// Libraries read its files unasked, and take an unreadable one for a missing one.
@@ -34,7 +35,25 @@ enum Staleness {
 
 /// The default is that of a process without rules.
 #[derive(Clone, Default)]
-pub(crate) struct RuleSnapshot(Option<Rc<Rules>>);
+pub(crate) struct RuleSnapshot(Option<(Rc<Rules>, Rc<RetriedRequests>)>);
+
+/// The digests of a function's parameters whose last error on this node was made transient.
+#[derive(Default)]
+pub(crate) struct RetriedRequests(RefCell<HashSet<Sha256Digest>>);
+
+impl RetriedRequests {
+    const MAX_COUNT: usize = 100_000;
+
+    /// Returns false if the request has had its retry. A file that is replaced during every run would
+    /// otherwise keep it from ever failing.
+    fn grant_retry(&self, params: &[u8]) -> bool {
+        let (mut digests, digest) = (self.0.borrow_mut(), compute_sha256(params));
+        if digests.len() >= Self::MAX_COUNT {
+            digests.clear();
+        }
+        !digests.remove(&digest) && digests.insert(digest)
+    }
+}
 
 struct Rules {
     directories: BTreeMap<PathBuf, WatchedDirectory>,
@@ -42,6 +61,7 @@ struct Rules {
     readable_ids: HashSet<FileId>,
     /// Their replacement is no loss.
     protected_paths: BTreeSet<PathBuf>,
+    unedited_originals: UneditedOriginals,
     staleness: Cell<Staleness>,
 }
 
@@ -56,12 +76,15 @@ impl RuleSnapshot {
     pub const REPLACEMENT_REASON: &str = "a file that its sandbox has a rule for was replaced";
 
     /// Must precede the process's entry into `sandbox`, which uses Landlock.
-    pub async fn record(sandbox: Sandbox) -> Result<Self, String> {
-        let rules = tokio::task::spawn_blocking(|| Rules::record(sandbox)).await;
-        match rules.expect("`record` does not panic") {
-            Ok(rules) => Ok(Self(Some(Rc::new(rules)))),
-            Err(error) => Err(format!("{error:#}")),
-        }
+    pub async fn record(
+        sandbox: Sandbox,
+        unedited_originals: UneditedOriginals,
+        retried_requests: Rc<RetriedRequests>,
+    ) -> Self {
+        let rules =
+            tokio::task::spawn_blocking(|| Rules::record(sandbox, unedited_originals)).await;
+        let rules = Rc::new(rules.expect("`record` does not panic"));
+        Self(Some((rules, retried_requests)))
     }
 
     pub fn is_outdated(&self) -> bool {
@@ -69,10 +92,22 @@ impl RuleSnapshot {
     }
 
     /// Keeps an outcome that the outdated rules may have caused from being saved.
-    pub fn classify_result(&self, execution_result: ExecutionResult) -> ExecutionResult {
+    pub fn classify_result(
+        &self,
+        params: &[u8],
+        execution_result: ExecutionResult,
+    ) -> ExecutionResult {
+        let Some((_, retried_requests)) = &self.0 else {
+            return execution_result;
+        };
         match (execution_result, self.check_staleness()) {
             (execution_result, Staleness::None) => execution_result,
-            (ExecutionResult::Error(message), _) => ExecutionResult::Transient(message),
+            (ExecutionResult::Error(message), staleness)
+                if staleness == Staleness::AffectsResults
+                    || retried_requests.grant_retry(params) =>
+            {
+                ExecutionResult::Transient(message)
+            }
             (ExecutionResult::Result(_), Staleness::AffectsResults) => {
                 ExecutionResult::Transient(format!(
                     "the result was discarded, because {}",
@@ -85,9 +120,12 @@ impl RuleSnapshot {
 
     /// The rules keep the directories in the kernel's cache, so this does not wait for the disk.
     fn check_staleness(&self) -> Staleness {
-        let Some(rules) = &self.0 else {
+        let Some((rules, _)) = &self.0 else {
             return Staleness::None;
         };
+        if rules.unedited_originals.has_changes() {
+            rules.staleness.set(Staleness::AffectsResults);
+        }
         for (path, directory) in &rules.directories {
             let stamp = DirectoryStamp::read(path);
             if stamp.may_differ_from(directory.stamp.replace(stamp)) {
@@ -112,8 +150,7 @@ impl WatchedDirectory {
 }
 
 impl Rules {
-    fn record(mut sandbox: Sandbox) -> anyhow::Result<Self> {
-        sandbox.load_redirections()?;
+    fn record(sandbox: Sandbox, unedited_originals: UneditedOriginals) -> Self {
         let mut directories = BTreeMap::new();
         for (path, entries) in sandbox.redirections.iter_directories() {
             let directory =
@@ -141,7 +178,7 @@ impl Rules {
                 .iter()
                 .flat_map(|path| list_spellings(path)),
         );
-        Ok(Self {
+        Self {
             directories,
             readable_ids: readable_paths
                 .iter()
@@ -149,8 +186,9 @@ impl Rules {
                 .collect(),
             readable_paths: HashSet::from_iter(readable_paths),
             protected_paths,
+            unedited_originals,
             staleness: Cell::default(),
-        })
+        }
     }
 
     fn check_directory(&self, path: &Path, directory: &WatchedDirectory) -> Staleness {

@@ -1,7 +1,7 @@
 //! Every path to a pinned file gives a function the pinned bytes or an error.
 
 use std::fs;
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{DirBuilderExt, symlink};
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
@@ -13,7 +13,7 @@ use nearfield_worker::SandboxMechanism::{Landlock, Namespace};
 use nearfield_worker::{Redirections, Sandbox, SandboxMechanism, SharedAncestor};
 use tempfile::TempDir;
 
-use crate::fixture::{TIMEOUT, TestRunner, build_worker_script};
+use crate::fixture::{TIMEOUT, TestRunner, assert_error_contains, build_worker_script};
 
 const FILES: [&str; 6] = ["*.py", "src", "data/*.json", "model", "linked", "shell"];
 /// Relative to the project's parent. `alias` is a link to the project.
@@ -206,13 +206,102 @@ fn a_running_worker_reads_no_edited_original() -> Result<()> {
     let mut runner = project.create_runner(Landlock, Worker, &build_worker_script("", &handler))?;
     assert_eq!(
         runner.run_execution("{}"),
-        Ok(get_expected_output(Landlock))
+        Ok(get_expected_output(Namespace))
     );
     for (name, edit) in EDITS {
         edit(&project)?;
         let output = runner.run_execution("{}");
         assert_eq!(output, Ok(get_expected_output(Landlock)), "{name}");
     }
+    Ok(())
+}
+
+#[test]
+fn an_unedited_original_is_readable_beside_an_edited_one_under_landlock() -> Result<()> {
+    let project = Project::create()?;
+    write_file(&project.get_path("app/src/limits.ini"), "pinned")?;
+    write_file(&project.get_path("app/.yard.ini"), "unpinned")?;
+    let script =
+        "cd $ROOT/app; cat src/limits.ini .yard.ini; cat src/library/module.py || printf error";
+    let mut runner = project.create_runner(Landlock, Program, script)?;
+    assert_eq!(runner.run_execution("{}").unwrap(), "pinnedunpinnedpinned");
+    for (content, expected) in [("edited", "error"), ("pinned", "pinned")] {
+        write_file(&project.get_path("app/src/library/module.py"), content)?;
+        assert_eq!(
+            runner.run_execution("{}"),
+            Ok(format!("pinnedunpinned{expected}"))
+        );
+    }
+    Ok(())
+}
+
+#[test]
+fn a_new_file_beside_unedited_originals_is_readable_under_landlock() -> Result<()> {
+    let project = Project::create()?;
+    let script = "cd $ROOT/app/data; printf new > journal; cat journal";
+    let mut runner = project.create_runner(Landlock, Program, script)?;
+    assert_eq!(runner.run_execution("{}").unwrap(), "new");
+    Ok(())
+}
+
+#[test]
+fn temporary_files_work_above_an_edited_original_under_landlock() -> Result<()> {
+    let project = Project::create()?;
+    let script = "file=$(mktemp); printf new > $file; cat $file; rm $file";
+    let mut runner = project.create_runner(Landlock, Program, script)?;
+    EDITS[0].1(&project)?;
+    assert_eq!(runner.run_execution("{}").unwrap(), "new");
+    Ok(())
+}
+
+#[test]
+fn an_edit_during_a_request_discards_its_result_under_landlock() -> Result<()> {
+    let addition: Edit = |project| write_file(&project.get_path("app/src/plugin.py"), "edited");
+    for (name, edit) in EDITS.into_iter().chain([("file added", addition)]) {
+        let (project, signals) = (Project::create()?, TempDir::new()?);
+        let script = format!(
+            "cd {:?}; touch started; until [ -e edited ]; do sleep 0.01; done",
+            signals.path()
+        );
+        let mut runner = project.create_runner(Landlock, Program, &script)?;
+        let id = runner.start_execution("{}", Vec::new());
+        runner.wait_until(|_| signals.path().join("started").exists());
+        edit(&project)?;
+        fs::write(signals.path().join("edited"), "")?;
+        assert_error_contains(
+            runner.wait_for_result(id),
+            "transient: the result was discarded",
+        );
+        assert_eq!(runner.run_execution("{}"), Ok(String::new()), "{name}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_function_creates_an_excluded_file_in_a_pinned_directory() -> Result<()> {
+    for mechanism in [Namespace, Landlock] {
+        for exclusion in ["!src/library/*.log", "!**/*.log"] {
+            let mut project = Project::create()?;
+            (project.config.files.as_mut().unwrap()).push(exclusion.into());
+            let script = "printf called > $ROOT/app/src/library/worker.log";
+            let mut runner = project.create_runner(mechanism, Program, script)?;
+            assert_eq!(runner.run_execution("{}"), Ok(String::new()), "{exclusion}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_private_bytecode_directory_does_not_prevent_the_start() -> Result<()> {
+    let project = Project::create()?;
+    let path = project.get_path("app/__pycache__");
+    fs::DirBuilder::new().mode(0o700).create(&path)?;
+    // Only root can create another user's directory.
+    if std::os::unix::fs::chown(&path, Some(65534), Some(65534)).is_err() {
+        return Ok(());
+    }
+    let mut runner = project.create_runner(Namespace, Program, "cat main.py")?;
+    assert_eq!(runner.run_execution("{}").unwrap(), "pinned");
     Ok(())
 }
 
@@ -360,7 +449,7 @@ fn a_deployed_version_outlasts_edits_to_the_directory_that_its_command_names() -
     write_file(&root.join("main"), "cat rules/*")?;
     write_file(
         &root.join("search"),
-        r#"case $PWD in /proc/*) printf " outside";; esac"#,
+        r#"case $PWD in /proc/fs/*|/var/empty/*|/var/opt/*|/usr/games/*) printf " outside";; esac"#,
     )?;
     write_file(&root.join("rules/first"), "pinned")?;
     let cluster = LocalCluster::start(env!("CARGO_BIN_EXE_nearfield"), &["--compute-nodes", "3"])?;
@@ -384,6 +473,47 @@ mod known_issues {
 
     use super::*;
     use crate::guard_process::stop_guard;
+
+    #[test]
+    #[should_panic(expected = "the new file is unreadable")]
+    fn a_new_file_beside_an_edited_original_is_readable_under_landlock() {
+        let project = Project::create().unwrap();
+        let script = "cd $ROOT/app/data; printf new > journal; cat journal";
+        let mut runner = project.create_runner(Landlock, Program, script).unwrap();
+        EDITS[0].1(&project).unwrap();
+        let outcome = runner.run_execution("{}");
+        assert_eq!(outcome, Ok("new".into()), "the new file is unreadable");
+    }
+
+    #[test]
+    #[should_panic(expected = "the result hides the failure")]
+    fn a_result_that_hides_a_denied_original_is_not_saved() {
+        let project = Project::create().unwrap();
+        let script = "cat $ROOT/app/main.py || printf default";
+        let mut runner = project.create_runner(Landlock, Program, script).unwrap();
+        EDITS[0].1(&project).unwrap();
+        let outcome = runner.run_execution("{}");
+        assert_ne!(
+            outcome,
+            Ok("default".into()),
+            "the result hides the failure"
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "a function read the added file")]
+    fn a_file_that_is_added_beside_unpinned_ones_after_the_installation_is_not_read() {
+        let project = Project::create().unwrap();
+        let script = "cat $ROOT/app/plugin.py || printf error";
+        let mut runner = project.create_runner(Namespace, Program, script).unwrap();
+        write_file(&project.get_path("app/plugin.py"), "edited").unwrap();
+        let outcome = runner.run_execution("{}");
+        assert_eq!(
+            outcome,
+            Ok("error".into()),
+            "a function read the added file"
+        );
+    }
 
     #[test]
     #[should_panic(expected = "the search found the project's file")]

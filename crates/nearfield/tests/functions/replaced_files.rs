@@ -14,7 +14,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use tempfile::TempDir;
 
-use crate::fixture::{TIMEOUT, TestRunner, build_worker_script};
+use crate::fixture::{TIMEOUT, TestRunner, assert_error_contains, build_worker_script};
 use crate::guard_process::stop_guard;
 
 fn write_files(root: &Path, names: &[&str], content: &str) -> Result<()> {
@@ -115,7 +115,11 @@ fn a_running_worker_sees_the_other_entries_beside_the_credentials_change() -> Re
     let mut runner = start_worker(root, Namespace, "* */*")?;
     let (worker, content) = read_files(&mut runner);
     assert_eq!(content, "deletedmodel");
-    write_files(root, &["credentials.new/key", "key.pem.new"], "secret")?;
+    // `write_files` would stage them as `temporary`, which is an ordinary entry.
+    fs::create_dir(root.join("credentials.new"))?;
+    for name in ["credentials.new/key", "key.pem.new"] {
+        fs::write(root.join(name), "secret")?;
+    }
     fs::remove_file(root.join("deleted"))?;
     write_files(root, &["added/file", "model"], "new")?;
     wait_until("the new entries", TIMEOUT, || {
@@ -176,6 +180,26 @@ fn a_file_that_is_replaced_beside_a_hidden_path_stays_readable_under_landlock() 
     assert_eq!(read_files(&mut runner).1, "model");
     write_files(directory.path(), &["model"], "new")?;
     assert_eq!(read_files(&mut runner).1, "new");
+    Ok(())
+}
+
+#[test]
+fn a_replacement_during_every_run_makes_only_the_first_error_transient() -> Result<()> {
+    let (directory, signals) = (TempDir::new()?, TempDir::new()?);
+    let root = directory.path();
+    write_files(root, &["credentials/key", "status.json"], "content")?;
+    let script = format!(
+        "cd {:?}; touch started; until [ -e replaced ]; do sleep 0.01; done; rm started replaced; exit 1",
+        signals.path()
+    );
+    let mut runner = create_runner(root, Landlock, Program, &script);
+    for expected in ["transient: ", "error: "] {
+        let id = runner.start_execution("{}", Vec::new());
+        runner.wait_until(|_| signals.path().join("started").exists());
+        write_files(root, &["status.json"], "content")?;
+        fs::write(signals.path().join("replaced"), "")?;
+        assert_error_contains(runner.wait_for_result(id), expected);
+    }
     Ok(())
 }
 

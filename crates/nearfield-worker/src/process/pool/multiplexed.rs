@@ -69,11 +69,9 @@ impl<'a> MultiplexedService<'a> {
                 }
                 for (run, execution_result) in interruption.ended {
                     self.dispatcher.end_request(index);
-                    run.end(
-                        self.rule_snapshot
-                            .borrow()
-                            .classify_result(execution_result),
-                    );
+                    let execution_result = (self.rule_snapshot.borrow())
+                        .classify_result(&run.params, execution_result);
+                    run.end(execution_result);
                 }
                 return Some(reason);
             }
@@ -110,7 +108,7 @@ impl RequestSource for MultiplexedService<'_> {
         let execution_result = self
             .rule_snapshot
             .borrow()
-            .classify_result(execution_result);
+            .classify_result(&run.params, execution_result);
         let (pool, index) = (self.pool, self.index);
         (pool.usage.borrow_mut()).record_batch(pool.count_workers(&WorkerState::Busy));
         // A retiring worker's last requests say nothing about its replacement.

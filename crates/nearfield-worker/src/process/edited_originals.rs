@@ -1,0 +1,58 @@
+//! Under Landlock, denies a process the originals that differ from its pinned files.
+
+use std::env;
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
+
+use tokio::process::Command;
+
+use crate::sandbox::{Sandbox, UneditedOriginals};
+
+const TEMPORARY_DIRECTORY_VARIABLE: &str = "TMPDIR";
+const BYTECODE_PREFIX_VARIABLE: &str = "PYTHONPYCACHEPREFIX";
+
+/// Adapts the variables of `command` to the denied originals, and returns the others.
+pub(super) async fn deny_originals(
+    sandbox: &mut Sandbox,
+    command: &mut Command,
+    home_directory: &Path,
+) -> Result<UneditedOriginals, String> {
+    let temporary_directory = find_variable(command, TEMPORARY_DIRECTORY_VARIABLE)
+        .map_or_else(env::temp_dir, PathBuf::from);
+    let (mut updated, fallback_directory) = (sandbox.clone(), home_directory.join("tmp"));
+    let task = tokio::task::spawn_blocking(move || {
+        let originals = updated.allow_unedited_originals()?;
+        // New files are unreadable in each directory above a denied path.
+        let needs_fallback = updated.redirections.has_path_below(&temporary_directory);
+        if needs_fallback {
+            std::fs::create_dir_all(&fallback_directory)?;
+        }
+        anyhow::Ok((
+            updated,
+            originals,
+            needs_fallback.then_some(fallback_directory),
+        ))
+    });
+    let (updated, originals, fallback_directory) = (task.await)
+        .expect("the comparison does not panic")
+        .map_err(|error| format!("{error:#}"))?;
+    *sandbox = updated;
+    if let Some(directory) = fallback_directory {
+        command.env(TEMPORARY_DIRECTORY_VARIABLE, directory);
+    }
+    // Python would load the bytecode of a denied original, which another version may have cached.
+    if let Some(prefix) = find_variable(command, BYTECODE_PREFIX_VARIABLE)
+        && !sandbox.redirections.paths.is_empty()
+        && let Some(name) = (sandbox.redirections_file.as_deref()).and_then(Path::file_stem)
+    {
+        command.env(BYTECODE_PREFIX_VARIABLE, Path::new(&prefix).join(name));
+    }
+    Ok(originals)
+}
+
+/// Returns the value that the process of `command` would get, unless it is empty.
+fn find_variable(command: &Command, name: &str) -> Option<OsString> {
+    let change = command.as_std().get_envs().find(|entry| entry.0 == name);
+    let value = change.map_or_else(|| env::var_os(name), |entry| entry.1.map(Into::into));
+    value.filter(|value| !value.is_empty())
+}

@@ -1,0 +1,15 @@
+# The mounts on originals covered too much and too little
+
+An independent tester (a model) found these in [the covering of originals](pinned-files-in-the-sandbox.md). The first four worked on 0.7.0. No fix's cost was measured.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| The wheel `datasets` was mounted over the project's `datasets/*.csv`, and `[]` was saved. | An editable install puts the project on `sys.path`, where any directory counted as the host's copy. | Outside an installer's directories, only an existing module or regular package is covered. | `a_requirement_covers_no_data_directory_of_a_project_on_the_search_path` |
+| Creating an excluded log failed with `EROFS`. | Its directory took one mount, since the exclusion matched nothing yet. | A directory in which an exclusion can match is covered file by file. | `a_function_creates_an_excluded_file_in_a_pinned_directory` |
+| No worker started beside another user's `__pycache__`. | Resolving `__pycache__/..` needs the search permission. | The parent comes from the canonical path. | `a_private_bytecode_directory_does_not_prevent_the_start` |
+| `deno run --allow-read` could not read a pinned file. | Deno needs `--allow-all` below `/proc`. | The copy is mounted on an empty system directory, and below `/proc` only if the host has none. | None, since the tests have no Deno |
+| After a rollback, version 1 imported a module of version 2. | One `py.typed` made the package be covered file by file, so added files stayed visible. | Modules that `files` matches but the version lacks are hidden. | `the_modules_of_a_later_version_are_hidden_beside_unpinned_files` |
+| With `PYTHONPYCACHEPREFIX`, version 2 ran the bytecode of version 1. | Both copies appear at one path, with equal size and the second of their download. | A copy's modification time is derived from its content. Under Landlock, a process with denied originals gets its own prefix. | `copies_of_equal_length_differ_in_the_second_of_their_modification` |
+
+Only modules are hidden. `files = ["*.json"]` also matches a later output of the function, which it must still be able to write.
+The node lists them when it loads the version, so one that is added afterwards stays visible, which is a known issue.
