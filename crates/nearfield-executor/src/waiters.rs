@@ -305,6 +305,14 @@ impl Waiters {
         }
     }
 
+    /// Returns for how long a router or a peer may repeat one of the calls. Submitted jobs do not count.
+    pub fn compute_wait_duration(&self, now: Time) -> Duration {
+        let deadlines = (self.iter_calls())
+            .filter(|call| !call.is_submitter() && !call.flags.contains(InterestFlags::SUBMITTED))
+            .map(|call| call.deadline);
+        deadlines.fold(now, Time::max) - now
+    }
+
     /// The work is charged to the first caller of the highest rank. It is a child if any caller is a
     /// function, whose worker waits for it whatever the other callers' priority.
     pub fn compute_options(&self) -> SchedulingOptions {

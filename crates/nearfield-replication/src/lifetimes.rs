@@ -86,7 +86,15 @@ impl Lifetimes {
             return None;
         }
         let times = self.get_times(record);
-        self.compute_effective_expiry(record.identity.as_ref(), record.header.kind, times)
+        let expiry =
+            self.compute_effective_expiry(record.identity.as_ref(), record.header.kind, times)?;
+        Some(match record.get_crash_details().zip(times.saved_at) {
+            Some((details, saved_at)) if Rule::WaitingCallKeepsAttempts.is_enforced() => {
+                let wait_duration = Duration::from_secs(details.wait_seconds.into());
+                expiry.max(compute_expiry(saved_at, wait_duration))
+            }
+            _ => expiry,
+        })
     }
 
     pub fn get_retention_seconds(&self, record: &OutcomeRecord) -> Option<u64> {

@@ -174,6 +174,14 @@ pub(crate) enum ClaimMessage {
     HolderStatus(Ballot, HolderStatus),
 }
 
+/// The request and the callers for which a claim is made.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct ClaimOrigin {
+    pub identity: Identity,
+    /// The time from the claim to its callers' latest deadline.
+    pub wait_seconds: u32,
+}
+
 /// From a coordinator to each replica.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Request {
@@ -189,7 +197,7 @@ pub(crate) enum Request {
             skip_serializing_if = "Option::is_none",
             deserialize_with = "deserialize_trailing"
         )]
-        identity: Option<Identity>,
+        origin: Option<ClaimOrigin>,
     },
     Prepare {
         ballot: Ballot,

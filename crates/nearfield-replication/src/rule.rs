@@ -47,6 +47,8 @@ pub enum Rule {
     CountUnknownAttempts,
     /// Crashed attempts do not expire while a job of their request is pending.
     PendingJobKeepsAttempts,
+    /// A crashed attempt does not expire before the deadline of the calls for which it ran.
+    WaitingCallKeepsAttempts,
     /// Dead holders' first attempts in different configurations count separately.
     CountAttemptsPerConfiguration,
     /// A replica syncs a grant before it acknowledges or names it.

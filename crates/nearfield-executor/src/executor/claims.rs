@@ -50,11 +50,14 @@ impl<S: Storage> Executor<S> {
         let job = self.jobs.get_job_mut(key);
         (job.operation_started_at, job.claim_id) = (now, claim_id);
         let identity = job.identity.clone();
-        // The replicas' count may have expired while the callers waited for this rerun.
-        let has_started = match self.rerun_gate.has_worker_crash(key) {
-            true => self.engine.start_last_claim(now, key, identity, is_long),
-            false => self.engine.start_claim(now, key, identity, is_long),
+        let wait_duration = job.waiters.compute_wait_duration(now);
+        // A detached call has no deadline, so the replicas' count may have expired before this rerun.
+        let attempt = match self.rerun_gate.has_worker_crash(key) {
+            true => MAX_ATTEMPTS,
+            false => 1,
         };
+        let has_started =
+            (self.engine).start_attempt(now, key, identity, attempt, is_long, wait_duration);
         assert!(has_started, "a job has one operation at a time");
     }
 

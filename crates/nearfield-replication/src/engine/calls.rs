@@ -22,32 +22,27 @@ impl<S: Storage> Engine<S> {
 
     /// Claims the right to run `identity`, unless it has a saved outcome or a running holder.
     pub fn start_claim(&mut self, now: Time, key: Key, identity: Identity, is_long: bool) -> bool {
-        self.start_operation(
-            now,
-            key,
-            identity,
-            OperationKind::Claim {
-                attempt: 1,
-                is_long,
-            },
-        )
+        self.start_attempt(now, key, identity, 1, is_long, Duration::ZERO)
     }
 
-    /// Like [`start_claim`](Self::start_claim), for a request that has crashed since its callers began to wait.
-    pub fn start_last_claim(
+    /// Like [`start_claim`](Self::start_claim), from `attempt` on. If the run crashes, its attempt
+    /// lasts at least `wait_duration`, which is how long its callers may still wait.
+    pub fn start_attempt(
         &mut self,
         now: Time,
         key: Key,
         identity: Identity,
+        attempt: u8,
         is_long: bool,
+        wait_duration: Duration,
     ) -> bool {
-        let attempt = crate::MAX_ATTEMPTS;
-        self.start_operation(
-            now,
-            key,
-            identity,
-            OperationKind::Claim { attempt, is_long },
-        )
+        let wait_seconds = wait_duration.as_millis().div_ceil(1000);
+        let kind = OperationKind::Claim {
+            attempt,
+            is_long,
+            wait_seconds: wait_seconds.try_into().unwrap_or(u32::MAX),
+        };
+        self.start_operation(now, key, identity, kind)
     }
 
     /// Clears a saved error or exhausted attempts.

@@ -16,9 +16,9 @@ use nearfield_wire::{Key, Selector, Time};
 use super::maps::{IDENTITY, KEY, create_initial_map, declare_dead, get_copyset, get_incarnation};
 use crate::database::Database;
 use crate::job::{JobEvidence, JobOperation, convert_job_key};
-use crate::message::{JobReport, Reply, Request, Vote};
+use crate::message::{ClaimOrigin, JobReport, Reply, Request, Vote};
 use crate::outcome::{OutcomeHeader, OutcomeRecord, OutcomeTimes};
-use crate::replica::Replica;
+use crate::replica::{CrashDetails, Replica};
 use crate::rule::{REMOVED_RULE, Rule};
 use crate::topology::Topology;
 use crate::{Ballot, JobInputs, JobRequest, JobUpdate, MemoryStorage, OutcomeKind};
@@ -130,8 +130,8 @@ impl Node {
         self.store_outcome(1, OutcomeKind::Error, 1, times);
     }
 
-    /// Records one crashed attempt, which expires at `EXPIRY_SECONDS`.
-    fn store_crash(&mut self, is_node_crash: bool) {
+    /// Records one crashed attempt, whose retention ends at `EXPIRY_SECONDS`.
+    fn store_crash(&mut self, is_node_crash: bool, wait_seconds: u32) {
         let version = FunctionVersion {
             version: String::from_utf8_lossy(IDENTITY.as_ref().version).into(),
             digest: [0; 32],
@@ -157,13 +157,26 @@ impl Node {
         age.set_bounds(AgeBounds::new(counter, Time::ZERO, Duration::ZERO));
         if !is_node_crash {
             let times = self.replica.lifetimes.create_times(None);
-            return self.store_outcome(1, OutcomeKind::Tombstone, 1, times);
+            let header =
+                OutcomeHeader::new(self.create_ballot(1), OutcomeKind::Tombstone, 1, times);
+            let details = CrashDetails {
+                wait_seconds,
+                ..CrashDetails::default()
+            };
+            self.store_record(
+                KEY,
+                OutcomeRecord::new(header, IDENTITY.clone(), &details.encode()),
+            );
+            return;
         }
         let claim = Request::Claim {
             ballot: self.create_ballot(1),
             attempt: 1,
             is_tracked: false,
-            identity: Some(IDENTITY.clone()),
+            origin: Some(ClaimOrigin {
+                identity: IDENTITY.clone(),
+                wait_seconds,
+            }),
         };
         self.send_request(KEY, claim);
         (self.topology).replace_map(declare_dead(&self.topology.map, &[1]));
@@ -243,6 +256,22 @@ impl Node {
         }
     }
 
+    fn expire_attempts(&mut self) {
+        self.replica.expire_outcomes().unwrap();
+        (self.replica.update_crashed_grants(&self.topology.map)).unwrap();
+    }
+
+    fn has_crashed_attempt(&mut self) -> bool {
+        let reply = self.send_request(KEY, Request::Lookup(self.create_ballot(9)));
+        matches!(
+            reply.vote,
+            Vote::Empty {
+                dead_attempt: 1,
+                ..
+            }
+        )
+    }
+
     fn is_job_pending(&mut self) -> bool {
         let lookup = Request::Lookup(self.create_ballot(9));
         match self.send_request(get_job_key(), lookup).vote {
@@ -303,27 +332,15 @@ fn find_wrong_attempt_count(removal: Removal, is_node_crash: bool) -> Option<Vec
     ];
     list_permutations(&steps).into_iter().find(|steps| {
         let mut node = Node::new();
-        node.store_crash(is_node_crash);
+        node.store_crash(is_node_crash, 0);
         for step in steps {
             match step {
-                Step::DropOutcome => {
-                    node.replica.expire_outcomes().unwrap();
-                    (node.replica.update_crashed_grants(&node.topology.map)).unwrap();
-                }
+                Step::DropOutcome => node.expire_attempts(),
                 _ => node.take_step(*step, removal, &job),
             }
         }
         let earlier_steps = steps.split(|step| *step == Step::RemoveOutcome).next();
-        let vote = node
-            .send_request(KEY, Request::Lookup(node.create_ballot(9)))
-            .vote;
-        let has_attempt = matches!(
-            vote,
-            Vote::Empty {
-                dead_attempt: 1,
-                ..
-            }
-        );
+        let has_attempt = node.has_crashed_attempt();
         match removal {
             Removal::Expiry => earlier_steps.unwrap().contains(&Step::StoreJob) && !has_attempt,
             _ => has_attempt,
@@ -340,6 +357,44 @@ fn pending_job_keeps_its_crashed_attempt_until_that_is_deleted() {
         }
         REMOVED_RULE.set(Some(Rule::PendingJobKeepsAttempts));
         assert!(find_wrong_attempt_count(Removal::Expiry, is_node_crash).is_some());
+    }
+}
+
+/// Returns an order after which the attempt of a call that outlasts the retention has a wrong lifetime.
+fn find_wrong_lifetime_beside_call(removal: Removal, is_node_crash: bool) -> Option<Vec<Step>> {
+    let unused_job = Node::new().prepare_submit(Node::new().create_ballot(3));
+    let steps = [Step::RemoveOutcome, Step::DropOutcome, Step::Restart];
+    list_permutations(&steps).into_iter().find(|steps| {
+        let mut node = Node::new();
+        let wait_seconds = 2 * EXPIRY_SECONDS;
+        node.store_crash(is_node_crash, wait_seconds as u32);
+        for step in steps {
+            match step {
+                Step::DropOutcome => node.expire_attempts(),
+                _ => node.take_step(*step, removal, &unused_job),
+            }
+        }
+        let presences = [wait_seconds, wait_seconds + 1].map(|age_seconds| {
+            node.age_seconds = age_seconds;
+            node.update_lifetimes();
+            node.has_crashed_attempt()
+        });
+        presences != [removal == Removal::Expiry, false]
+    })
+}
+
+#[test]
+fn waiting_call_keeps_its_crashed_attempt_until_its_deadline_or_a_deletion() {
+    for is_node_crash in [false, true] {
+        REMOVED_RULE.set(None);
+        for removal in [Removal::Deletion, Removal::Expiry] {
+            assert_eq!(
+                find_wrong_lifetime_beside_call(removal, is_node_crash),
+                None
+            );
+        }
+        REMOVED_RULE.set(Some(Rule::WaitingCallKeepsAttempts));
+        assert!(find_wrong_lifetime_beside_call(Removal::Expiry, is_node_crash).is_some());
     }
 }
 

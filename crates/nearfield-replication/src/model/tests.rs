@@ -12,14 +12,17 @@ const SECOND: usize = FIRST + 1;
 const CLAIM: OperationKind = OperationKind::Claim {
     attempt: 1,
     is_long: false,
+    wait_seconds: 0,
 };
 const SECOND_CLAIM: OperationKind = OperationKind::Claim {
     attempt: 2,
     is_long: false,
+    wait_seconds: 0,
 };
 const SECOND_LONG_CLAIM: OperationKind = OperationKind::Claim {
     attempt: 2,
     is_long: true,
+    wait_seconds: 0,
 };
 const RESET: OperationKind = OperationKind::RESET;
 const REPLACE_REPLICA: [Decision; 2] =

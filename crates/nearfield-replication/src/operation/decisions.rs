@@ -11,7 +11,7 @@ use super::{
 };
 use crate::ballot::HeldClaim;
 use crate::message::{ClaimMessage, Request, Vote};
-use crate::outcome::{OutcomeHeader, OutcomeRecord, OutcomeTimes};
+use crate::outcome::{Body, OutcomeHeader, OutcomeRecord, OutcomeTimes};
 use crate::rule::Rule;
 use crate::{Ballot, FailureReason, MAX_ATTEMPTS, OutcomeKind, ResetResult};
 
@@ -72,7 +72,12 @@ impl Operation {
         match (decision, &mut self.kind) {
             // An executor keeps its outcome until it can be saved.
             (None, _) | (Some(Decision::Failed(_)), OperationKind::Save(_)) => return false,
-            (Some(Decision::Granted), &mut OperationKind::Claim { attempt, is_long }) => {
+            (
+                Some(Decision::Granted),
+                &mut OperationKind::Claim {
+                    attempt, is_long, ..
+                },
+            ) => {
                 self.may_follow_unknown_attempt &= !is_long;
                 let grantors = round
                     .iter_members()
@@ -289,7 +294,7 @@ impl Operation {
                 return self.back_off(context);
             }
         }
-        let header = &mut Arc::make_mut(&mut record).header;
+        let OutcomeRecord { header, body, .. } = Arc::make_mut(&mut record);
         header.ballot = ballot;
         // Storing a tombstone again discards the grants below it, so it takes over their count.
         if header.kind == OutcomeKind::Tombstone && keeps_attempts {
@@ -302,6 +307,10 @@ impl Operation {
                     map_version: header.times.map_version.max(times.map_version),
                     ..**times
                 };
+                // The refusal answers the callers for which the first attempt was kept.
+                if dead_attempt >= MAX_ATTEMPTS {
+                    *body = Body::Inline(Bytes::new());
+                }
             }
             header.attempt = header.attempt.max(dead_attempt);
             // A deletion may hide this node's own tombstone, but not the attempts made since.

@@ -19,6 +19,8 @@ pub(crate) enum OperationKind {
         attempt: u8,
         /// Every attempt of a long function is a tracked claim.
         is_long: bool,
+        /// The time until the callers' latest deadline. A crashed attempt lasts at least this long.
+        wait_seconds: u32,
     },
     /// Saves the outcome of this node's execution, whose ballot is that of the claim.
     Save(Arc<OutcomeRecord>),

@@ -23,9 +23,9 @@ use smallvec::SmallVec;
 use crate::ballot::{HeldClaim, Reassertion};
 use crate::job::{JobOperation, JobUpdate};
 use crate::limits::{QUORUM_TIMEOUT, SYNC_TIMEOUT};
-use crate::message::{ClaimMessage, JobReport, Reply, Request, Vote};
+use crate::message::{ClaimMessage, ClaimOrigin, JobReport, Reply, Request, Vote};
 use crate::outcome::{OutcomeHeader, OutcomeRecord, OutcomeTimes};
-use crate::replica::encode_doubtful_claim;
+use crate::replica::CrashDetails;
 use crate::rule::Rule;
 use crate::topology::VoterSet;
 use crate::{Ballot, FailureReason, MAX_ATTEMPTS, OutcomeKind};
@@ -64,12 +64,19 @@ pub(crate) struct Operation {
     latest_deletion_number: u64,
     /// Whether `held_claim` is a short function's, and may not be its first attempt.
     may_follow_unknown_attempt: bool,
+    /// That of [`OperationKind::Claim`], which the operation leaves when it saves.
+    wait_seconds: u32,
 }
 
 impl Operation {
     /// Creates an operation that does nothing until [`start_round`](Self::start_round).
     pub fn new(key: Key, identity: Identity, kind: OperationKind) -> Self {
+        let wait_seconds = match kind {
+            OperationKind::Claim { wait_seconds, .. } => wait_seconds,
+            _ => 0,
+        };
         Self {
+            wait_seconds,
             key,
             identity,
             kind,
@@ -177,7 +184,8 @@ impl Operation {
                 self.kind,
                 OperationKind::Claim {
                     attempt: MAX_ATTEMPTS..,
-                    is_long: false
+                    is_long: false,
+                    ..
                 }
             )
             && Rule::DoubtShortReruns.is_enforced();
@@ -194,11 +202,13 @@ impl Operation {
             OperationKind::Lookup => Request::Lookup(ballot),
             OperationKind::Job(ref job) if job.update.is_none() => Request::Lookup(ballot),
             // A second run may supersede a stored outcome, and no recovery may forget it.
-            OperationKind::Claim { attempt, is_long } => Request::Claim {
+            OperationKind::Claim {
+                attempt, is_long, ..
+            } => Request::Claim {
                 ballot,
                 attempt,
                 is_tracked: is_long || attempt > 1 || may_have_run,
-                identity: self.get_claim_identity(context),
+                origin: self.get_claim_origin(context),
             },
             OperationKind::Save(_)
             | OperationKind::Reset { .. }
@@ -226,9 +236,20 @@ impl Operation {
             && self.may_follow_unknown_attempt
             && Rule::DoubtShortReruns.is_enforced();
         let (attempt, content) = match context.topology.map.get_protocol_version() {
-            _ if !is_doubtful => (attempt, content),
-            ..2 => (MAX_ATTEMPTS, content),
-            2.. => (attempt, &encode_doubtful_claim(ballot)),
+            ..2 if is_doubtful => (MAX_ATTEMPTS, content),
+            2.. if kind == OutcomeKind::Tombstone => {
+                let details = CrashDetails {
+                    doubtful_claim: is_doubtful.then_some(ballot),
+                    // After the last attempt, this node answers the callers.
+                    wait_seconds: if attempt < MAX_ATTEMPTS {
+                        self.wait_seconds
+                    } else {
+                        0
+                    },
+                };
+                (attempt, &details.encode())
+            }
+            _ => (attempt, content),
         };
         // A deletion that has allowed this run must not remove its outcome too, even if this node's map lags.
         let times = OutcomeTimes {
@@ -381,8 +402,11 @@ impl Operation {
         }
     }
 
-    fn get_claim_identity(&self, context: &Context) -> Option<Identity> {
-        (context.topology.map.get_protocol_version() >= 2).then(|| self.identity.clone())
+    fn get_claim_origin(&self, context: &Context) -> Option<ClaimOrigin> {
+        (context.topology.map.get_protocol_version() >= 2).then(|| ClaimOrigin {
+            identity: self.identity.clone(),
+            wait_seconds: self.wait_seconds,
+        })
     }
 
     fn is_current(&self, context: &Context, ballot: Ballot) -> bool {

@@ -56,7 +56,7 @@ impl Operation {
                 ballot,
                 attempt,
                 is_tracked: attempt > 1,
-                identity: self.get_claim_identity(context),
+                origin: self.get_claim_origin(context),
             });
             let members = &context
                 .topology

@@ -1,6 +1,6 @@
 //! The lifetime of crashed attempts: those of workers, in a tombstone, and those of nodes, in grants.
 //!
-//! Both end with a deletion, and expire unless a job of the request is pending.
+//! Both end with a deletion, and expire unless a job of the request is pending or a caller may still wait.
 
 use std::cmp::Reverse;
 use std::ops::Range;
@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::{Entry, Replica};
 use crate::database::StorageResult;
 use crate::job::convert_job_key;
+use crate::message::ClaimOrigin;
 use crate::outcome::{OutcomeHeader, OutcomeRecord, OutcomeTimes};
 use crate::rule::Rule;
 use crate::{Ballot, OutcomeKind, Storage};
@@ -25,12 +26,38 @@ const RECORD_BYTES: usize = 64;
 /// One pass checks about this many dated entries. A vote always checks its own.
 const MAX_CHECKED_ENTRIES: usize = 4096;
 
+/// The content of a crash's tombstone, from protocol version 2 on.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct CrashDetails {
+    /// The crashed claim, if it was granted while disks were missing.
+    pub doubtful_claim: Option<Ballot>,
+    /// The tombstone lasts at least this long, since the callers of the run may wait for its rerun.
+    pub wait_seconds: u32,
+}
+
+impl CrashDetails {
+    pub fn encode(&self) -> Bytes {
+        postcard::to_allocvec(self)
+            .expect("a ballot and a number can be encoded")
+            .into()
+    }
+}
+
+impl OutcomeRecord {
+    pub fn get_crash_details(&self) -> Option<CrashDetails> {
+        self.header.get_crashed_claim()?;
+        postcard::from_bytes(self.body.get_inline_content()?).ok()
+    }
+}
+
 /// What deletions and retentions need to know about the grants of one claim record.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct GrantOrigin {
     identity: Identity,
     /// That of the latest grant. Only later deletions apply.
     map_version: u64,
+    /// The longest [`ClaimOrigin::wait_seconds`] of the grants.
+    wait_seconds: u32,
     crashes: Option<Crashes>,
 }
 
@@ -55,15 +82,21 @@ impl GrantOrigin {
             ..OutcomeTimes::default()
         };
         let header = OutcomeHeader::new(Ballot::ZERO, OutcomeKind::Tombstone, 1, times);
-        OutcomeRecord::new(header, self.identity.clone(), &Bytes::new())
+        let details = CrashDetails {
+            wait_seconds: self.wait_seconds,
+            ..CrashDetails::default()
+        };
+        OutcomeRecord::new(header, self.identity.clone(), &details.encode())
     }
 }
 
 impl Entry {
-    pub(super) fn record_origin(&mut self, identity: &Identity, map_version: u64) {
+    pub(super) fn record_origin(&mut self, claim: &ClaimOrigin, map_version: u64) {
+        let earlier_seconds = self.origin.as_ref().map_or(0, |origin| origin.wait_seconds);
         self.origin = Some(Arc::new(GrantOrigin {
-            identity: identity.clone(),
+            identity: claim.identity.clone(),
             map_version,
+            wait_seconds: claim.wait_seconds.max(earlier_seconds),
             crashes: self.get_crashes().cloned(),
         }));
     }
@@ -197,10 +230,12 @@ impl<S: Storage> Replica<S> {
             self.update_entry(key, |entry, _| {
                 let own = entry.origin.get_or_insert_with(|| Arc::clone(&other));
                 let map_version = own.map_version.max(other.map_version);
+                let wait_seconds = own.wait_seconds.max(other.wait_seconds);
                 if other.get_rank() > own.get_rank() {
                     *own = other;
                 }
-                Arc::make_mut(own).map_version = map_version;
+                let own = Arc::make_mut(own);
+                (own.map_version, own.wait_seconds) = (map_version, wait_seconds);
             })
         })
     }

@@ -1,10 +1,9 @@
 //! Counts a worker's crash together with an earlier attempt that only missing disks know of.
 //!
 //! A tombstone replaces the grants and tombstones below it. So that of a *doubtful* claim, which was
-//! granted while disks were missing, has the claim's ballot as its content. A replica that later
+//! granted while disks were missing, has the claim's ballot in its content. A replica that later
 //! finds an attempt from an earlier configuration counts both.
 
-use bytes::Bytes;
 use nearfield_wire::Key;
 
 use super::Replica;
@@ -13,12 +12,6 @@ use crate::database::StorageResult;
 use crate::outcome::{OutcomeHeader, OutcomeRecord};
 use crate::rule::Rule;
 use crate::{Ballot, MAX_ATTEMPTS, Storage};
-
-pub(crate) fn encode_doubtful_claim(ballot: Ballot) -> Bytes {
-    postcard::to_allocvec(&ballot)
-        .expect("a ballot can be encoded")
-        .into()
-}
 
 impl<S: Storage> Replica<S> {
     /// Returns whether to fetch a peer's outcome under `ballot`. While disks are missing, one with a
@@ -48,7 +41,7 @@ impl OutcomeRecord {
     /// Returns the claim of this tombstone, if it is doubtful and has an attempt left.
     fn get_doubtful_claim(&self) -> Option<Ballot> {
         (self.header.get_crashed_claim()).filter(|claim| claim.attempt < MAX_ATTEMPTS)?;
-        postcard::from_bytes(self.body.get_inline_content()?).ok()
+        self.get_crash_details()?.doubtful_claim
     }
 
     /// Returns the successor of this tombstone, if `claims` or the outcome `other` shows that its claim was

@@ -17,8 +17,7 @@ use nearfield_membership::{ClusterMap, ConfigurationNumber};
 use nearfield_wire::{Key, Shard};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::attempts::GrantOrigin;
-pub(crate) use self::doubtful_crash::encode_doubtful_claim;
+pub(crate) use self::attempts::{CrashDetails, GrantOrigin};
 use self::stored_age::StoredAge;
 pub use self::stored_age::read_age_report;
 use crate::claim_record::ClaimRecord;

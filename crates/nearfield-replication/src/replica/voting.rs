@@ -184,12 +184,12 @@ impl Entry {
             }
             &Request::Claim {
                 attempt,
-                ref identity,
+                ref origin,
                 ..
             } => {
                 self.record.grant_claim(HeldClaim { ballot, attempt });
-                if let Some(identity) = identity {
-                    self.record_origin(identity, conditions.map.get_version());
+                if let Some(origin) = origin {
+                    self.record_origin(origin, conditions.map.get_version());
                 }
                 Vote::Accepted
             }

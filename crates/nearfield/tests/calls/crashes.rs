@@ -71,3 +71,54 @@ fn pending_request_crashes_twice_although_its_attempts_expire() -> Result<()> {
     assert_eq!(project.count_lines("runs"), 4);
     Ok(())
 }
+
+/// Declares `/worker`, whose workers load for longer than its attempts are retained.
+fn deploy_slowly_loading_worker(project: &Project, keys: &str, run_script: &str) -> Result<()> {
+    let script = format!(
+        r#"
+        sleep 4
+        echo '{{"type":"ready","protocol":1}}' >&0
+        read -r request && echo >> $SHARED/runs && {run_script}
+    "#
+    );
+    let keys = format!("kind = 'worker'\nconcurrency = 1\nerror_retention = '1s'\n{keys}");
+    project.deploy_script("/worker", "1", &keys, &script)?;
+    Ok(())
+}
+
+#[test]
+fn waiting_call_crashes_two_nodes_although_it_outlasts_the_retention() -> Result<()> {
+    let project = Project::start(&[])?;
+    deploy_slowly_loading_worker(&project, "nodes = ['compute-0']", "wait_for_file never")?;
+    std::thread::scope(|scope| {
+        let call = scope.spawn(|| project.send_request("call/worker", "{}"));
+        for run_count in 1..=2 {
+            wait_until("a run starts", TIMEOUT, || {
+                Ok(project.count_lines("runs") >= run_count)
+            })?;
+            (project.cluster).apply_fault(FaultAction::Restart, "compute-0")?;
+        }
+        assert_failure(&call.join().unwrap()?, "attempts-exhausted", "");
+        assert_eq!(project.count_lines("runs"), 2);
+        Ok(())
+    })
+}
+
+/// A node with several last attempts of the class `long` hands some of them off.
+#[test]
+fn moved_reruns_count_worker_crashes_that_outlast_the_retention() -> Result<()> {
+    let project = Project::start(&[])?;
+    deploy_slowly_loading_worker(&project, "class = 'long'", "exit 1")?;
+    std::thread::scope(|scope| {
+        let project = &project;
+        let calls = [0, 1, 2, 3].map(|number| {
+            scope
+                .spawn(move || project.send_request("call/worker", &format!(r#"{{"n":{number}}}"#)))
+        });
+        for call in calls {
+            assert_failure(&call.join().unwrap()?, "attempts-exhausted", "");
+        }
+        assert_eq!(project.count_lines("runs"), 8);
+        Ok(())
+    })
+}
