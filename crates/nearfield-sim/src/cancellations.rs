@@ -10,6 +10,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 
 use crate::fault_kind::FaultKind;
+use crate::host::HostId;
 use crate::scenario::{Scenario, choose_value};
 use crate::simulation::Simulation;
 use crate::test_request::{Call, FinalReply};
@@ -176,10 +177,15 @@ impl Simulation {
         let call = self.workload.calls[id];
         let state = &mut self.workload.test_requests[call.test_request_index].cancellations;
         let code = failure.map_or(ErrorCode::Cancelled, |failure| failure.code);
+        let reply = FinalReply {
+            device: self.recorder.history.requests[id].device as HostId,
+            code,
+            sent_us: self.recorder.history.requests[id].sent_us,
+            received_us: self.timeline.get_microseconds(),
+        };
         if call.method != Method::Cancel {
             if failure.is_some() && code == ErrorCode::Cancelled {
-                let sent_us = self.recorder.history.requests[id].sent_us;
-                state.last_cancelled_call_us = state.last_cancelled_call_us.max(Some(sent_us));
+                state.cancelled_calls.push(reply);
             }
             return;
         }
@@ -190,16 +196,11 @@ impl Simulation {
             }
             _ => state.effective_count -= 1,
         }
-        let reply = FinalReply {
-            code,
-            sent_us: self.recorder.history.requests[id].sent_us,
-            received_us: self.timeline.get_microseconds(),
-        };
         if failure.is_none_or(|failure| !failure.retryable) {
             state.final_reply = Some(reply);
         }
         if failure.is_some_and(|failure| failure.message.contains("neither queued nor running")) {
-            state.absent_reply = Some(reply);
+            state.absent_replies.push(reply);
         }
         if std::mem::take(&mut state.precedes_submit) {
             let submit = Call {
@@ -220,7 +221,8 @@ impl Simulation {
         // A silent node may have another device's detached call, which the canceller has no right to end.
         let has_detached_call = (self.workload.calls.iter())
             .any(|call| call.test_request_index == test_request_index && call.is_detached);
-        let Some(reply) = reply.or(state.absent_reply.filter(|_| !has_detached_call)) else {
+        let absent_reply = state.absent_replies.last().filter(|_| !has_detached_call);
+        let Some(reply) = reply.or(absent_reply.copied()) else {
             return;
         };
         let cancelled = nearfield_checker::Outcome::Failure(ErrorCode::Cancelled);
@@ -245,10 +247,16 @@ impl Simulation {
                 state.effective_count,
                 state.killed_run_count
             );
+            let overlaps_cancel = |call: &FinalReply| {
+                (state.absent_replies.iter()).any(|cancel| {
+                    (cancel.device == call.device || self.peers[cancel.device].may_cancel_running)
+                        && call.sent_us <= cancel.received_us
+                        && cancel.sent_us <= call.received_us
+                })
+            };
             assert!(
-                state.last_cancelled_call_us <= state.absent_reply.map(|reply| reply.received_us)
-                    || state.effective_count > 0,
-                "a call of {key:?} was cancelled, although every cancellation was refused, or had found no work before that call"
+                state.cancelled_calls.iter().all(overlaps_cancel) || state.effective_count > 0,
+                "a call of {key:?} was cancelled, although every cancellation was refused, or had found no work at another time or for a device that may not cancel it"
             );
         }
     }

@@ -95,16 +95,17 @@ pub struct Cancellations {
     /// The latest reply that was `cancelled` or not retryable.
     pub final_reply: Option<FinalReply>,
     pub killed_run_count: usize,
-    /// The latest reply that found no work. It still cancels the calls that were on their way.
-    pub absent_reply: Option<FinalReply>,
-    /// When the latest call that has failed with `cancelled` was sent.
-    pub last_cancelled_call_us: Option<u64>,
+    /// The replies that found no work. Each still cancels the calls that were on their way.
+    pub absent_replies: Vec<FinalReply>,
+    /// The replies of the calls that have failed with `cancelled`.
+    pub cancelled_calls: Vec<FinalReply>,
     /// The next reply to one, whatever it is, is followed by a `submit`.
     pub precedes_submit: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
 pub struct FinalReply {
+    pub device: HostId,
     pub code: ErrorCode,
     pub sent_us: u64,
     pub received_us: u64,

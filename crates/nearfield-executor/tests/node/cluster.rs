@@ -118,12 +118,23 @@ pub fn create_plain_identity(number: u32) -> Identity {
     create_json_identity(PLAIN, &format!(r#"{{"number": {number}}}"#))
 }
 
+thread_local! {
+    static MAP_PROTOCOL_VERSION: std::cell::Cell<u32> = const { std::cell::Cell::new(limits::PROTOCOL_VERSION) };
+}
+
+/// Runs `tests` on clusters whose map has protocol version 1, as during an upgrade from release 0.7.0.
+pub fn run_at_protocol_version_1(tests: &[fn()]) {
+    let previous_version = MAP_PROTOCOL_VERSION.replace(1);
+    tests.iter().for_each(|test| test());
+    MAP_PROTOCOL_VERSION.set(previous_version);
+}
+
 /// Creates a map in which every node is active and every function is pinned under its bare label.
 fn create_map(descriptors: Vec<NodeDescriptor>) -> ClusterMap {
     let mut map = ClusterMap::new_running(descriptors, 2).unwrap();
     let mut delta = MapDelta {
         version: 2,
-        protocol_version: Some(limits::PROTOCOL_VERSION),
+        protocol_version: Some(MAP_PROTOCOL_VERSION.get()),
         ..MapDelta::default()
     };
     for proposal in nearfield_executor::propose_versions(&crate::host::list_functions()) {

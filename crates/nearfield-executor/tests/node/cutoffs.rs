@@ -177,6 +177,14 @@ fn delayed_confirmation_of_an_earlier_call_starts_no_run() {
     assert!(cluster.hosts[0].failures[&token].call_cutoff.is_some());
 }
 
+#[test]
+fn running_requests_are_cancelled_alike_at_protocol_version_1() {
+    run_at_protocol_version_1(&[
+        earlier_call_that_arrives_between_the_stop_and_the_commit_starts_no_run,
+        commit_cancels_only_the_calls_that_joined_before_the_lock,
+    ]);
+}
+
 /// The executor sends its fence to the donor of the job before any replica has the commit.
 #[test]
 fn earlier_call_that_arrives_between_the_stop_and_the_commit_starts_no_run() {
@@ -343,12 +351,15 @@ fn commit_cancels_only_the_calls_that_joined_before_the_lock() {
 fn measure_cutoff(cluster: &mut Cluster, called_at: Time) -> Time {
     let token = send_detached_call(cluster, 0);
     confirm_call(cluster, 0, token, 1, called_at);
-    match cluster.hosts[0].failures[&token].call_cutoff.as_deref() {
+    let cutoff = match cluster.hosts[0].failures[&token].call_cutoff.as_deref() {
         Some(&CallCutoff::EdgeTime { time_ns, .. }) => {
             (Time::from_nanos(time_ns) - EDGE_OFFSET).round_up(Duration::from_millis(1))
         }
         cutoff => panic!("{cutoff:?} is no edge time"),
-    }
+    };
+    // The cancel is sent after 50 ms, and the cutoff follows its lock of the register beside a paused replica.
+    assert_eq!(cutoff - called_at, Duration::from_millis(114));
+    cutoff
 }
 
 #[test]

@@ -131,6 +131,25 @@ fn refused_cancellation_leaves_the_callers_own_copy_queued() {
 }
 
 #[test]
+fn running_requests_are_cancelled_alike_at_protocol_version_1() {
+    run_at_protocol_version_1(&[
+        cancelled_run_keeps_its_claim_until_the_worker_is_reaped_and_uses_no_attempt,
+        cancellation_fails_once_the_store_has_been_sent,
+        result_that_arrives_before_the_worker_is_killed_is_saved,
+        cancellation_finds_a_result_that_only_other_replicas_have,
+        concurrent_cancellations_stop_a_run_that_another_node_follows,
+        replica_that_has_missed_a_reset_does_not_make_queued_work_finished,
+        cancellation_that_no_device_waits_for_ends_nothing,
+        cancellation_is_unavailable_while_a_node_that_may_have_the_work_is_cut_off,
+        cancellation_of_a_batch_member_is_refused_and_changes_nothing,
+        call_of_cancelled_work_starts_only_once_its_router_confirms_it,
+        cancellation_is_unavailable_while_a_silent_node_has_a_grant,
+        orphan_is_stopped_once_its_caller_leaves_and_reruns_for_a_later_caller,
+        cancel_waits_for_the_slow_save_of_an_outcome,
+    ]);
+}
+
+#[test]
 fn cancelled_run_keeps_its_claim_until_the_worker_is_reaped_and_uses_no_attempt() {
     let mut cluster = Cluster::new();
     let identity = create_plain_identity(1);
@@ -842,6 +861,7 @@ fn cancel_succeeds_if_its_run_takes_5_s_to_stop() {
         cluster.send_call(0, &identity, call);
         cluster.send_interest(1, &identity);
         let cancel = send_cancel(&mut cluster, 1, 1, InterestFlags::MAY_CANCEL_RUNNING);
+        assert_eq!(cluster.hosts[0].cancelled_ids.len(), 1);
         for _ in 0..10 {
             cluster.report_progress(0, 0.5);
             cluster.advance_time(500);

@@ -237,6 +237,14 @@ fn repeated_submit_after_a_restart_adds_no_copy() {
 }
 
 #[test]
+fn running_requests_are_cancelled_alike_at_protocol_version_1() {
+    run_at_protocol_version_1(&[
+        draining_node_finishes_its_cancellation_and_starts_no_other,
+        run_that_ends_during_its_cancellation_is_not_found_beside_a_silent_replica,
+    ]);
+}
+
+#[test]
 fn draining_node_finishes_its_cancellation_and_starts_no_other() {
     let mut cluster = Cluster::with_settings(create_settings());
     cluster.move_shards([1, 2]);

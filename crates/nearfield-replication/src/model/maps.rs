@@ -54,10 +54,10 @@ pub fn create_initial_map() -> Arc<ClusterMap> {
     update_map(&map, copyset, Vec::new())
 }
 
-pub fn raise_protocol_version(map: &ClusterMap) -> Arc<ClusterMap> {
+pub fn raise_protocol_version(map: &ClusterMap, protocol_version: u32) -> Arc<ClusterMap> {
     let delta = MapDelta {
         version: map.get_version() + 1,
-        protocol_version: Some(nearfield_wire::limits::PROTOCOL_VERSION),
+        protocol_version: Some(protocol_version),
         ..MapDelta::default()
     };
     let mut map = map.clone();

@@ -32,6 +32,9 @@ pub struct Scenario {
     pub is_hedging: bool,
     /// If false, the decisions after the prefix are taken only in the liveness check.
     pub explores_decisions: bool,
+    /// That of the map. [`Scenario::check`] also searches the earlier ones, down to `min_protocol_version`.
+    pub protocol_version: u32,
+    pub min_protocol_version: u32,
 }
 
 impl Scenario {
@@ -45,6 +48,8 @@ impl Scenario {
             delivers_commits: false,
             is_hedging: false,
             explores_decisions: true,
+            protocol_version: nearfield_wire::limits::PROTOCOL_VERSION,
+            min_protocol_version: 1,
         }
     }
 

@@ -122,13 +122,22 @@ fn describe_path(
 }
 
 impl Scenario {
-    /// Expects no violation, and then one with each rule removed in turn.
+    /// Expects no violation at any protocol version, and then one with each rule removed in turn.
     #[track_caller]
     pub fn check(self, rules: &[Rule]) {
         let name = std::thread::current().name().unwrap_or_default().to_owned();
-        match explore_scenario(self.clone()) {
-            Ok(state_count) => println!("{name}: {state_count} states"),
-            Err(counterexample) => panic!("{counterexample:#?}"),
+        for protocol_version in self.min_protocol_version..=self.protocol_version {
+            match explore_scenario(Self {
+                protocol_version,
+                ..self.clone()
+            }) {
+                Ok(state_count) => {
+                    println!("{name}: {state_count} states at protocol version {protocol_version}")
+                }
+                Err(counterexample) => {
+                    panic!("at protocol version {protocol_version}: {counterexample:#?}")
+                }
+            }
         }
         for &rule in rules {
             REMOVED_RULE.set(Some(rule));

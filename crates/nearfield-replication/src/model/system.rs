@@ -86,7 +86,7 @@ pub struct System {
 
 impl System {
     pub fn new(scenario: Scenario) -> (Self, State) {
-        let map = raise_protocol_version(&create_initial_map());
+        let map = raise_protocol_version(&create_initial_map(), scenario.protocol_version);
         let has_survivor = scenario
             .decisions
             .iter()

@@ -377,7 +377,9 @@ fn crash_worker_before_the_return_of_disks(scenario: Scenario) -> Scenario {
 
 #[test]
 fn worker_crash_while_disks_without_an_attempt_are_missing() {
-    let scenario = Scenario::new(&[(OperationKind::Lookup, 0), (CLAIM, 1), (CLAIM, 2)]);
+    let mut scenario = Scenario::new(&[(OperationKind::Lookup, 0), (CLAIM, 1), (CLAIM, 2)]);
+    // Version 1 stores such a crash as the last attempt.
+    scenario.min_protocol_version = 2;
     crash_worker_before_the_return_of_disks(scenario.complete_decisions(&LOSE_TWO_REPLICAS))
         .check(&[]);
 }

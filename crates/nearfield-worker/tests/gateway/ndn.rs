@@ -623,7 +623,7 @@ fn a_rerun_settles_a_call_of_over_a_second_before_its_callees_errors() {
         let mut relay = interrupt_run(fixture).await;
         let interest = fail_two_of_three_calls(&mut relay, 4).await;
         // Each of the two delayed calls gets a report every second, so this outlasts a client's progress timeout.
-        for _ in 0..8 {
+        for _ in 0..20 {
             let frame = (read_frame(&mut relay.function, MAX_FRAME_BYTES).await).unwrap();
             let Ok(Packet::Message(_, payload)) = Packet::parse(&frame) else {
                 panic!("the error precedes the result");

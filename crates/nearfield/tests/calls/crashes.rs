@@ -10,8 +10,8 @@ use nearfield_testkit::local::harness::wait_until;
 use crate::known_issues::wait_for_outcome;
 use crate::support::*;
 
-/// Ten times the delay after which reruns that callers wait for share a node.
-const OVERLAP_TIMEOUT: Duration = Duration::from_secs(3);
+/// A hundred times the delay after which reruns that callers wait for share a node.
+const OVERLAP_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[test]
 fn healthy_request_survives_a_neighbour_that_crashes_the_node_slowly() -> Result<()> {

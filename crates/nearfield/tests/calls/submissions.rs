@@ -410,9 +410,15 @@ fn parent_of_an_exhausted_callee_keeps_its_error_until_both_are_cleared() -> Res
     fs::write(project.get_shared_path("repaired"), "")?;
     let output = project.run_command("delete /child --params {} --yes")?;
     assert!(output.starts_with("deleted 1 "), "{output}");
+    assert_eq!(project.get_result("call/child", "{}")?.1, "done");
+    let reply = project.send_request("lookup/parent", "{}")?;
+    assert_failure(&reply, "function-error", "attempts-exhausted");
+    assert_eq!(project.count_lines("runs"), 1);
+
     project.run_command("delete /parent --params {} --yes")?;
     project.send_request("submit/parent", "{}")?;
     assert_eq!(wait_for_result(&project, "/parent", "{}")?, "done");
+    assert_eq!(project.count_lines("runs"), 2);
     Ok(())
 }
 

@@ -263,6 +263,41 @@ fn concurrent_deployments_give_no_version_other_code() -> Result<()> {
     Ok(())
 }
 
+/// Deploys `site` as the code of version 1, with a cluster file that lacks the other site. So, as with
+/// release 0.7.0, no reservation reaches that one.
+fn deploy_without_other_site(cluster: &LocalCluster, site: &str) -> Result<()> {
+    let text = std::fs::read_to_string(cluster.get_directory().join("cluster.toml"))?;
+    let mut config: toml::Table = text.parse()?;
+    (config["node"].as_array_mut().unwrap()).retain(|node| node["site"].as_str() == Some(site));
+    let config_path = cluster.get_directory().join(format!("{site}.toml"));
+    std::fs::write(&config_path, toml::to_string(&config)?)?;
+    let project = Project::new(&format!("{WORKER_KEYS}version = '1'\n{SITE_SCOPE}\n"))?;
+    project.write_file("worker.sh", WORKER_SCRIPT)?;
+    project.write_file("model.txt", site)?;
+    let output = std::process::Command::new(env!("CARGO_BIN_EXE_nearfield"))
+        .args(["function", "deploy"])
+        .arg(project.get_path("functions.toml"))
+        .arg("--config")
+        .arg(config_path)
+        .output()?;
+    ensure!(
+        output.status.success(),
+        "{}",
+        String::from_utf8_lossy(&output.stderr)
+    );
+    Ok(())
+}
+
+#[test]
+fn activation_fails_if_the_sites_have_different_code_as_its_version() -> Result<()> {
+    let cluster = start_sites(&[])?;
+    deploy_without_other_site(&cluster, "site-0")?;
+    deploy_without_other_site(&cluster, "site-1")?;
+    let activation = cluster.run_command(&["function", "activate", FUNCTION, "1"]);
+    assert_fails_with(activation, "different code as version 1");
+    Ok(())
+}
+
 #[test]
 fn a_trial_in_one_site_reserves_its_version_only_if_its_workers_start() -> Result<()> {
     let cluster = start_sites(&[])?;
