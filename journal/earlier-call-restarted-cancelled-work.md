@@ -17,6 +17,6 @@ edge router and every compute node restarted, 11 of 12 cancelled requests ran ag
 | Wait 20 ms before each cancel's confirmation | Every cancel would pay, and a slower link would still have the gap. |
 
 **Limit.** Without a common clock, a call can be ordered only to within its confirmation's delay. One that precedes the cancel by less than that delay's excess over the cancel's own first rounds
-still counts as simultaneous. Failing it instead would also fail a call that directly follows the reply. A library before 0.8.0 repeats no identifier.
+still counts as simultaneous. Failing it instead would also fail a call that directly follows the reply. A library before 0.7.1 repeats no identifier.
 
 **Cost.** A check and its answer have up to 10 more bytes, which earlier releases ignore. After a restart, a once-cancelled identity's first call takes one more round trip. If all three replicas restart while such a call is on its way, it fails.

@@ -11,7 +11,7 @@ A withdrawal starts no further check, or the two would alternate without a pause
 
 A shorter timeout was rejected: it would fail calls whose confirmation is queued on a slow link, and routers would repeat the wait on other nodes.
 
-**Cost.** One message for a check that used to have no answer. A library before 0.8.0 still ignores the check, so its copy stays until its deadline, the end of
+**Cost.** One message for a check that used to have no answer. A library before 0.7.1 still ignores the check, so its copy stays until its deadline, the end of
 its connection or the 30 s.
 
 **Tests.** `delayed_handoff_that_its_sender_has_ended_leaves_the_table`, `router_withdraws_a_checked_interest_whose_entry_has_ended` and
