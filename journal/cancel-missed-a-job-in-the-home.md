@@ -12,8 +12,8 @@ any site listed the function.
 no reachable site has is `unavailable` while a site that does not list the function is silent.
 
 One request to the home for "any version" would be shorter, but wrong twice. It would cancel the site-scoped job of the home's own device with the
-same parameters, and a saved result of the version that it names would hide a job of another. Only a version with callees is still searched in that
-way, since the router cannot list a job's bindings. The home's saved outcomes count as `not-found`, as a superseded version's do within one site.
+same parameters, and a saved result of the version that it names would hide a job of another. Only a version with callees is still
+[looked up in that way](cancel-ended-another-sites-job.md), since the router cannot list a job's bindings. The home's saved outcomes count as `not-found`, as a superseded version's do within one site.
 
 **Cost.** Until the home's versions are retired, such a request takes one more round trip between the sites for each, and its parameters go there.
 During a cut, a retired version gets `unavailable` unless the request names its site.

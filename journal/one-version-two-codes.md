@@ -16,6 +16,9 @@ needed no new operation. It is conditional on the entry that the command has rea
 A version with a home is not reserved in the first site, which would then list and answer for functions that it never runs. Its home's log
 decides. Two commands that give a function two homes each stage before they read, so at least one sees the other.
 
+The first fix skipped these steps for a new version in an existing home, and the tester found the race again. Once a home has a site-scoped version,
+another command reserves nothing there. So an explicit version with a home now takes the steps too, if any map has a site-scoped one.
+
 | Option | Why not |
 |---|---|
 | Deploy in the first site first, and refuse `--site` for a new version | It ends trials in one site. Two functions with different homes also need opposite orders. |

@@ -132,6 +132,8 @@ impl Announcer {
         for route in &mut announcement.functions {
             route.is_unconfirmed = self.is_lease_expired;
         }
+        announcement.unlisted.has_lease =
+            announcement.functions.is_empty() && !self.is_lease_expired;
         let message = LinkMessage::Announcement(announcement);
         faces.iter().for_each(|face| message.send(*face, out));
     }

@@ -3,12 +3,13 @@
 //! Without a version it covers the pending work of every version. If the active one has `scope = "site"`,
 //! the device's jobs of earlier versions are in another site. The edge router names each of that home's
 //! versions in turn, since the home's own devices may have jobs with the same parameters.
+//! For that reason a cancellation there always names one binding, which a lookup has found.
 
 use std::rc::Rc;
 
 use nearfield_wire::binding::{get_binding, get_own_version, get_site};
 use nearfield_wire::link::{RequestState, StatusReply};
-use nearfield_wire::{ErrorCode, InterestFlags, Outbox, Time};
+use nearfield_wire::{ErrorCode, InterestFlags, Method, Outbox, Time};
 
 use super::Forwarder;
 use crate::Observer;
@@ -28,49 +29,93 @@ impl<O: Observer> Forwarder<O> {
         if waiter.method.may_start_work() || waiter.requester == Requester::Router {
             return None;
         }
-        let Request { target, params } = request;
-        let previous = waiter.take_home_search();
-        let label = previous.as_ref().map(|_| get_own_version(&target.version));
-        let mut search = match previous {
+        let target = request.target;
+        let mut search = match waiter.take_home_search() {
             Some(search) => search,
             None if waiter.requester == Requester::Device => Box::new(HomeSearch {
                 first_site: get_site(&target.version)?.into(),
-                cancelled_version: None,
+                ..HomeSearch::default()
             }),
             None => return None,
         };
+        let was_looking_up = std::mem::take(&mut search.is_looking_up);
+        if was_looking_up {
+            waiter.method = Method::Cancel;
+        }
+        let found_version = match reply {
+            Reply::Status(status) if status.version.is_empty() => Some(&*target.qualified_version),
+            Reply::Status(status) => Some(status.version),
+            _ => None,
+        };
         let is_cancelled =
             matches!(reply, Reply::Status(status) if status.state == RequestState::Cancelled);
-        if let (Reply::Status(StatusReply { version, .. }), true) = (reply, is_cancelled) {
-            let version = Some(version).filter(|version| !version.is_empty());
-            (search.cancelled_version)
-                .get_or_insert_with(|| version.unwrap_or(&target.qualified_version).into());
+        if is_cancelled && search.cancelled_version.is_none() {
+            search.cancelled_version = found_version.map(String::from);
         }
-        let is_unfinished = is_cancelled
-            || match label {
-                Some(_) => lacks_pending_work(reply),
-                None => {
-                    matches!(reply, Reply::Failure(failure) if failure.code == ErrorCode::NotFound)
-                }
-            };
+        let is_unfinished = match (&search.label, reply) {
+            (_, Reply::Status(_)) if is_cancelled || was_looking_up => true,
+            (Some(_), _) => lacks_pending_work(reply),
+            (None, Reply::Failure(failure)) => failure.code == ErrorCode::NotFound,
+            (None, _) => false,
+        };
         if !is_unfinished {
             return None;
         }
-        let Some(next) = self.fib.find_home_target(target, &search.first_site, label) else {
-            if label.is_some() {
-                waiter.set_home_search(search);
-            }
-            return None;
+        let next = if was_looking_up {
+            let is_new = |version: &&str| {
+                get_site(version).is_none()
+                    && !search.found_versions.iter().any(|found| found == version)
+            };
+            found_version.filter(is_new).and_then(|version| {
+                search.found_versions.push(version.into());
+                self.fib
+                    .find_target(target.function.as_bytes(), version.as_bytes())
+            })
+        } else {
+            search.is_looking_up = search.lookup_target.is_some();
+            search.lookup_target.clone()
         };
+        let (next, includes_other_versions) = match next {
+            Some(next) => (next, search.is_looking_up),
+            None => {
+                let Some((next, has_callees)) = self.advance_home_search(&mut search, request)
+                else {
+                    if search.label.is_none() {
+                        search.silent_home =
+                            Some(self.fib.find_silent_home(&target.function)?.into());
+                    }
+                    waiter.set_home_search(search);
+                    return None;
+                };
+                let is_cancellation = waiter.method == Method::Cancel;
+                search.lookup_target = (has_callees && is_cancellation).then(|| next.clone());
+                (next, has_callees && !is_cancellation)
+            }
+        };
+        if search.is_looking_up {
+            waiter.method = Method::Lookup;
+        }
+        (waiter.flags).set(InterestFlags::ANY_VERSION, includes_other_versions);
+        waiter.requester = Requester::DeviceWithVersion;
+        waiter.set_home_search(search);
+        Some(next)
+    }
+
+    /// Moves `search` to the home's next version. Returns its target, and whether it has callees: only the nodes
+    /// know under which of their versions a job was accepted.
+    fn advance_home_search(
+        &mut self,
+        search: &mut HomeSearch,
+        Request { target, params }: Request<'_>,
+    ) -> Option<(Rc<Target>, bool)> {
+        let next =
+            (self.fib).find_home_target(target, &search.first_site, search.label.as_deref())?;
+        search.label = Some(get_own_version(&next.version).into());
         let bound = self.fib.select_target(&next, params, true);
-        // Only the nodes know under which versions of its callees a job was accepted.
         let has_callees = (bound.as_ref()).map_or(true, |bound| {
             !get_binding(bound.version.as_bytes()).is_empty()
         });
-        waiter.flags.set(InterestFlags::ANY_VERSION, has_callees);
-        waiter.requester = Requester::DeviceWithVersion;
-        waiter.set_home_search(search);
-        Some(bound.unwrap_or(next))
+        Some((bound.unwrap_or(next), has_callees))
     }
 
     /// Answers `waiter`, whose `search` has found no more pending work.
@@ -83,6 +128,12 @@ impl<O: Observer> Forwarder<O> {
         request: Request<'_>,
         out: &mut impl Outbox,
     ) {
+        if let Some(site) = &search.silent_home {
+            let message =
+                format!("the request may be pending in site {site}, which is unreachable");
+            let failure = self.replier.create_failure(ErrorCode::Unavailable, message);
+            return (self.replier).send_reply(now, waiter, request, Reply::Failure(&failure), out);
+        }
         let message = "the request has no saved outcome, and is neither queued nor running";
         let failure = self.replier.create_failure(ErrorCode::NotFound, message);
         let reply =

@@ -31,7 +31,7 @@ impl<O: Observer> Forwarder<O> {
                 .filter(move |node| (node.role, &node.site, &node.zone) == (role, site, zone))
         };
         let members = list_zone(Role::Compute).chain(list_zone(Role::ZoneRouter));
-        (self.freshness).set_members(members.map(|node| &*node.name), &self.fib);
+        (self.freshness).set_members(members, &self.fib);
         if self.config.role == Role::Edge {
             self.own_addresses = (nodes.iter().filter(|node| node.name == self.config.name))
                 .flat_map(|node| [node.ndn_address.clone(), node.http_address.clone()])

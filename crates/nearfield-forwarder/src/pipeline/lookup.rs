@@ -90,6 +90,7 @@ impl<O: Observer> Forwarder<O> {
             && let Some((content, node, expiry)) =
                 self.content_store
                     .find(now, short_hash, identity, !waiter.omits_content())
+            && !waiter.has_home_search()
         {
             self.replier.statistics.cache_hits += 1;
             let trace = Trace {

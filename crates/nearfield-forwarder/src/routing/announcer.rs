@@ -1,6 +1,6 @@
 //! Announces the router's routes, and its drain.
 
-use nearfield_wire::link::{Announcement, LinkMessage, NodeAddress, SiteStatus};
+use nearfield_wire::link::{Announcement, LinkMessage, NodeAddress, SiteStatus, UnlistedState};
 use nearfield_wire::{Outbox, Role, Time};
 
 use crate::table::face::{Face, FaceTable};
@@ -63,6 +63,13 @@ impl Announcer {
         Announcements {
             downstream: Announcement {
                 next_hops: self.list_compute_nodes(fib, faces),
+                unlisted: UnlistedState {
+                    has_lease: false,
+                    silent_homes: match self.role {
+                        Role::Edge => Vec::new(),
+                        _ => fib.list_silent_homes(),
+                    },
+                },
                 ..create_announcement(false)
             },
             to_zone_routers: create_announcement(true),

@@ -8,6 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use nearfield_wire::config::NodeConfig;
 use nearfield_wire::link::{LinkMessage, VERSION_TTL};
 use nearfield_wire::{FaceId, Outbox, Role, Time};
 
@@ -21,10 +22,12 @@ pub struct FreshnessMonitor {
     role: Role,
     /// The number of compute nodes and zone routers that the cluster file gives the router's zone.
     zone_size: usize,
-    /// The hashes of their names.
-    configured_members: BTreeSet<u64>,
-    /// Those, and the members that the router has heard of since. Its cluster file may predate them.
-    members: BTreeSet<u64>,
+    /// The name hashes of the zone routers among them.
+    configured_routers: BTreeSet<u64>,
+    /// Those, and the zone routers that the router has heard of since. Its cluster file may predate them.
+    routers: BTreeSet<u64>,
+    /// The zone's compute nodes in the latest maps of nodes with a lease, and those heard of since.
+    compute_nodes: BTreeSet<u64>,
     /// The send time of the latest probe that each of those has answered, by the hash of its name.
     answer_times: BTreeMap<u64, Time>,
     /// Whether the router listed functions of its site at the time of these answers.
@@ -42,8 +45,9 @@ impl FreshnessMonitor {
         Self {
             role,
             zone_size,
-            configured_members: BTreeSet::new(),
-            members: BTreeSet::new(),
+            configured_routers: BTreeSet::new(),
+            routers: BTreeSet::new(),
+            compute_nodes: BTreeSet::new(),
             answer_times: BTreeMap::new(),
             had_functions: false,
             source: None,
@@ -53,13 +57,21 @@ impl FreshnessMonitor {
         }
     }
 
-    /// Takes the names of the zone's compute nodes and zone routers in the cluster file.
-    pub fn set_members<'a>(&mut self, names: impl Iterator<Item = &'a str>, fib: &Fib) {
-        let configured_members = BTreeSet::from_iter(names.map(compute_name_hash));
-        if configured_members != self.configured_members {
-            self.zone_size = configured_members.len();
-            self.members.clone_from(&configured_members);
-            self.configured_members = configured_members;
+    /// Takes the zone's compute nodes and zone routers in the cluster file.
+    pub fn set_members<'a>(
+        &mut self,
+        nodes: impl Iterator<Item = &'a NodeConfig> + Clone,
+        fib: &Fib,
+    ) {
+        let zone_size = nodes.clone().count();
+        if zone_size > 0 {
+            self.zone_size = zone_size;
+        }
+        let routers = nodes.filter(|node| node.role == Role::ZoneRouter);
+        let routers = BTreeSet::from_iter(routers.map(|node| compute_name_hash(&node.name)));
+        if routers != self.configured_routers {
+            self.routers.clone_from(&routers);
+            self.configured_routers = routers;
             fib.iter_hops().for_each(|(_, hop)| self.add_members(hop));
         }
     }
@@ -74,12 +86,33 @@ impl FreshnessMonitor {
             )
         {
             let nodes = hop.announcement.next_hops.iter();
-            (self.members).extend(
-                nodes
-                    .map(|node| compute_name_hash(&node.name))
-                    .chain([hop.name_hash]),
-            );
+            (self.compute_nodes).extend(nodes.map(|node| compute_name_hash(&node.name)));
+            self.add_member(hop);
         }
+    }
+
+    fn add_member(&mut self, hop: &NextHop) {
+        match hop.locality {
+            Locality::Direct => self.compute_nodes.insert(hop.name_hash),
+            _ => self.routers.insert(hop.name_hash),
+        };
+    }
+
+    /// Forgets the compute nodes that have left the cluster map. Only a responsive node with a lease proves that.
+    fn remove_former_members(&mut self, fib: &Fib) {
+        let hops =
+            (fib.iter_hops().map(|(_, hop)| hop)).filter(|hop| hop.locality == Locality::Direct);
+        let names: BTreeSet<&str> = hops
+            .filter(|hop| hop.announcement.has_lease() && !hop.silence.is_suspected())
+            .flat_map(|hop| &hop.announcement.next_hops)
+            .map(|node| &*node.name)
+            .collect();
+        if names.is_empty() {
+            return;
+        }
+        self.compute_nodes = names.into_iter().map(compute_name_hash).collect();
+        (self.answer_times)
+            .retain(|hash, _| self.compute_nodes.contains(hash) || self.routers.contains(hash));
     }
 
     #[inline]
@@ -118,6 +151,7 @@ impl FreshnessMonitor {
         }
         self.next_refresh = now + VERSION_REFRESH_INTERVAL;
         (self.answer_times).retain(|_, answered_at| now < *answered_at + VERSION_TTL);
+        self.remove_former_members(fib);
         let is_recent = |time| now < time + MAX_VERSION_AGE_WITH_ONE_PROBE;
         let source = (self.source).filter(|_| fib.get_confirmation_time().is_some_and(is_recent));
         let is_selected = |hop: &NextHop| source.is_none_or(|face| face == hop.face);
@@ -128,7 +162,7 @@ impl FreshnessMonitor {
     pub fn handle_probe_reply(&mut self, fib: &mut Fib, index: HopIndex, sent_at: Time) {
         let hop = fib.get_hop(index);
         if hop.locality == Locality::Direct {
-            let has_lease = (hop.announcement.functions.iter()).any(|route| !route.is_unconfirmed);
+            let has_lease = hop.announcement.has_lease();
             self.record_answer(
                 fib,
                 index,
@@ -163,8 +197,8 @@ impl FreshnessMonitor {
             self.answer_times.clear();
         }
         if has_vote {
-            self.members.insert(name_hash);
-            let zone_size = self.zone_size.max(self.members.len());
+            self.add_member(fib.get_hop(index));
+            let zone_size = (self.zone_size).max(self.routers.len() + self.compute_nodes.len());
             let answered_at = self.answer_times.entry(name_hash).or_default();
             *answered_at = sent_at.max(*answered_at);
             let vote_count = (zone_size / 2 + 1 - usize::from(self.has_vote(fib))).max(1);

@@ -334,6 +334,25 @@ impl Fib {
         entry.find_target(&self.routes, version.as_bytes())
     }
 
+    /// Lists each silent site and function that last had a version with that home.
+    pub fn list_silent_homes(&self) -> Vec<(String, FunctionName)> {
+        (self.functions.iter())
+            .filter(|entry| entry.is_remote() && !entry.is_listed && !entry.is_removed)
+            .map(|entry| &entry.description)
+            .filter(|route| route.list_labels().any(|label| route.is_home_of(label)))
+            .map(|route| (route.site.clone(), route.function.clone()))
+            .collect()
+    }
+
+    /// Returns a silent site that a zone router remembers as a home of `function`.
+    #[cold]
+    pub fn find_silent_home(&self, function: &FunctionName) -> Option<&str> {
+        (self.iter_hops())
+            .flat_map(|(_, hop)| &hop.announcement.unlisted.silent_homes)
+            .find(|(site, name)| name == function && self.sites.is_silent(site))
+            .map(|(site, _)| &**site)
+    }
+
     /// Fails if `function`, or its version `pattern`, may exist although it is not listed.
     #[cold]
     fn check_absence(&self, function: &[u8], pattern: Option<&str>) -> Result<(), Failure> {

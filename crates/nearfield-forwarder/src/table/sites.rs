@@ -43,7 +43,7 @@ pub struct SiteList {
     pub(super) others: BTreeSet<String>,
     /// The site of each address of an edge router.
     sites_by_address: BTreeMap<String, String>,
-    /// The addresses that the cluster file lacks, each with the site that its edge router has stated.
+    /// The addresses that the cluster file lacks, each with the site that its edge router or an earlier file has stated.
     stated_addresses: BTreeSet<(String, String)>,
     /// The sites whose list of functions no next hop has at present.
     silent_sites: Vec<String>,
@@ -66,7 +66,11 @@ impl SiteList {
             [&edge.ndn_address, &edge.http_address]
                 .map(|address| (address.clone(), edge.site.clone()))
         });
-        self.sites_by_address = addresses.collect();
+        let previous = std::mem::replace(&mut self.sites_by_address, addresses.collect());
+        // Devices may still list a retired edge router first.
+        let has_site = |site: &String| *site == self.own || self.others.contains(site);
+        (self.stated_addresses).extend(previous.into_iter().filter(|(_, site)| has_site(site)));
+        (self.stated_addresses).retain(|(address, _)| !self.sites_by_address.contains_key(address));
     }
 
     /// Returns the site of a device, unless it is known to be this router's.

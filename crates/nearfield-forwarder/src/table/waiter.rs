@@ -11,6 +11,7 @@ use nearfield_wire::{FaceId, InterestFlags, Method, Priority, Sha256Digest, Time
 use super::entry_id::EntryId;
 use super::face::Face;
 use super::scheduling::{SCHEDULING_FLAGS, SchedulingOptions};
+use super::target::Target;
 use crate::timing::get_deadline_margin;
 
 /// The most waiters of one identity. It bounds the time of a scan for passed deadlines.
@@ -78,12 +79,22 @@ struct BoxedToken {
 }
 
 /// A lookup or a cancellation that has gone on from the device's site to the function's home.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct HomeSearch {
     /// The site in which it has begun.
     pub first_site: String,
     /// The qualified version of the first work that it has cancelled.
     pub cancelled_version: Option<String>,
+    /// The label of the home's version that it has reached.
+    pub label: Option<String>,
+    /// That version, if a cancellation must look up its other bindings.
+    pub lookup_target: Option<Rc<Target>>,
+    /// The cancellation is sent as that lookup at present.
+    pub is_looking_up: bool,
+    /// The qualified versions that such lookups have found.
+    pub found_versions: Vec<String>,
+    /// A home whose versions this router cannot list.
+    pub silent_home: Option<String>,
 }
 
 impl Token {
@@ -217,6 +228,10 @@ impl Waiter {
             Token::Inline(..) => None,
             Token::Boxed(token, _) => token.home_search.take(),
         }
+    }
+
+    pub fn has_home_search(&self) -> bool {
+        matches!(&self.token, Token::Boxed(token, _) if token.home_search.is_some())
     }
 
     pub fn set_home_search(&mut self, search: Box<HomeSearch>) {

@@ -162,6 +162,34 @@ fn a_restarted_router_counts_the_members_in_its_nodes_maps() {
 }
 
 #[test]
+fn the_majority_does_not_count_removed_nodes() {
+    let (mut network, zone) = create_configured_zone(1, 2, |config| config.zone_size = 3);
+    for (member_count, has_lease, expected) in [
+        (8, true, true),
+        (2, true, true),
+        (2, false, true),
+        (8, false, false),
+        (2, false, false),
+    ] {
+        let mut announcement = create_announcement("1", 1);
+        (announcement.functions.iter_mut()).for_each(|route| route.is_unconfirmed = !has_lease);
+        announcement.next_hops = Vec::from_iter((0..member_count).map(|index| NodeAddress {
+            name: format!("quay-{}-{index}", Role::Compute),
+            address: String::new(),
+        }));
+        for &node in &zone.computes {
+            network.send_announcement(node, announcement.clone());
+        }
+        network.advance_ms(2 * TTL_MS);
+        assert_eq!(
+            is_ready(&network, zone.routers[0]),
+            expected,
+            "{member_count} members"
+        );
+    }
+}
+
+#[test]
 fn a_zone_router_passes_on_the_age_of_its_confirmation() {
     let (mut network, zone) = create_configured_zone(1, 2, |config| config.zone_size = 3);
     pause_nodes(&mut network, &zone.computes);

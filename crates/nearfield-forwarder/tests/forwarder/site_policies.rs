@@ -271,3 +271,186 @@ fn a_cancellation_that_cannot_reach_the_home_is_unavailable() {
     network.advance_ms(2000);
     network.assert_failure(south.devices[0], ErrorCode::Unavailable);
 }
+
+/// Sends a cancellation from south, which continues under north's version `a` with the callee `PLAN`.
+fn start_cancellation_with_callees() -> (Network, [Zone; 2]) {
+    let (mut network, [north, south]) = create_sites(VersionScope::Site);
+    let mut routes = create_home_routes(&["a"], "1");
+    routes.functions[0].calls = [("a".into(), vec![PLAN.parse().unwrap()])].into();
+    network.send_announcement(north.computes[0], routes);
+    network.send_call(south.devices[0], &create_named_call(1, "", Method::Cancel));
+    let job = take_query(&mut network, &south, "1,site@south");
+    network.send_failure(&job, ErrorCode::NotFound);
+    (network, [north, south])
+}
+
+#[test]
+fn a_cancellation_ends_a_homes_bindings_but_not_its_site_scoped_job() {
+    let (mut network, [north, south]) = start_cancellation_with_callees();
+    let [current, earlier] = ["1", "0"].map(|label| format!("a,{PLAN}@{label}"));
+    for (method, version, state, found_version) in [
+        (Method::Cancel, &current, RequestState::Cancelled, &*current),
+        (Method::Lookup, &current, RequestState::Queued, &*earlier),
+        (Method::Cancel, &earlier, RequestState::Cancelled, &*earlier),
+        (
+            Method::Lookup,
+            &current,
+            RequestState::Queued,
+            "1,site@north",
+        ),
+    ] {
+        let job = expect_one(network.take_jobs(&north.computes));
+        assert_eq!(
+            str::from_utf8(job.identity.as_ref().version),
+            Ok(&**version)
+        );
+        assert_eq!(
+            job.flags.contains(InterestFlags::ANY_VERSION),
+            method == Method::Lookup
+        );
+        assert_eq!(job.method, method);
+        let status = StatusReply {
+            token: job.token,
+            state,
+            fraction: None,
+            version: found_version,
+        };
+        network.send_frame(job.face, |buffer| {
+            LinkMessage::Status(status).encode(buffer)
+        });
+    }
+    assert_eq!(
+        take_status(&mut network, &south),
+        (RequestState::Cancelled, current)
+    );
+    network.assert_tables_empty();
+}
+
+/// Describes one edge router for each `(name, site)`.
+fn create_edge_configs(edges: &[(&str, &str)]) -> Vec<NodeConfig> {
+    Vec::from_iter(edges.iter().map(|&(name, site)| {
+        let [ndn_address, http_address] = [7400, 7401].map(|port| format!("{name}:{port}"));
+        NodeConfig {
+            site: site.into(),
+            ..NodeConfig::new(
+                name.into(),
+                Role::Edge,
+                site.into(),
+                ndn_address,
+                http_address,
+            )
+        }
+    }))
+}
+
+const EDGES: [(&str, &str); 3] = [("north", "north"), ("south", "south"), ("retired", "south")];
+
+/// Gives `zone` a new edge router, and a device of it.
+fn replace_edge_router(network: &mut Network, zone: &mut Zone) {
+    let edge = network.add_peer(Peer::new_node("restarted", Role::Edge, "south"), &[]);
+    network.run_handler(edge, |forwarder, now, out| {
+        forwarder.set_sites(now, &create_edge_configs(&EDGES[..2]), out)
+    });
+    network.connect_nodes(edge, zone.routers[0]);
+    zone.edges[0] = edge;
+    zone.devices[0] = network.add_peer(Peer::new_node("device", Role::Device, "south"), &[edge]);
+    network.advance_ms(2000);
+}
+
+#[test]
+fn routers_remember_the_site_of_a_retired_edge_router() {
+    let (mut network, [_, mut south]) = create_sites(VersionScope::Site);
+    for edges in [&EDGES[..], &EDGES[..2]] {
+        for router in [south.routers[0], south.edges[0]] {
+            network.run_handler(router, |forwarder, now, out| {
+                forwarder.set_sites(now, &create_edge_configs(edges), out)
+            });
+        }
+    }
+    for id in 0..2 {
+        send_origin(&mut network, &south, None, "retired:7400");
+        complete_call(&mut network, &south, &Call::new(id), &south, "1,site@south");
+        replace_edge_router(&mut network, &mut south);
+    }
+}
+
+#[test]
+fn an_edge_router_that_starts_during_a_cut_denies_no_job_of_the_home() {
+    for (home_labels, expected) in [
+        (&["a"][..], ErrorCode::Unavailable),
+        (&[], ErrorCode::NotFound),
+    ] {
+        let (mut network, [north, mut south]) = create_sites(VersionScope::Site);
+        network.send_announcement(north.computes[0], create_home_routes(home_labels, "1"));
+        network.advance_ms(1000);
+        network.disconnect_node(north.routers[0]);
+        replace_edge_router(&mut network, &mut south);
+        for method in [Method::Lookup, Method::Cancel] {
+            network.send_call(south.devices[0], &create_named_call(1, "", method));
+            let job = take_query(&mut network, &south, "1,site@south");
+            network.send_failure(&job, ErrorCode::NotFound);
+            network.assert_failure(south.devices[0], expected);
+        }
+    }
+}
+
+#[test]
+fn a_node_with_a_lease_confirms_a_site_without_functions() {
+    let (mut network, [north, south]) = create_sites(VersionScope::Site);
+    network.send_announcement(north.computes[0], create_home_routes(&["0"], "0"));
+    for index in 0..4 {
+        let peer = Peer::new_node(format!("silent-{index}"), Role::Compute, "south");
+        let node = network.add_peer(peer, &south.routers);
+        network.send_announcement(node, Announcement::default());
+        network.set_paused(node, true);
+    }
+    let mut announcement = Announcement::default();
+    network.send_announcement(south.computes[0], announcement.clone());
+    network.advance_ms(2 * VERSION_TTL.as_millis() as u64);
+    assert_refused(&mut network, &south, &Call::new(1), ErrorCode::Unavailable);
+    announcement.unlisted.has_lease = true;
+    network.send_announcement(south.computes[0], announcement);
+    network.advance_ms(2000);
+    complete_call(&mut network, &south, &Call::new(1), &north, "0");
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "no router remembers the home")]
+    fn a_zone_whose_routers_all_start_during_a_cut_denies_no_job_of_the_home() {
+        let (mut network, [north, south]) = create_sites_after_a_home();
+        network.disconnect_node(north.routers[0]);
+        network.disconnect_node(south.routers[0]);
+        let mut south = network.add_zone("south", 1, 1);
+        network.run_handler(south.routers[0], |forwarder, now, out| {
+            forwarder.set_sites(now, &create_edge_configs(&EDGES[..2]), out)
+        });
+        let routes = create_routes("south", VersionScope::Site, "1", 2);
+        network.send_announcement(south.computes[0], routes);
+        replace_edge_router(&mut network, &mut south);
+        network.send_call(south.devices[0], &create_named_call(1, "", Method::Lookup));
+        let job = take_query(&mut network, &south, "1,site@south");
+        network.send_failure(&job, ErrorCode::NotFound);
+        let replies = network.take_replies(south.devices[0]);
+        assert_eq!(
+            replies,
+            [Err(ErrorCode::Unavailable)],
+            "no router remembers the home"
+        );
+    }
+
+    /// A node answers a lookup with the named binding's result, and reports no other binding.
+    #[test]
+    #[should_panic(expected = "the search has ended")]
+    fn a_saved_result_hides_no_earlier_binding_from_a_cancellation() {
+        let (mut network, [north, south]) = start_cancellation_with_callees();
+        for _ in [Method::Cancel, Method::Lookup] {
+            let job = expect_one(network.take_jobs(&north.computes));
+            network.send_result(&job);
+        }
+        let replies = network.take_replies(south.devices[0]);
+        assert_ne!(replies, [Err(ErrorCode::NotFound)], "the search has ended");
+    }
+}

@@ -20,8 +20,8 @@ pub use self::load::{
 };
 pub use self::peer_clock::PeerClock;
 pub use self::routes::{
-    Announcement, CallsByVersion, FunctionClass, FunctionRoute, NodeAddress, RouteKey, VERSION_TTL,
-    VersionRoute,
+    Announcement, CallsByVersion, FunctionClass, FunctionRoute, NodeAddress, RouteKey,
+    UnlistedState, VERSION_TTL, VersionRoute,
 };
 pub use self::sites::{DeviceOrigin, EdgeSite, SiteStatus, VersionScope};
 pub use self::transfer::{CloseReason, RangeRequest, Segment, TransferMessage};
@@ -119,7 +119,11 @@ impl<'a> LinkMessage<'a> {
                 message = Self::CheckCall(*token, crate::decode_message(trailer)?)
             }
             Self::Announcement(announcement) => {
-                announcement.sites = crate::decode_message(trailer)?
+                let (sites, trailer) = postcard::take_from_bytes(trailer).map_err(invalid)?;
+                announcement.sites = sites;
+                if !trailer.is_empty() {
+                    announcement.unlisted = crate::decode_message(trailer)?;
+                }
             }
             _ => {}
         }
@@ -144,10 +148,15 @@ impl<'a> LinkMessage<'a> {
             let message = (Self::CheckWaiter(*token), check_id);
             return crate::encode_message(buffer, Channel::Link, &message);
         }
-        if let Self::Announcement(Announcement { sites, .. }) = self
-            && *sites != SiteStatus::default()
+        if let Self::Announcement(Announcement {
+            sites, unlisted, ..
+        }) = self
         {
-            return crate::encode_message(buffer, Channel::Link, &(self, sites));
+            if *unlisted != UnlistedState::default() {
+                return crate::encode_message(buffer, Channel::Link, &(self, sites, unlisted));
+            } else if *sites != SiteStatus::default() {
+                return crate::encode_message(buffer, Channel::Link, &(self, sites));
+            }
         }
         let Self::Transfer(TransferMessage::Segment(segment)) = self else {
             return crate::encode_message(buffer, Channel::Link, self);

@@ -39,6 +39,25 @@ pub struct Announcement {
     /// default.
     #[serde(skip)]
     pub sites: SiteStatus,
+    /// Follows `sites`, unless it is the default. Routers of release 0.7.0 ignore it.
+    #[serde(skip)]
+    pub unlisted: UnlistedState,
+}
+
+/// What the sender of an [`Announcement`] knows, but has no route to express.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnlistedState {
+    /// From a compute node without functions. Otherwise see [`FunctionRoute::is_unconfirmed`].
+    pub has_lease: bool,
+    /// From a zone router to its edge routers: each silent site and function that last had a version with that home.
+    pub silent_homes: Vec<(String, FunctionName)>,
+}
+
+impl Announcement {
+    /// Returns whether the compute node that has sent it has a lease.
+    pub fn has_lease(&self) -> bool {
+        self.unlisted.has_lease || self.functions.iter().any(|route| !route.is_unconfirmed)
+    }
 }
 
 /// A node that the receiver of an [`Announcement`] may dial.

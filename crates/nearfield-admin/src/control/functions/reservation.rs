@@ -34,7 +34,7 @@ pub(super) async fn reserve_versions(
     let needs_order = functions.iter().any(|function| {
         is_new_home(sites, function)
             || !function.version.is_empty()
-                && function.scope == FunctionScope::Site
+                && may_have_site_scope(sites, function)
                 && list_new_packages(sites).any(|package| is_package_of(package, function))
             || !list_reservations(sites, function).is_empty()
     });
@@ -111,6 +111,13 @@ fn is_package_of(package: &LocalPackage, function: &FunctionConfig) -> bool {
     package.deployment.function == function.name.to_string()
         && (function.version.is_empty() || package.deployment.target.version == function.version)
         && package.deployment.target.is_site_scoped() == (function.scope == FunctionScope::Site)
+}
+
+/// Returns whether another command can deploy a version of `function` without a change to its home's map.
+fn may_have_site_scope(sites: &[SiteMap<'_>], function: &FunctionConfig) -> bool {
+    let mut maps = sites.iter().filter_map(|site| site.map.as_ref().ok());
+    function.scope == FunctionScope::Site
+        || maps.any(|map| has_site_scope(map, &function.name.to_string()))
 }
 
 fn is_new_home(sites: &[SiteMap<'_>], function: &FunctionConfig) -> bool {
