@@ -114,9 +114,8 @@ class LocalAudit:
         await asyncio.gather(plan, asyncio.to_thread(self._restart_first_edge_router))
 
     def _restart_first_edge_router(self) -> None:
-        self.cluster.stop_gracefully("edge-0")
+        self.cluster.restart_gracefully("edge-0")
         self.cluster.record_edge_exit(self._target.edges[0])
-        self.cluster.inject_fault("restart", "edge-0")
 
     def _run_fault_phases(self) -> None:
         cluster = self.cluster

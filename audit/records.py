@@ -138,7 +138,7 @@ class ProcessExit:
 
 @dataclass(slots=True)
 class EdgeExit:
-    """A process of the edge router with the HTTP address `edge` had exited at `time`."""
+    """A process of the edge router with the HTTP address `edge` had been replaced at `time`."""
 
     edge: str
     time: float

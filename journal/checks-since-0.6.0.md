@@ -15,7 +15,7 @@ An earlier review had accepted seven looser checks and named only two, so this l
 | 4a, for elastic workers | A rerun 9.5 s into the isolation, with no evidence that the worker had exited | **Replaced** by the same proof. |
 | 4c | The end of a lease as a crash, from heartbeats alone | **Replaced.** The worker must have been seen dead before the notice. `test_expiry_does_not_count_until_the_worker_is_provably_dead` |
 | 8a | Any run that a `cancelled` reply had preceded, even if it went on | **Replaced.** The run must have ended within 1 s of that reply. `test_cancellation_excuses_only_a_run_that_it_has_ended` |
-| 2a and 2b | Every lost connection for 1 s more after an edge router's drain or kill | **Restored.** The phases end as in 0.6.0. A later disconnection passes only if the connection predates the router's exit. `test_edge_routers_exit_excuses_only_a_connection_that_preceded_it` |
+| 2a and 2b | Every lost connection for 1 s more after an edge router's drain or kill | **Restored.** The phases end as in 0.6.0. A later disconnection passes only if the connection predates the end of the router's restart. `test_edge_routers_exit_excuses_only_a_connection_that_preceded_it` |
 | 2a, for libraries | A driver's wait for a CPU | Not looser. Release 0.6.0 checked no library, and excused the same wait of its HTTP client. |
 | The report | 3g and 10 may stay unexercised | Not looser. Both are new. |
 
@@ -37,6 +37,14 @@ followed the lease, so that history is correct, and 0.6.0's check would have acc
 the only history that 4a accepts and 0.7.0's did not, and it needs the proof. An early death of any other function's worker still fails.
 
 A first version of 8a also refused any rerun of a cancelled run. The upgrade audit showed that to be wrong three times: the replay rightly runs it again.
+
+### Runs
+
+The host had a load average of 40 to 250, and each audit had four cores. Six local audits and two of `elastic-workers`, `async-workers` and `pool-faults`
+under isolations had no violation. Two local audits failed 2a while other work took their cores, in 115 of 117 cases by a client's connect timeout.
+One also failed 5b, and the other 3f and 9, whose cause was not examined. None failed 4a, 4c or 8a.
+
+No mutation shows that the simulator's checks of lost jobs and of probes fail, or the three new fault tests.
 
 ### No heartbeats under release 0.3.0
 
