@@ -13,3 +13,8 @@ An independent tester (a model) found these in [the covering of originals](pinne
 
 Only modules are hidden. `files = ["*.json"]` also matches a later output of the function, which it must still be able to write.
 The node lists them when it loads the version, so one that is added afterwards stays visible, which is a known issue.
+
+Hiding alone turned the wrong answer into a version without a ready worker: a mount can neither remove a name from a listing nor restore a deleted file.
+So if a Python package has gained or lost a module when a process starts, a namespace gives it a [private directory](credentials-among-other-files.md) with the pinned
+modules and the host's other files (`a_python_package_with_unpinned_files_keeps_its_pinned_modules`). A function cannot create files in that. So it applies only to a
+directory with `__init__.py` and no exclusion, lest a new script beside a database make that read-only.

@@ -42,7 +42,9 @@ pub use manifest::{CHUNK_BYTES, ChunkLocation, FileEntry, MAX_MANIFEST_BYTES, Ma
 pub use omissions::list_omitted_paths;
 pub use originals::{check_redeployment, check_unrecorded_directory};
 pub use pinning::{Assignment, FunctionPlan, LocalDeclaration, Origin, plan_functions};
-pub use redirections::{HOST_PACKAGES_QUERY, Redirection, add_host_packages, list_redirections};
+pub use redirections::{
+    HOST_PACKAGES_QUERY, Redirection, add_host_packages, list_python_packages, list_redirections,
+};
 pub use relay::{Relay, RelayEvent};
 pub use relocation::{align_directory, relocate_function};
 pub use requirements::{Interpreter, Requirements, find_interpreter, write_lock_file};

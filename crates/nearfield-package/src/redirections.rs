@@ -2,6 +2,7 @@
 //! version's copies there, or denies reading them.
 
 use std::collections::BTreeSet;
+use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
 use glob::Pattern;
@@ -19,6 +20,7 @@ pub const HOST_PACKAGES_QUERY: &str = include_str!("host_packages.py");
 
 /// A loader that searches a directory of originals would find a later version's files with these extensions.
 const MODULE_EXTENSIONS: [&str; 8] = ["py", "so", "js", "mjs", "cjs", "ts", "rb", "class"];
+const PACKAGE_FILE: &str = "__init__.py";
 
 /// A path of the host, and the pinned file or directory that replaces it. With `None`, it is hidden.
 pub type Redirection = (PathBuf, Option<PathBuf>);
@@ -42,9 +44,7 @@ pub fn list_redirections(
                 .difference(&excluded_paths)
                 .map(PathBuf::as_path),
         ),
-        exclusions: (config.files.iter().flatten())
-            .filter_map(|glob| glob.strip_prefix('!'))
-            .collect(),
+        exclusions: iter_exclusions(config).collect(),
         link_targets: Vec::new(),
     };
     let mut redirections = planner.list_entries(Path::new("")).0;
@@ -58,6 +58,40 @@ pub fn list_redirections(
     redirections.extend(added_modules.map(|path| (path, None)));
     redirections.append(&mut planner.link_targets);
     redirections
+}
+
+/// Returns each Python package below `config.directory` that `redirections` cover file by file, with the
+/// names of its entries other than a later version's modules. It blocks.
+///
+/// It omits a package for which `files` has an exclusion, since the function may create files there.
+pub fn list_python_packages(
+    config: &FunctionConfig,
+    redirections: &[Redirection],
+) -> Vec<(PathBuf, BTreeSet<OsString>)> {
+    let hidden_paths = redirections.iter().filter(|entry| entry.1.is_none());
+    let hidden_paths = BTreeSet::from_iter(hidden_paths.map(|entry| &entry.0));
+    let is_eligible = |relative: &Path| {
+        relative.parent().is_some()
+            && !iter_exclusions(config).any(|glob| can_match_below(glob, relative))
+    };
+    let list_names = |directory: &Path| {
+        list_directory(directory)
+            .filter(|path| {
+                !hidden_paths.contains(path) && !hidden_paths.contains(&path.join(PACKAGE_FILE))
+            })
+            .filter_map(|path| path.file_name().map(Into::into))
+            .collect()
+    };
+    (redirections.iter())
+        .filter(|(original, copy)| original.ends_with(PACKAGE_FILE) && copy.is_some())
+        .filter_map(|entry| entry.0.parent())
+        .filter(|directory| {
+            directory
+                .strip_prefix(&config.directory)
+                .is_ok_and(is_eligible)
+        })
+        .map(|directory| (directory.into(), list_names(directory)))
+        .collect()
 }
 
 /// Appends the output of [`HOST_PACKAGES_QUERY`] to `redirections`. An editable install may have put the
@@ -84,6 +118,10 @@ pub fn add_host_packages(
     });
     redirections.append(&mut additions);
     Ok(())
+}
+
+fn iter_exclusions(config: &FunctionConfig) -> impl Iterator<Item = &str> {
+    (config.files.iter().flatten()).filter_map(|glob| glob.strip_prefix('!'))
 }
 
 fn is_module(path: &Path) -> bool {

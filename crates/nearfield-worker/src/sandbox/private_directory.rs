@@ -1,7 +1,7 @@
 //! Covers the directory around the credentials with one that has a mount for each of its entries.
 //!
 //! Nothing outside the namespace can replace an entry of that directory, so a function never sees new
-//! credentials. The guard makes its other entries follow the host's.
+//! credentials. The guard makes its other entries follow the host's. It also gives a [`PythonPackage`] its pinned modules.
 
 use std::collections::BTreeSet;
 use std::ffi::OsString;
@@ -16,6 +16,7 @@ use nix::mount::{MntFlags, MsFlags, mount, umount2};
 use super::configuration_directory::is_copy_of;
 use super::directory_stamp::{DirectoryStamp, get_file_id};
 use super::namespace::{BIND_FLAGS, NO_PATH, get_descriptor_path};
+use super::python_package::PythonPackage;
 use super::{Sandbox, open_path};
 
 const NEW_ENTRY_NAME: &str = ".nearfield-new-entry";
@@ -29,6 +30,7 @@ pub(super) struct PrivateDirectory {
     hidden_paths: Vec<PathBuf>,
     /// The entries that have one of the sandbox's mounts on or below them. These never change.
     fixed_names: Vec<OsString>,
+    package: Option<PythonPackage>,
 }
 
 impl PrivateDirectory {
@@ -55,7 +57,14 @@ impl PrivateDirectory {
                 .filter(|hidden| hidden.parent() == Some(path))
                 .collect(),
             fixed_names,
+            package: None,
         }
+    }
+
+    pub fn from_package(package: PythonPackage, sandbox: &Sandbox) -> Self {
+        let mut directory = Self::new(&package.path, sandbox);
+        directory.package = Some(package);
+        directory
     }
 
     /// The first call must follow the sandbox's other mounts, and precede the function's code.
@@ -83,6 +92,17 @@ impl PrivateDirectory {
         }
         let entries = fs::read_dir(&source)?.chain(fs::read_dir(&self.path)?);
         let mut names = BTreeSet::from_iter(entries.flatten().map(|entry| entry.file_name()));
+        if let Some(package) = &self.package {
+            names.retain(|name| {
+                !package.is_added_module(&source, name)
+                    && !package.copies_by_name.contains_key(name)
+            });
+            if is_first_call {
+                for (name, copy) in &package.copies_by_name {
+                    update_entry(copy, &self.path.join(name))?;
+                }
+            }
+        }
         names.retain(|name| match self.fixed_names.binary_search(name) {
             Ok(_) => is_first_call,
             Err(_) => {

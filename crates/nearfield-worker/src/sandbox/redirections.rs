@@ -3,6 +3,8 @@
 //! A namespace mounts the pinned copy on each. Landlock cannot do that, and denies reading those that differ.
 //! See `journal/pinned-files-in-the-sandbox.md`.
 
+use std::collections::BTreeSet;
+use std::ffi::OsString;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::{env, fs};
@@ -23,6 +25,8 @@ type Redirection = (PathBuf, Option<PathBuf>);
 pub struct Redirections {
     /// Paths are absolute, and each copy is in one of the sandbox's read-only paths.
     pub paths: Vec<Redirection>,
+    /// The Python packages that `paths` cover file by file, each with the names of the entries that may stay.
+    pub python_packages: Vec<(PathBuf, BTreeSet<OsString>)>,
     pub shared_ancestor: Option<SharedAncestor>,
 }
 

@@ -20,6 +20,7 @@ use nix::unistd::Pid;
 use super::directory_stamp::{DirectoryStamp, get_file_id};
 use super::namespace::Namespace;
 use super::private_directory::PrivateDirectory;
+use super::python_package::PythonPackage;
 use super::redirections::mount_entries;
 use super::{Redirections, Sandbox, SandboxMechanism, open_path, resolve_paths};
 
@@ -54,6 +55,10 @@ impl ReplacementGuard {
             true => &[][..],
             false => &sandbox.configuration_directories,
         };
+        let packages = match sandbox.uses_landlock() {
+            true => Vec::new(),
+            false => PythonPackage::list_changed(&sandbox.redirections),
+        };
         // A private directory keeps the old file.
         let mut read_only_paths = sandbox.read_only_paths.clone();
         read_only_paths.retain(|path| {
@@ -66,6 +71,10 @@ impl ReplacementGuard {
             redirections: sandbox.redirections.clone(),
             private_directories: (private_directories.iter())
                 .map(|path| PrivateDirectory::new(path, sandbox))
+                .chain(
+                    (packages.into_iter())
+                        .map(|package| PrivateDirectory::from_package(package, sandbox)),
+                )
                 .collect(),
             mechanism: sandbox.mechanism,
             namespace: None,

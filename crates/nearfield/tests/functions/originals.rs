@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use nearfield_membership::function::FunctionConfig;
 use nearfield_membership::function::FunctionKind::{self, Program, Worker};
-use nearfield_package::{FileScanner, list_redirections};
+use nearfield_package::{FileScanner, Manifest, list_python_packages, list_redirections};
 use nearfield_testkit::local::harness::{LocalCluster, wait_until};
 use nearfield_worker::SandboxMechanism::{Landlock, Namespace};
 use nearfield_worker::{Redirections, Sandbox, SandboxMechanism, SharedAncestor};
@@ -84,16 +84,33 @@ impl Project {
         kind: FunctionKind,
         script: &str,
     ) -> Result<TestRunner> {
-        let packages_directory = self.get_path("app/node/packages");
-        let copy_directory = packages_directory.join("files");
+        self.install_copy(&self.copy_files()?, mechanism, kind, script)
+    }
+
+    fn copy_files(&self) -> Result<Manifest> {
+        let copy_directory = self.get_path("app/node/packages/files");
         let manifest = FileScanner::default().scan_function(&self.config)?;
         for name in manifest.files.keys() {
             let copy = copy_directory.join(name);
             fs::create_dir_all(copy.parent().unwrap())?;
             fs::copy(self.config.directory.join(name), copy)?;
         }
+        Ok(manifest)
+    }
+
+    fn install_copy(
+        &self,
+        manifest: &Manifest,
+        mechanism: SandboxMechanism,
+        kind: FunctionKind,
+        script: &str,
+    ) -> Result<TestRunner> {
+        let packages_directory = self.get_path("app/node/packages");
+        let copy_directory = packages_directory.join("files");
+        let paths = list_redirections(&self.config, &copy_directory, manifest);
         let redirections = Redirections {
-            paths: list_redirections(&self.config, &copy_directory, &manifest),
+            python_packages: list_python_packages(&self.config, &paths),
+            paths,
             shared_ancestor: Some(SharedAncestor {
                 path: self.config.directory.clone(),
                 packages_directory: packages_directory.clone(),
@@ -367,6 +384,39 @@ fn a_file_that_a_later_version_adds_to_a_pinned_directory_is_not_read() -> Resul
         let mut runner = project.create_runner(mechanism, Program, script)?;
         write_file(&project.get_path("app/src/plugin.py"), "edited")?;
         assert_eq!(runner.run_execution("{}").unwrap(), "error");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_python_package_with_unpinned_files_keeps_its_pinned_modules() -> Result<()> {
+    let script = "cd $ROOT/app/src/yard; ls . rules; cat rules/limits.py rules/py.typed";
+    for is_installed_first in [true, false] {
+        let mut project = Project::create()?;
+        project.config.files = Some(vec!["src/yard/**/*.py".into()]);
+        let directory = project.get_path("app/src/yard");
+        for name in ["__init__.py", "rules/__init__.py", "rules/limits.py"] {
+            write_file(&directory.join(name), "pinned")?;
+        }
+        write_file(&directory.join("rules/py.typed"), "unpinned")?;
+        let edit = || {
+            fs::remove_file(directory.join("rules/limits.py"))?;
+            ["tide.py", "rules/wind.py", "rules/limits/__init__.py"]
+                .into_iter()
+                .try_for_each(|name| write_file(&directory.join(name), "edited"))
+        };
+        let manifest = project.copy_files()?;
+        if !is_installed_first {
+            edit()?;
+        }
+        let mut runner = project.install_copy(&manifest, Namespace, Program, script)?;
+        if is_installed_first {
+            edit()?;
+        }
+        assert_eq!(
+            runner.run_execution("{}").unwrap(),
+            ".:\n__init__.py\nrules\n\nrules:\n__init__.py\nlimits.py\npy.typed\npinnedunpinned"
+        );
     }
     Ok(())
 }

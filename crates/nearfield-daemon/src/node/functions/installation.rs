@@ -82,8 +82,9 @@ impl FunctionHost {
                     .install_requirements(&mut config, package.clone(), redirections)
                     .await?;
             }
-            let directory = assignment.config.directory.clone();
-            let path = run_blocking(move || save_redirections(redirections, &directory, &package));
+            let declaration = assignment.config.clone();
+            let path =
+                run_blocking(move || save_redirections(redirections, &declaration, &package));
             config.redirections_file = Some(path.await?);
         }
         let index = self.reactor.with(|driver, _, _| {

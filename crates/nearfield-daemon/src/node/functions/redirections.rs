@@ -3,20 +3,22 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use nearfield_package::{Package, Redirection};
+use nearfield_membership::function::FunctionConfig;
+use nearfield_package::{Package, Redirection, list_python_packages};
 use nearfield_worker::{Redirections, SharedAncestor};
 
-/// Returns the `redirections_file` of a version that was declared in `original_directory`. It blocks.
+/// Returns the `redirections_file` of a version with the declaration `config`. It blocks.
 pub(super) fn save_redirections(
     paths: Vec<Redirection>,
-    original_directory: &Path,
+    config: &FunctionConfig,
     package: &Package,
 ) -> anyhow::Result<PathBuf> {
     let files_directory = package.get_files_directory();
     let package_directory = files_directory.parent().expect("it is in a package");
     let packages_directory = package_directory.parent().expect("it is in a store");
-    let shared_ancestor = find_shared_ancestor(original_directory, packages_directory);
+    let shared_ancestor = find_shared_ancestor(&config.directory, packages_directory);
     let redirections = Redirections {
+        python_packages: list_python_packages(config, &paths),
         paths,
         shared_ancestor: shared_ancestor.map(|path| SharedAncestor {
             path,
