@@ -347,6 +347,8 @@ impl Job {
             (Phase::LookingUp(_) | Phase::AwaitingBatch | Phase::Hashing { .. }, _) => None,
             // The job may only be waiting for a silent replica.
             (Phase::Attached(_), _) => self.advanced_at.map(|_| RequestState::Running),
+            // The job may wait on the receiver too, which a query also asks.
+            (Phase::HandedOff { .. }, _) => Some(RequestState::Queued),
             (_, Stage::Upload | Stage::Queue | Stage::Claim) => Some(RequestState::Queued),
             (_, Stage::Run | Stage::Store) => Some(RequestState::Running),
         }

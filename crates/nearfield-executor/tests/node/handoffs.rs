@@ -1,6 +1,7 @@
 //! Queued jobs move to nodes with idle workers.
 
-use nearfield_wire::ErrorCode;
+use nearfield_wire::link::RequestState;
+use nearfield_wire::{ErrorCode, Method};
 
 use crate::cluster::*;
 
@@ -50,6 +51,38 @@ fn first_node_relays_the_progress_and_the_error() {
         cluster.get_reply(token),
         Some(Reply::Failure(ErrorCode::FunctionError))
     );
+}
+
+/// The receiver defers the rerun again.
+#[test]
+fn moved_rerun_is_reported_as_running_only_once_it_has_started() {
+    let mut cluster = Cluster::with_settings(nearfield_executor::ComputeSettings {
+        long_slots: 2,
+        ..Default::default()
+    });
+    let identities = ["{}", r#"{"number": 1}"#].map(|json| create_json_identity(LONG, json));
+    for identity in &identities {
+        cluster.send_interest(0, identity);
+    }
+    for identity in &identities {
+        cluster.end_execution(0, identity, ExecutionResult::Crashed("signal 9".into()));
+    }
+    for (millis, execution_count, state) in [
+        (100, 2, RequestState::Queued),
+        (400, 4, RequestState::Running),
+    ] {
+        cluster.advance_time(millis);
+        assert_eq!(cluster.count_executions(), execution_count);
+        for index in 0..NODE_COUNT {
+            let lookup = Call {
+                method: Method::Lookup,
+                ..Call::new()
+            };
+            let token = cluster.send_call(index, &identities[1], lookup);
+            assert_eq!(cluster.get_reply(token), Some(Reply::Status(state, None)));
+        }
+    }
+    assert_eq!(cluster.hosts[0].executions.len(), 3, "no rerun has moved");
 }
 
 #[test]
