@@ -51,10 +51,25 @@ struct FenceEntry {
     recorded_at: Time,
     /// Moves `cutoff` back, to before the call that has restarted the work.
     cutoff_margin: Duration,
-    /// The known cutoffs of the earlier fences, by their callers.
-    earlier_cutoffs: BTreeMap<Option<u64>, Time>,
+    /// The known cutoffs of the earlier and the concurrent fences, by their callers, each with its margin.
+    earlier_cutoffs: BTreeMap<Option<u64>, (Time, Duration)>,
     /// This cancellation or an earlier one may have ended work.
     may_have_ended_work: bool,
+}
+
+impl FenceEntry {
+    /// Returns whether `time` has advanced the cutoff of `caller`. A repeated fence keeps its margin.
+    fn add_earlier_cutoff(&mut self, caller: Option<u64>, time: Time, margin: Duration) -> bool {
+        let cutoffs = &mut self.earlier_cutoffs;
+        if (cutoffs.get(&caller)).is_some_and(|(known_time, _)| *known_time >= time) {
+            return false;
+        }
+        cutoffs.insert(caller, (time, margin));
+        if cutoffs.len() > MAX_EARLIER_CUTOFF_COUNT {
+            cutoffs.pop_last();
+        }
+        cutoffs.contains_key(&caller)
+    }
 }
 
 #[derive(Debug, Default)]
@@ -105,7 +120,10 @@ impl CancellationTable {
     pub fn find_cutoff_of_absent_work(&self, key: Key) -> Option<Time> {
         let entry = self.fences.get(key)?;
         match entry.cutoff {
-            Cutoff::Known(time) | Cutoff::Bounded(time) if !entry.may_have_ended_work => Some(time),
+            Cutoff::Known(time) | Cutoff::Bounded(time) if !entry.may_have_ended_work => {
+                let earlier_times = entry.earlier_cutoffs.values().map(|(time, _)| *time);
+                earlier_times.chain([time]).max()
+            }
             _ => None,
         }
     }
@@ -114,7 +132,7 @@ impl CancellationTable {
     pub fn find_caller_cutoff(&self, key: Key, caller: u64) -> Option<(Option<u64>, Cutoff)> {
         let (fence, cutoff) = self.find_cutoff(key)?;
         let earlier = self.fences.get(key)?.earlier_cutoffs.iter();
-        (earlier.map(|(caller, time)| (*caller, Cutoff::Known(*time))))
+        (earlier.map(|(caller, (time, margin))| (*caller, Cutoff::Known(*time - *margin))))
             .chain([(fence.caller, cutoff)])
             .filter(|(other, _)| other.is_none_or(|other| other == caller))
             .max_by_key(|(_, cutoff)| *cutoff)
@@ -199,8 +217,9 @@ impl CancellationTable {
         self.find_fence(key).map_or(0, |fence| fence.epoch)
     }
 
-    /// Returns whether the fence of `cancellation` is later than any that this node knew. Within an
-    /// epoch an orphan's is the earlier, since it fails no call. `process_id` names this node.
+    /// Returns whether the fence of `cancellation` is later than any that this node knew, or is a
+    /// concurrent one that advances its caller's cutoff. Within an epoch an orphan's is the earlier,
+    /// since it fails no call. `process_id` names this node.
     pub fn record_fence(
         &mut self,
         now: Time,
@@ -211,28 +230,33 @@ impl CancellationTable {
         let get_rank = |other: &Cancellation| (other.fence.epoch, !other.is_for_orphan);
         let is_new = Some(get_rank(cancellation)) > self.find_cancellation(key).map(get_rank);
         if is_new {
-            let previous = self.find_cutoff(key);
             let may_have_ended_work = cancellation.may_have_found_work()
                 || cancellation.fence.epoch > self.get_epoch(key) + 1
                 || (self.fences.get(key)).is_some_and(|entry| entry.may_have_ended_work);
-            let mut earlier_cutoffs = (self.fences.get_mut(key))
-                .map(|entry| std::mem::take(&mut entry.earlier_cutoffs))
-                .unwrap_or_default();
-            if let Some((fence, Cutoff::Known(time))) = previous {
-                earlier_cutoffs.insert(fence.caller, time);
-            }
-            if earlier_cutoffs.len() > MAX_EARLIER_CUTOFF_COUNT {
-                earlier_cutoffs.pop_last();
-            }
-            let entry = FenceEntry {
+            let mut entry = FenceEntry {
                 cancellation: cancellation.clone(),
                 cutoff: Cutoff::Unknown,
                 recorded_at: now,
                 cutoff_margin: Duration::ZERO,
-                earlier_cutoffs,
+                earlier_cutoffs: BTreeMap::new(),
                 may_have_ended_work,
             };
+            if let Some(previous) = self.fences.get_mut(key) {
+                entry.earlier_cutoffs = std::mem::take(&mut previous.earlier_cutoffs);
+                if let Cutoff::Known(time) = previous.cutoff {
+                    let caller = previous.cancellation.fence.caller;
+                    entry.add_earlier_cutoff(caller, time, previous.cutoff_margin);
+                }
+            }
             self.fences.insert(key, entry);
+        } else if let Some(entry) = self.fences.get_mut(key)
+            && entry.cancellation.fence != cancellation.fence
+            && !cancellation.is_for_orphan
+            && let Some(time) = cancellation.find_lock_time(process_id)
+        {
+            // Its first round has preceded the commit of the latest fence.
+            entry.may_have_ended_work |= cancellation.may_have_found_work();
+            return entry.add_earlier_cutoff(cancellation.fence.caller, time, Duration::ZERO);
         }
         let cutoff = match cancellation.is_for_orphan {
             true => (is_new && cancellation.fence.epoch > 0).then_some(Cutoff::Absent),

@@ -26,6 +26,7 @@ mod returning_holders;
 mod saved_outcomes;
 mod scaling;
 mod scheduling;
+mod stale_calls;
 mod successors;
 mod transfers;
 mod uploads;
