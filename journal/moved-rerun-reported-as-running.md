@@ -10,4 +10,5 @@ rerun may now defer it for a whole run.
 
 **Cost.** A job that runs on a silent receiver is reported as queued.
 
-**Test.** `moved_rerun_is_reported_as_running_only_once_it_has_started`.
+**Tests.** `moved_rerun_is_reported_as_running_only_once_it_has_started`, and for jobs after a crash of the nodes
+`lookup_reports_a_handed_off_rerun_as_running_only_once_it_has_started`.

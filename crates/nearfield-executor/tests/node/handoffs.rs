@@ -290,3 +290,41 @@ fn job_that_returns_from_a_handoff_during_its_lookup_reports_progress() {
     let reports = &cluster.hosts[0].progress;
     assert!(reports.iter().any(|report| report.token == token));
 }
+
+/// A node hands its second rerun to a peer, where it may wait for that peer's own rerun.
+#[test]
+fn lookup_reports_a_handed_off_rerun_as_running_only_once_it_has_started() {
+    let mut cluster = Cluster::with_slots(1);
+    let identities = Vec::from_iter(
+        (0..NODE_COUNT * 4)
+            .map(|number| create_json_identity(LONG, &format!(r#"{{"number": {number}}}"#))),
+    );
+    let create_call = |method| Call {
+        method,
+        ..Call::new()
+    };
+    for (number, identity) in identities.iter().enumerate() {
+        cluster.send_call(number % NODE_COUNT, identity, create_call(Method::Submit));
+    }
+    cluster.advance_time(1000);
+    assert_eq!(cluster.count_executions(), identities.len());
+    let disks = std::array::from_fn(|index| cluster.get_disk(index).clone());
+    cluster.restart_with_disks(disks);
+    cluster.advance_time(12_000);
+    assert_eq!(cluster.count_executions(), NODE_COUNT);
+
+    for identity in &identities {
+        let mut executions = cluster.hosts.iter().flat_map(|host| &host.executions);
+        let expected = match executions.any(|execution| execution.identity == *identity) {
+            true => RequestState::Running,
+            false => RequestState::Queued,
+        };
+        for node_index in 0..NODE_COUNT {
+            let token = cluster.send_call(node_index, identity, create_call(Method::Lookup));
+            assert_eq!(
+                cluster.get_reply(token),
+                Some(Reply::Status(expected, None))
+            );
+        }
+    }
+}
