@@ -30,4 +30,4 @@ Only the chosen design was built.
 **Cost.** Such a deployment publishes in no site before the slowest has ready workers. The command now drives the step between staging and
 publication, so an interruption there leaves the version staged until it is repeated or retired.
 
-**Tests.** `concurrent_deployments_give_no_version_other_code` and `a_trial_in_one_site_reserves_its_version_only_if_its_workers_start`.
+**Tests.** `concurrent_deployments_give_no_version_other_code`, `a_deployment_in_an_existing_home_is_ordered_with_site_scoped_ones` and `a_trial_in_one_site_reserves_its_version_only_if_its_workers_start`.

@@ -5,7 +5,8 @@ use std::rc::Rc;
 use nearfield_wire::binding::{is_within_size_limit, strip_digests};
 use nearfield_wire::limits::MAX_VERSION_BYTES;
 use nearfield_wire::{
-    ErrorCode, FunctionName, InterestFlags, Method, Peer, Priority, Reference, Time, format_name,
+    ErrorCode, FunctionName, InterestFlags, Method, Peer, Priority, Reference, Time,
+    UNCONFIRMED_REASON, format_name,
 };
 
 use super::Forwarder;
@@ -54,6 +55,10 @@ impl<O: Observer> Forwarder<O> {
             .map_err(|failure| (failure.code, failure.message))?;
         match (target, options.version) {
             (Some(target), _) => Ok(target),
+            // A deployment does not wait for a router that is cut off.
+            (None, _) if !request.has_fresh_versions && self.fib.has_own_functions() => {
+                Err((ErrorCode::Unavailable, UNCONFIRMED_REASON.into()))
+            }
             (None, Some(version)) if self.fib.is_listed(function) => {
                 let message = format!(
                     "{} has no deployed version {:.MAX_VERSION_BYTES$}",

@@ -20,7 +20,7 @@ use super::forks::{
     AnnouncedRoute, list_disputed_functions, remove_overruled_routes, summarize_routes,
 };
 use super::next_hop::{HopIndex, Locality, NextHop};
-use super::removals::remove_outdated_routes;
+use super::removals::{remove_outdated_routes, remove_routes_of_empty_site};
 pub use super::route::Route;
 use super::route::{FULL_SHARE, FunctionEntry, find_cost, find_share};
 use super::sites::{SiteList, SiteRequest, find_next_home_version};
@@ -642,6 +642,9 @@ impl Fib {
         descriptions.sort_by_key(|(.., description)| description.is_unconfirmed);
         self.resolve_conflicts(&mut descriptions);
         self.has_overruled_routes |= remove_outdated_routes(&mut descriptions, &self.sites.own);
+        let all_hops = iter_hops(&hops).map(|(_, hop)| hop);
+        self.has_overruled_routes |=
+            remove_routes_of_empty_site(&mut descriptions, all_hops, &self.sites.own);
         let mut merged = Vec::new();
         for (index, hop, description) in descriptions {
             let function_index = self.merge_description(description, hop.locality);

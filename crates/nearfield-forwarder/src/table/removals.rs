@@ -6,7 +6,7 @@
 use hashbrown::HashSet;
 
 use super::forks::AnnouncedRoute;
-use super::next_hop::Locality;
+use super::next_hop::{Locality, NextHop};
 
 /// Removes the routes to the functions that a compute node, or an edge router's zone router, omits in a later
 /// epoch of the same history. Returns whether any next hop lists such a function.
@@ -40,6 +40,26 @@ pub fn remove_outdated_routes(routes: &mut Vec<AnnouncedRoute<'_>>, site: &str) 
                 && !route.is_forked_from(latest);
             has_omission |= is_omitted;
             !(is_omitted && (route.is_unconfirmed || hop.silence.is_suspected()))
+        });
+    }
+    has_omission
+}
+
+/// Removes the unconfirmed routes of `site` if a responsive compute node among `hops` has a lease and no function.
+/// Its announcement has no epoch, but no activation completes without it. Returns whether that depends on a suspicion.
+pub fn remove_routes_of_empty_site<'a>(
+    routes: &mut Vec<AnnouncedRoute<'_>>,
+    hops: impl Iterator<Item = &'a NextHop>,
+    site: &str,
+) -> bool {
+    let mut has_omission = false;
+    for hop in
+        hops.filter(|hop| hop.locality == Locality::Direct && hop.announcement.unlisted.has_lease)
+    {
+        routes.retain(|(.., route)| {
+            let is_omitted = route.site == site && route.is_unconfirmed;
+            has_omission |= is_omitted;
+            !is_omitted || hop.silence.is_suspected()
         });
     }
     has_omission

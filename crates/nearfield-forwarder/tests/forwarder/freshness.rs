@@ -190,6 +190,26 @@ fn the_majority_does_not_count_removed_nodes() {
 }
 
 #[test]
+fn an_unconfirmed_router_denies_no_function_or_version() {
+    let (mut network, zone) = create_configured_zone(1, 2, |config| config.zone_size = 3);
+    let mut announcement = create_announcement("1", 2);
+    announcement.functions.truncate(1);
+    for &node in &zone.computes {
+        network.send_announcement(node, announcement.clone());
+    }
+    let mut named_call = Call::new(1);
+    named_call.options.version = b"2";
+    for expected in [ErrorCode::UnknownFunction, ErrorCode::Unavailable] {
+        network.advance_ms(2 * TTL_MS);
+        for call in [&Call::new_long(1), &named_call] {
+            network.send_call(zone.devices[0], call);
+            network.assert_failure(zone.devices[0], expected);
+        }
+        pause_nodes(&mut network, &zone.computes);
+    }
+}
+
+#[test]
 fn a_zone_router_passes_on_the_age_of_its_confirmation() {
     let (mut network, zone) = create_configured_zone(1, 2, |config| config.zone_size = 3);
     pause_nodes(&mut network, &zone.computes);

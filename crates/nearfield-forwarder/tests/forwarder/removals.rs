@@ -1,5 +1,6 @@
 //! A compute node that returns with a function that was removed while it was cut off.
 
+use nearfield_wire::link::Announcement;
 use nearfield_wire::{ErrorCode, Peer, Role};
 
 use crate::network::{Network, NodeId};
@@ -61,4 +62,21 @@ fn an_edge_router_follows_a_zone_router_that_has_seen_the_removal() {
     network.send_announcement(zone.computes[0], current);
     network.send_call(zone.devices[0], &Call::new(1));
     network.assert_failure(zone.devices[0], ErrorCode::UnknownFunction);
+}
+
+#[test]
+fn a_node_with_a_lease_and_no_function_overrules_the_last_function() {
+    let (mut network, zone, node) = add_outdated_node(false);
+    let mut current = Announcement::default();
+    current.unlisted.has_lease = true;
+    for &node in &zone.computes {
+        network.send_announcement(node, current.clone());
+    }
+    for id in 0..20 {
+        network.advance_ms(500);
+        for device in zone.devices {
+            network.send_call(device, &Call::new(id));
+        }
+        assert!(network.take_jobs(&[node]).is_empty());
+    }
 }

@@ -82,7 +82,7 @@ fn deploy_concurrently(
         let first = scope.spawn(|| deploy_version(cluster, "1", &keys, &["--site=site-0"]));
         wait_until("site-0 has staged the version", TIMEOUT, || {
             let list = cluster.run_command(&["function", "list", "--site=site-0"])?;
-            Ok(list.contains(FUNCTION))
+            Ok(list.contains(FUNCTION) && list.contains("deploying"))
         })?;
         let second = deploy_version(cluster, "1", second_keys, &["--site=site-1"]);
         blocker.close()?;
@@ -295,6 +295,17 @@ fn activation_fails_if_the_sites_have_different_code_as_its_version() -> Result<
     deploy_without_other_site(&cluster, "site-1")?;
     let activation = cluster.run_command(&["function", "activate", FUNCTION, "1"]);
     assert_fails_with(activation, "different code as version 1");
+    Ok(())
+}
+
+#[test]
+fn a_deployment_in_an_existing_home_is_ordered_with_site_scoped_ones() -> Result<()> {
+    let cluster = start_sites(&[])?;
+    deploy_version(&cluster, "home", "home = 'site-1'", &[])?;
+    deploy_version(&cluster, "trial", SITE_SCOPE, &["--activate"])?;
+    let [first, second] = deploy_concurrently(&cluster, SITE_SCOPE, "home = 'site-1'")?;
+    first?;
+    assert_fails_with(second, "another command has given version 1");
     Ok(())
 }
 
