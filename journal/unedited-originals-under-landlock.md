@@ -14,6 +14,8 @@ The check for [replaced entries](outdated-landlock-rules.md) then made every err
 each comparison by inode and `ctime`, and checks those before and after each request. A change replaces the worker and discards its overlapping results. The next
 process is denied that file, so a function that writes to one of its originals reruns once.
 
+- An original that changes under three successive processes of a version stays denied. Without that bound, recreating the originals 40 times a second left
+  38 of 1,200 requests answered, for functions that use only relative paths. With it, 1,164 were (`an_original_that_is_rewritten_during_every_run_discards_three_results`).
 - Above the copy, only `.env` is denied.
 - If a denied original is below the temporary directory, `TMPDIR` moves into the function's home.
 - A replaced entry outside `/etc` makes a request's error transient once on each node. That also bounds the reruns if the entry is beside the node's data.

@@ -11,13 +11,16 @@ use std::io::{self, BufRead, BufReader, Read};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{LazyLock, Mutex};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use super::Redirections;
 use super::directory_stamp::{DirectoryStamp, FileId, get_file_id};
 
 /// Each watched path costs a `stat` in every check. The originals beyond this count are denied.
 const MAX_WATCHED_PATHS: usize = 1000;
+/// An original that has changed under this many successive processes of a version is denied from then on.
+/// One that is rewritten all the time would otherwise discard every result.
+const MAX_CHANGE_COUNT: u32 = 3;
 const MAX_CACHED_COMPARISONS: usize = 100_000;
 const BYTECODE_DIRECTORY: &str = "__pycache__";
 /// Twice the longest tick of the clock from which Linux takes a file's `ctime`.
@@ -26,6 +29,10 @@ const CLOCK_RESOLUTION: Duration = Duration::from_millis(20);
 /// Whether an original equals a copy. A program would otherwise read both for each request.
 static COMPARISONS: LazyLock<Mutex<HashMap<(FileStamp, PathBuf), bool>>> =
     LazyLock::new(Mutex::default);
+
+/// By a version's `redirections_file` and an original, the count of its changes and when the last was noticed.
+type ChangeLog = HashMap<(PathBuf, PathBuf), (u32, Instant)>;
+static CHANGES: LazyLock<Mutex<ChangeLog>> = LazyLock::new(Mutex::default);
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 struct FileStamp {
@@ -62,6 +69,8 @@ struct WatchedDirectory {
 
 #[derive(Default)]
 pub(crate) struct UneditedOriginals {
+    redirections_file: PathBuf,
+    recorded_at: Option<Instant>,
     /// The stamp is `None` for a missing path.
     files: Vec<(PathBuf, Option<FileStamp>)>,
     directories: Vec<WatchedDirectory>,
@@ -69,8 +78,13 @@ pub(crate) struct UneditedOriginals {
 
 impl UneditedOriginals {
     /// Removes the unedited originals from `redirections`, which then has the paths to deny. It blocks.
-    pub(super) fn extract_from(redirections: &mut Redirections) -> Self {
-        let (mut originals, mut denied_paths) = (Self::default(), Vec::new());
+    pub(super) fn extract_from(redirections: &mut Redirections, redirections_file: &Path) -> Self {
+        let mut originals = Self {
+            redirections_file: redirections_file.into(),
+            recorded_at: Some(Instant::now()),
+            ..Self::default()
+        };
+        let mut denied_paths = Vec::new();
         for (original, copy) in &redirections.paths {
             if (original.ancestors().take(2)).any(|path| path.ends_with(BYTECODE_DIRECTORY)) {
                 continue;
@@ -108,6 +122,7 @@ impl UneditedOriginals {
             return Err(io::ErrorKind::QuotaExceeded.into());
         }
         match (FileStamp::read(original), copy) {
+            _ if self.is_volatile(original) => denied_paths.push(original.into()),
             (None, _) => self.files.push((original.into(), None)),
             (Some(_), Some(copy)) if copy.is_dir() => {
                 self.add_directory(original, copy, denied_paths)?
@@ -152,8 +167,31 @@ impl UneditedOriginals {
 
     /// Returns whether a process may have read other bytes than the pinned ones.
     pub(super) fn has_changes(&self) -> bool {
-        (self.files.iter()).any(|(path, stamp)| FileStamp::read(path) != *stamp)
-            || self.directories.iter().any(WatchedDirectory::has_additions)
+        let files = (self.files.iter()).filter(|(path, stamp)| FileStamp::read(path) != *stamp);
+        let directories = (self.directories.iter()).filter(|directory| directory.has_additions());
+        let paths = Vec::from_iter(
+            files
+                .map(|file| &file.0)
+                .chain(directories.map(|directory| &directory.path)),
+        );
+        paths.iter().for_each(|path| self.record_change(path));
+        !paths.is_empty()
+    }
+
+    /// Processes that ran at the same time count as one.
+    fn record_change(&self, path: &Path) {
+        let mut changes = CHANGES.lock().expect("no holder panics");
+        let key = (self.redirections_file.clone(), path.into());
+        let (count, noticed_at) = changes.entry(key).or_insert((1, Instant::now()));
+        if self.recorded_at > Some(*noticed_at) {
+            (*count, *noticed_at) = (*count + 1, Instant::now());
+        }
+    }
+
+    fn is_volatile(&self, path: &Path) -> bool {
+        let changes = CHANGES.lock().expect("no holder panics");
+        (changes.get(&(self.redirections_file.clone(), path.into())))
+            .is_some_and(|change| change.0 >= MAX_CHANGE_COUNT)
     }
 }
 

@@ -295,6 +295,18 @@ fn an_edit_during_a_request_discards_its_result_under_landlock() -> Result<()> {
 }
 
 #[test]
+fn an_original_that_is_rewritten_during_every_run_discards_three_results() -> Result<()> {
+    let project = Project::create()?;
+    let script = "printf pinned > $ROOT/app/data/schema.json";
+    let mut runner = project.create_runner(Landlock, Program, script)?;
+    for _ in 0..3 {
+        assert_error_contains(runner.run_execution("{}"), "the result was discarded");
+    }
+    assert_eq!(runner.run_execution("{}"), Ok(String::new()));
+    Ok(())
+}
+
+#[test]
 fn a_function_creates_an_excluded_file_in_a_pinned_directory() -> Result<()> {
     for mechanism in [Namespace, Landlock] {
         for exclusion in ["!src/library/*.log", "!**/*.log"] {
