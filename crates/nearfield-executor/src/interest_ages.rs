@@ -31,15 +31,21 @@ impl InterestAges {
     }
 
     /// Returns the age of the packet from `face` that has `timestamp_ns`.
-    pub fn record_timestamp(&mut self, now: Time, face: FaceId, timestamp_ns: u64) -> Duration {
+    fn record_timestamp(&mut self, now: Time, face: FaceId, timestamp_ns: u64) -> Duration {
         let clock = self.clocks.get_mut(&face).filter(|_| timestamp_ns != 0);
         clock.map_or(Duration::ZERO, |clock| {
             clock.record_timestamp(now, timestamp_ns)
         })
     }
 
-    pub fn record_confirmation(&mut self, face: FaceId) {
-        self.clocks.entry(face).and_modify(PeerClock::reset_offset);
+    pub fn record_probe(&mut self, now: Time, face: FaceId, sent_at_ns: u64) {
+        if let Some(clock) = self.clocks.get_mut(&face).filter(|_| sent_at_ns != 0) {
+            clock.record_probe(now, sent_at_ns);
+        }
+    }
+
+    pub fn record_confirmation(&mut self, now: Time, face: FaceId) {
+        (self.clocks.entry(face)).and_modify(|clock| clock.record_answer(now));
     }
 
     /// Dates `waiter` by the `timestamp_ns` of its Interest, and decides whether it needs a confirmation

@@ -129,7 +129,7 @@ impl<S: Storage> Executor<S> {
         token: u64,
         out: &mut impl Outbox,
     ) {
-        self.interest_ages.record_confirmation(face);
+        self.interest_ages.record_confirmation(now, face);
         match self.jobs.find_key(face, token) {
             Some(key) => {
                 let job = self.jobs.get_job_mut(key);

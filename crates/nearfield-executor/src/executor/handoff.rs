@@ -62,7 +62,7 @@ impl<S: Storage> Executor<S> {
                         }
                     }
                     Ok(LinkMessage::Probe(value)) => {
-                        self.interest_ages.record_timestamp(now, face, value);
+                        self.interest_ages.record_probe(now, face, value);
                     }
                     // A job that is blocked has ended its hand-off.
                     Ok(LinkMessage::CheckWaiter(token)) => {
@@ -70,7 +70,9 @@ impl<S: Storage> Executor<S> {
                             Some(_) => LinkMessage::ConfirmWaiter(token),
                             None => LinkMessage::Update(InterestUpdate::new_withdrawal(token)),
                         };
-                        answer.send(face, out)
+                        answer.send(face, out);
+                        // Peers send no periodic probe that would correct their clocks' offset.
+                        LinkMessage::Probe(now.as_nanos()).send(face, out)
                     }
                     Ok(LinkMessage::ConfirmWaiter(token)) => {
                         self.handle_confirmation(now, face, token, out)

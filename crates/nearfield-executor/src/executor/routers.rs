@@ -153,7 +153,7 @@ impl<S: Storage> Executor<S> {
             Packet::Message(Channel::Link, payload) => {
                 match LinkMessage::decode_in_frame(frame, payload) {
                     Ok(LinkMessage::Probe(value)) => {
-                        self.interest_ages.record_timestamp(now, face, value);
+                        self.interest_ages.record_probe(now, face, value);
                         LinkMessage::ProbeReply(value).send(face, out)
                     }
                     Ok(LinkMessage::Transfer(TransferMessage::Request(request))) => {

@@ -79,7 +79,7 @@ impl<O: Observer> Forwarder<O> {
         let Some(id) = face.find_request(token) else {
             return;
         };
-        face.clock.borrow_mut().reset_offset();
+        face.clock.borrow_mut().record_answer(now);
         if !face.is_device() {
             return self.send_confirmation(id, call, out);
         }
@@ -89,6 +89,8 @@ impl<O: Observer> Forwarder<O> {
             return;
         };
         if let Some(call) = call {
+            // A device may send no probe before its call ends.
+            (face.clock.borrow_mut()).record_probe(now, call.confirmed_at_ns);
             waiter.lower_start_time(call.compute_latest_start(now));
         }
         let check_id = call.map_or(0, |call| call.check_id);

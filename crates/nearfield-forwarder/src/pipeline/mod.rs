@@ -241,7 +241,7 @@ impl<O: Observer> Forwarder<O> {
         match (message, face.hop) {
             (LinkMessage::Probe(value), _) => {
                 if value != UNTIMED_PROBE_VALUE {
-                    face.clock.borrow_mut().record_timestamp(now, value);
+                    face.clock.borrow_mut().record_probe(now, value);
                 }
                 if face.is_device() {
                     face.probed_at.set(now);

@@ -18,7 +18,8 @@ pub struct PeerClock {
     opened_at: Option<Time>,
     /// The least excess of an arrival time over its packet's timestamp, as of `last_arrival`.
     min_offset_ns: Option<i64>,
-    last_offset_ns: i64,
+    /// Until when a probe replaces `min_offset_ns`.
+    reset_deadline: Time,
     last_arrival: Time,
 }
 
@@ -28,7 +29,7 @@ impl PeerClock {
         Self {
             opened_at,
             min_offset_ns: None,
-            last_offset_ns: 0,
+            reset_deadline: Time::ZERO,
             last_arrival: Time::ZERO,
         }
     }
@@ -47,15 +48,24 @@ impl PeerClock {
                     .map_or(now, |time| time + MAX_FIRST_SAMPLE_DELAY),
             ),
         };
-        (self.last_offset_ns, self.last_arrival) = (compute_offset(now), now);
-        let min_offset_ns = *(self.min_offset_ns).insert(bound_ns.min(self.last_offset_ns));
-        Duration::from_nanos(self.last_offset_ns.abs_diff(min_offset_ns))
+        let offset_ns = compute_offset(now);
+        self.last_arrival = now;
+        let min_offset_ns = *(self.min_offset_ns).insert(bound_ns.min(offset_ns));
+        Duration::from_nanos(offset_ns.abs_diff(min_offset_ns))
     }
 
-    /// Takes the latest packet for a prompt one, after the neighbour has answered a later query. A clock
-    /// that has stopped, or a path that has become longer, then costs only that round trip.
-    pub fn reset_offset(&mut self) {
-        self.min_offset_ns = self.min_offset_ns.map(|_| self.last_offset_ns);
+    /// Records a packet that was sent at `sent_at_ns`, unlike an Interest, which may have waited upstream.
+    pub fn record_probe(&mut self, now: Time, sent_at_ns: u64) {
+        if now < std::mem::take(&mut self.reset_deadline) {
+            (self.opened_at, self.min_offset_ns) = (None, None);
+        }
+        self.record_timestamp(now, sent_at_ns);
+    }
+
+    /// The neighbour has answered a query, so a probe that follows soon counts as prompt. A clock that
+    /// has stopped, or a path that has become longer, then causes no further queries.
+    pub fn record_answer(&mut self, now: Time) {
+        self.reset_deadline = now + MAX_FIRST_SAMPLE_DELAY;
     }
 }
 
@@ -67,6 +77,11 @@ mod tests {
     fn measure_age_ms(clock: &mut PeerClock, sent_ms: u64, arrival_ms: u64) -> u128 {
         let timestamp_ns = Time::from_millis(3_600_000 + sent_ms).as_nanos();
         (clock.record_timestamp(Time::from_millis(arrival_ms), timestamp_ns)).as_millis()
+    }
+
+    fn record_probe(clock: &mut PeerClock, sent_ms: u64, arrival_ms: u64) {
+        let sent_at_ns = Time::from_millis(3_600_000 + sent_ms).as_nanos();
+        clock.record_probe(Time::from_millis(arrival_ms), sent_at_ns);
     }
 
     #[test]
@@ -91,8 +106,21 @@ mod tests {
         measure_age_ms(&mut clock, 0, 0);
         assert_eq!(measure_age_ms(&mut clock, 999_000, 1_000_000), 0);
         assert_eq!(measure_age_ms(&mut clock, 999_000, 1_010_000), 9_980);
-        clock.reset_offset();
+        clock.record_answer(Time::from_millis(1_010_000));
+        record_probe(&mut clock, 999_100, 1_010_100);
         assert_eq!(measure_age_ms(&mut clock, 1_000_000, 1_011_000), 0);
+    }
+
+    #[test]
+    fn answer_hides_no_delay() {
+        let mut clock = PeerClock::new(Some(Time::ZERO));
+        measure_age_ms(&mut clock, 0, 0);
+        assert_eq!(measure_age_ms(&mut clock, 0, 10_000), 9_980);
+        clock.record_answer(Time::from_millis(10_000));
+        assert_eq!(measure_age_ms(&mut clock, 0, 10_000), 9_980);
+        // A cut delays the next probe.
+        record_probe(&mut clock, 10_000, 20_000);
+        assert_eq!(measure_age_ms(&mut clock, 10_000, 20_000), 9_960);
     }
 
     #[test]
@@ -101,22 +129,8 @@ mod tests {
         for timestamp_ns in [u64::MAX, 1 << 63, 0, (1 << 63) + 1] {
             clock.record_timestamp(Time::ZERO, timestamp_ns);
         }
-        clock.reset_offset();
+        clock.record_answer(Time::ZERO);
+        clock.record_probe(Time::ZERO, (1 << 63) + 1);
         assert!(clock.record_timestamp(Time::ZERO, (1 << 63) + 1).is_zero());
-    }
-
-    mod known_issues {
-        use super::*;
-
-        #[test]
-        #[should_panic(expected = "the delayed copy seems recent")]
-        fn confirmation_hides_no_delay() {
-            let mut clock = PeerClock::new(Some(Time::ZERO));
-            measure_age_ms(&mut clock, 0, 0);
-            assert_eq!(measure_age_ms(&mut clock, 0, 10_000), 9_980);
-            clock.reset_offset();
-            let age_ms = measure_age_ms(&mut clock, 0, 10_000);
-            assert_eq!(age_ms, 9_980, "the delayed copy seems recent");
-        }
     }
 }
