@@ -16,9 +16,6 @@ needed no new operation. It is conditional on the entry that the command has rea
 A version with a home is not reserved in the first site, which would then list and answer for functions that it never runs. Its home's log
 decides. Two commands that give a function two homes each stage before they read, so at least one sees the other.
 
-The first fix skipped these steps for a new version in an existing home, and the tester found the race again. Once a home has a site-scoped version,
-another command reserves nothing there. So an explicit version with a home now takes the steps too, if any map has a site-scoped one.
-
 | Option | Why not |
 |---|---|
 | Deploy in the first site first, and refuse `--site` for a new version | It ends trials in one site. Two functions with different homes also need opposite orders. |
@@ -31,3 +28,25 @@ Only the chosen design was built.
 publication, so an interruption there leaves the version staged until it is repeated or retired.
 
 **Tests.** `concurrent_deployments_give_no_version_other_code`, `a_deployment_in_an_existing_home_is_ordered_with_site_scoped_ones` and `a_trial_in_one_site_reserves_its_version_only_if_its_workers_start`.
+
+## The race that the first fix left
+
+**Found by** an independent tester (a model). One command deployed a version in an existing home, which was not the first site. During its
+upload, another deployed other code under that name, with `scope = "site"` and `--site`. Both exited with 0.
+
+**Cause.** A new version in an existing home skipped the three steps, so that command never read the maps again. The other one reserved its
+name only in the first site, since the home already had a site-scoped version. No log saw both.
+
+**Fix.** Every new explicit version takes the three steps, whatever its scope. A site-scoped one is reserved in the function's home too, after
+the first site. So the home's log decides every explicit version of a function with a home, and the first site's log those of the others.
+
+| Option | Why not |
+|---|---|
+| Take the steps in an existing home only if a map has a site-scoped version | It was built first. The first such version, and then the contested one, can both arrive during the upload. |
+| Reserve versions with a home in the first site | As above, that site would list and answer for functions that it never runs. |
+
+**Cost.** A new explicit version in an existing home takes a second rollout and one more read of each map. That was not measured. A home
+lists every explicit version of another site's trial as `retired`.
+
+**Tests.** `a_slow_deployment_in_the_home_gives_no_site_scoped_version_other_code` and
+`a_deployment_in_the_home_is_refused_while_another_site_stages_its_version`.

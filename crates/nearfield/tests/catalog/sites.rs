@@ -1,5 +1,9 @@
 //! The operator's commands in a cluster of two sites. Edge router `i` is in site `i`.
 
+use std::io::{Read, Write};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+
 use anyhow::{Result, ensure};
 use nearfield_testkit::local::FaultAction;
 use nearfield_testkit::local::harness::{
@@ -296,6 +300,76 @@ fn activation_fails_if_the_sites_have_different_code_as_its_version() -> Result<
     let activation = cluster.run_command(&["function", "activate", FUNCTION, "1"]);
     assert_fails_with(activation, "different code as version 1");
     Ok(())
+}
+
+/// Returns a socket pair, whose second socket blocks every write until the first one is read.
+fn create_full_socket_pair() -> Result<(UnixStream, UnixStream)> {
+    let (reader, mut writer) = UnixStream::pair()?;
+    writer.set_nonblocking(true)?;
+    while writer.write(&[b' '; 4096]).is_ok() {}
+    writer.set_nonblocking(false)?;
+    Ok((reader, writer))
+}
+
+#[test]
+fn a_slow_deployment_in_the_home_gives_no_site_scoped_version_other_code() -> Result<()> {
+    let cluster = start_sites(&[])?;
+    let home = "home = 'site-1'";
+    deploy_version(&cluster, "0", home, &[])?;
+    // The function has no site-scoped version when the first command starts, and has two for the second.
+    for (version, site_versions) in [("2", &["1", "2"][..]), ("3", &["3"])] {
+        let project = Project::new(&format!("{WORKER_KEYS}version = '{version}'\n{home}\n"))?;
+        project.write_file("worker.sh", WORKER_SCRIPT)?;
+        project.write_file("model.txt", "other")?;
+        let path = project.get_path("functions.toml");
+        // The command reads the maps, and then blocks when it reports its upload on stderr.
+        let (mut reader, writer) = create_full_socket_pair()?;
+        let mut child = (cluster.build_command(&["function", "deploy", &*path.to_string_lossy()]))
+            .stderr(OwnedFd::from(writer))
+            .spawn()?;
+        let options = ["--activate", "--site=site-0"];
+        let site_outcome = (site_versions.iter()).try_for_each(|version| {
+            deploy_version(&cluster, version, SITE_SCOPE, &options).map(drop)
+        });
+        let mut stderr = String::new();
+        reader.read_to_string(&mut stderr)?;
+        let (status, stderr) = (child.wait()?, stderr.trim_start());
+        site_outcome?;
+        assert!(!status.success(), "both commands have succeeded: {stderr}");
+
+        let list = cluster.run_command(&["function", "list", "--json"])?;
+        let list: Value = serde_json::from_str(&list)?;
+        let [first_digest, home_digest] = ["site-0", "site-1"].map(|site| {
+            let mut rows = list["sites"][site].as_array().unwrap().iter();
+            rows.find(|row| row["function"] == FUNCTION && row["version"] == version)
+                .map(|row| &row["digest"])
+        });
+        assert!(first_digest.is_some(), "{list}");
+        assert_eq!(first_digest, home_digest, "{stderr}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_deployment_in_the_home_is_refused_while_another_site_stages_its_version() -> Result<()> {
+    let cluster = start_sites(&[])?;
+    let home = "home = 'site-1'";
+    deploy_model(&cluster, "0", home, &[])?;
+    let blocker = tempfile::NamedTempFile::new()?;
+    let blocker_path = blocker.path().display();
+    let keys = format!("{SITE_SCOPE}\nenvironment = {{ BLOCKER_PATH = '{blocker_path}' }}");
+    std::thread::scope(|scope| {
+        let options = &["--activate", "--site=site-0"];
+        let first = scope.spawn(|| deploy_version(&cluster, "1", &keys, options));
+        wait_until("site-0 has staged the version", TIMEOUT, || {
+            let list = cluster.run_command(&["function", "list", "--site=site-0"])?;
+            Ok(list.contains(FUNCTION))
+        })?;
+        let second = deploy_version(&cluster, "1", home, &[]);
+        blocker.close()?;
+        assert_fails_with(second, "another command has given version 1");
+        first.join().unwrap().map(drop)
+    })
 }
 
 #[test]

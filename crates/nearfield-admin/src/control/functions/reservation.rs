@@ -3,7 +3,8 @@
 //! The version is staged in its sites, compared with what the other maps have staged meanwhile, and
 //! then reserved in the maps that later commands rely on:
 //!
-//! - The first site's log decides the code of an explicit version with `scope = "site"`.
+//! - The log of a function's home decides the code of every explicit version, whatever its scope. One with
+//!   `scope = "site"` is reserved in the first site before that, whose log decides if there is no home.
 //! - A function's home has a version with `scope = "site"` before any other site serves one. So a home
 //!   without such a version knows that all sites follow it.
 //!
@@ -34,7 +35,6 @@ pub(super) async fn reserve_versions(
     let needs_order = functions.iter().any(|function| {
         is_new_home(sites, function)
             || !function.version.is_empty()
-                && may_have_site_scope(sites, function)
                 && list_new_packages(sites).any(|package| is_package_of(package, function))
             || !list_reservations(sites, function).is_empty()
     });
@@ -113,13 +113,6 @@ fn is_package_of(package: &LocalPackage, function: &FunctionConfig) -> bool {
         && package.deployment.target.is_site_scoped() == (function.scope == FunctionScope::Site)
 }
 
-/// Returns whether another command can deploy a version of `function` without a change to its home's map.
-fn may_have_site_scope(sites: &[SiteMap<'_>], function: &FunctionConfig) -> bool {
-    let mut maps = sites.iter().filter_map(|site| site.map.as_ref().ok());
-    function.scope == FunctionScope::Site
-        || maps.any(|map| has_site_scope(map, &function.name.to_string()))
-}
-
 fn is_new_home(sites: &[SiteMap<'_>], function: &FunctionConfig) -> bool {
     let name = &function.name.to_string();
     function.scope == FunctionScope::Home
@@ -157,7 +150,7 @@ fn list_reservations(sites: &[SiteMap<'_>], function: &FunctionConfig) -> Vec<Re
         site.map.as_ref().is_ok_and(|map| {
             let is_home = is_home_site(map, name)
                 || function.scope == FunctionScope::Home && site.runs_function(function);
-            *index == 0 && is_undecided || is_home && !has_site_scope(map, name)
+            (*index == 0 || is_home) && is_undecided || is_home && !has_site_scope(map, name)
         })
     };
     Vec::from_iter(
