@@ -11,4 +11,5 @@ until that host's compute node had the map.
 
 **Cost.** None was measured.
 
-**Test.** `a_node_with_a_lease_and_no_function_overrules_the_last_function`.
+**Test.** `a_node_with_a_lease_and_no_function_overrules_the_last_function`. `known_issues::retired_last_function_is_not_served_in_a_zone_without_leases`
+shows the open case, in which no node has a lease.

@@ -17,6 +17,7 @@ mod memory;
 mod missing_routes;
 mod network;
 mod options;
+mod outdated_routes;
 mod peers;
 mod placement;
 mod qualified_versions;
