@@ -94,6 +94,11 @@ Bug records:
 - [A second backlog during a CPU overload](overload-relapse.md). **Superseded** by [transit-time-window](transit-time-window.md).
 - [An answered call ran again](answered-call-ran-again.md)
 - [A router served a superseded version](router-served-a-superseded-version.md)
+- [A slow upload counted as a delay](upload-counted-as-delay.md)
+- [A confirmation made delayed copies seem recent](confirmation-hid-delay.md)
+- [A delayed copy stayed pending for 30 s](unconfirmed-copy-stayed-pending.md)
+- [Removed compute nodes raised a zone's majority](removed-nodes-raised-the-majority.md)
+- [A cut-off edge router denied a new function](cut-off-edge-denied-a-function.md)
 
 Measurements and reviews:
 
@@ -263,6 +268,10 @@ Bug records:
 - [Jobs ran after `retire --force`](force-retired-jobs-ran.md)
 - [A finished job ran again after `delete`](job-stored-after-its-outcome.md)
 - [Queued calls were `not-found`](queued-calls-not-found.md)
+- [Of two concurrent cancels, one did not stop its earlier call](concurrent-cancels-lost-a-cutoff.md)
+- [A detached call never ran after a cancel of unknown work](later-detached-call-dropped.md)
+- [A lookup said `running` for a rerun that had not started](moved-rerun-reported-as-running.md)
+- [A waiting call outlasted its attempts](attempts-expire-beside-a-call.md)
 
 ## Workers and their failures
 
@@ -318,6 +327,9 @@ Bug records:
 - [A failed handler's thread overlapped its rerun](unfinished-work-after-an-error.md)
 - [A unit test got other parameters than the cluster](unit-test-parameters.md)
 - [`memory_bytes` counted a subprocess's parent twice](vfork-doubled-memory.md)
+- [Retried jobs kept idle workers restarting](idle-workers-replaced.md)
+- [A task of another event loop, or a greenlet, overlapped the rerun](coroutines-overlapped-rerun.md)
+- [A request's dropped views accumulated](blob-views-accumulated.md)
 
 ## Sandbox
 
@@ -349,6 +361,8 @@ Bug records:
 - [A version ran its originals](pinned-files-in-the-sandbox.md)
 - [`load_dotenv()` read the project's `.env`](search-above-the-copy.md)
 - [A function can administer a local cluster](function-administers-local-cluster.md)
+- [Landlock denied unedited originals](unedited-originals-under-landlock.md)
+- [The mounts on originals covered too much and too little](regressions-of-covered-originals.md)
 
 ## Calls between functions
 
@@ -501,6 +515,7 @@ Bug records:
 - [Neither `delete` nor `retention` cleared the attempts of node crashes](node-crashes-outlive-deletion.md)
 - [One worker crash exhausted a request while disks were missing](one-crash-exhausts-attempts.md)
 - [An old copy counted as a missing disk whose generation was unknown](old-copy-of-a-missing-disk.md)
+- [Two claims on slow disks withdrew in step](claims-withdrew-in-step.md)
 
 Measurements and reviews:
 
@@ -556,6 +571,11 @@ Bug records:
 - [Two deployments gave one version different code](one-version-two-codes.md)
 - [Renaming a site stranded its jobs and stopped the functions of its home](renaming-a-site.md)
 - [Requests left a site that had forbidden it](requests-left-their-site.md)
+- [A site's last function was served after its retirement](last-function-returned.md)
+- [A site without functions refused calls to a home](lease-without-functions.md)
+- [A cancel ended a job of another site](cancel-ended-another-sites-job.md)
+- [A restarted edge router denied a job in a silent home](restarted-edge-denied-a-job.md)
+- [Retiring an edge router stopped the devices that list it first](retired-edge-stopped-its-devices.md)
 
 Measurements and reviews:
 
@@ -754,6 +774,7 @@ Bug records:
 - [The simulator blames a notice for a retransmitted report](simulated-retransmission-delay.md)
 - [Two tests raced in their set-up](test-setup-races.md)
 - [The stand-ins' execution log grew without a limit](unbounded-execution-log.md)
+- [Checks that accepted more in release 0.7.0 than in 0.6.0](checks-since-0.6.0.md)
 
 Measurements and reviews:
 
