@@ -160,9 +160,7 @@ impl Package {
         self.check_completeness()?;
         for (path, entry) in &self.manifest.files {
             let path = self.get_files_directory().join(path);
-            seal_file(&path, entry)
-                .and_then(|()| File::open(&path)?.set_modified(compute_modification_time(entry)))
-                .map_err(describe_io(&path))?;
+            seal_file(&path, entry).map_err(describe_io(&path))?;
         }
         let result = self.sync_files();
         self.verify_chunks();
@@ -231,15 +229,6 @@ impl Package {
     fn lock_missing_chunks(&self) -> MutexGuard<'_, BTreeSet<Sha256Digest>> {
         self.missing_chunks.lock().expect("no holder panics")
     }
-}
-
-/// Returns a time between 1990 and 2024 that depends on the content. The copies of all versions appear at their
-/// original's path, and caches such as Python's bytecode tell them apart only by size and second.
-fn compute_modification_time(entry: &FileEntry) -> SystemTime {
-    const EARLIEST_SECONDS: u64 = 631_152_000;
-    let [first, second, third, fourth, ..] = entry.compute_digest();
-    let offset = u32::from_be_bytes([first, second, third, fourth]) >> 2;
-    SystemTime::UNIX_EPOCH + Duration::from_secs(EARLIEST_SECONDS + u64::from(offset))
 }
 
 pub(crate) fn seal_file(path: &Path, entry: &FileEntry) -> std::io::Result<()> {

@@ -51,6 +51,10 @@ pub fn list_redirections(
     let covered_paths = BTreeSet::from_iter(redirections.iter().map(|entry| entry.0.clone()));
     let added_modules = (included_paths.difference(&excluded_paths))
         .filter(|path| !planner.pinned_paths.contains(path.as_path()) && is_module(path))
+        .filter(|path| {
+            let mut directories = path.ancestors().filter(|path| path.parent().is_some());
+            !directories.any(|path| is_runtime_directory(&config.directory.join(path)))
+        })
         .map(|path| config.directory.join(path))
         // Hiding a link would hide its target.
         .filter(|path| !path.is_symlink())

@@ -53,19 +53,34 @@ fn a_requirement_covers_no_data_directory_of_a_project_on_the_search_path() {
 }
 
 #[test]
-fn copies_of_equal_length_differ_in_the_second_of_their_modification() {
+fn a_module_that_is_added_to_a_virtual_environment_stays_visible() {
+    let project = create_directory(&["main.py", "venv/pyvenv.cfg", "venv/lib/old.py"]);
+    let root = project.path();
+    let config = declare_function(root, &[], Some(&["**/*.py"]));
+    let manifest = FileScanner::default().scan_function(&config).unwrap();
+    fs::write(root.join("venv/lib/new.py"), "").unwrap();
+    let redirections = list_redirections(&config, Path::new("/copy"), &manifest);
+    assert!(
+        !(redirections.iter()).any(|entry| entry.0.starts_with(root.join("venv"))),
+        "{redirections:?}"
+    );
+}
+
+/// Tools such as `make` rebuild a product only if its source is newer.
+#[test]
+fn a_changed_copy_is_not_older_than_an_earlier_build_product() {
     let root = TempDir::new().unwrap();
-    let store = PackageStore::new(root.path().into(), 0);
-    let times = ["MAX_KG = 30000", "MAX_KG = 24000"].map(|source| {
-        let project = TempDir::new().unwrap();
-        fs::write(project.path().join("limits.py"), source).unwrap();
-        let package = store
-            .open_package(&scan_directory(project.path()).encode())
-            .unwrap();
-        package.copy_files(project.path()).unwrap();
-        package.seal_files().unwrap();
-        let path = package.get_files_directory().join("limits.py");
-        std::os::unix::fs::MetadataExt::mtime(&path.metadata().unwrap())
-    });
-    assert!(times[0].abs_diff(times[1]) > 3600, "{times:?}");
+    let store = PackageStore::new(root.path().join("packages"), 0);
+    let project = create_directory(&["limits.c"]);
+    let product = root.path().join("limits.o");
+    fs::write(&product, "").unwrap();
+    let package = store
+        .open_package(&scan_directory(project.path()).encode())
+        .unwrap();
+    package.copy_files(project.path()).unwrap();
+    package.seal_files().unwrap();
+    let source = package.get_files_directory().join("limits.c");
+    let [built_at, modified_at] =
+        [product, source].map(|path| path.metadata().unwrap().modified().unwrap());
+    assert!(modified_at >= built_at, "{modified_at:?} < {built_at:?}");
 }

@@ -1,4 +1,4 @@
-//! Under Landlock, denies a process the originals that differ from its pinned files.
+//! Keeps a process from using other bytes than its pinned ones at the paths of their originals.
 
 use std::env;
 use std::ffi::OsString;
@@ -11,7 +11,17 @@ use crate::sandbox::{Sandbox, UneditedOriginals};
 const TEMPORARY_DIRECTORY_VARIABLE: &str = "TMPDIR";
 const BYTECODE_PREFIX_VARIABLE: &str = "PYTHONPYCACHEPREFIX";
 
-/// Adapts the variables of `command` to the denied originals, and returns the others.
+/// Gives each version its own subdirectory of Python's bytecode prefix, if `command` has one. All versions'
+/// sources appear at one path, and Python tells them apart only by size and the second of their modification.
+pub(super) fn separate_bytecode_prefix(sandbox: &Sandbox, command: &mut Command) {
+    if let Some(prefix) = find_variable(command, BYTECODE_PREFIX_VARIABLE)
+        && let Some(name) = (sandbox.redirections_file.as_deref()).and_then(Path::file_stem)
+    {
+        command.env(BYTECODE_PREFIX_VARIABLE, Path::new(&prefix).join(name));
+    }
+}
+
+/// Under Landlock, adapts the variables of `command` to the denied originals, and returns the others.
 pub(super) async fn deny_originals(
     sandbox: &mut Sandbox,
     command: &mut Command,
@@ -39,13 +49,6 @@ pub(super) async fn deny_originals(
     *sandbox = updated;
     if let Some(directory) = fallback_directory {
         command.env(TEMPORARY_DIRECTORY_VARIABLE, directory);
-    }
-    // Python would load the bytecode of a denied original, which another version may have cached.
-    if let Some(prefix) = find_variable(command, BYTECODE_PREFIX_VARIABLE)
-        && !sandbox.redirections.paths.is_empty()
-        && let Some(name) = (sandbox.redirections_file.as_deref()).and_then(Path::file_stem)
-    {
-        command.env(BYTECODE_PREFIX_VARIABLE, Path::new(&prefix).join(name));
     }
     Ok(originals)
 }

@@ -147,6 +147,7 @@ impl ProcessTree {
             sandbox.mechanism = choose_mechanism(&function.runner).await?;
             sandbox.read_only_paths.extend(secrets_directory);
             (sandbox.redirections_file).clone_from(&function.config.redirections_file);
+            edited_originals::separate_bytecode_prefix(sandbox, &mut command);
         }
         home::share_python_user_base(function, &mut command, sandbox.as_mut()).await;
         let mut unedited_originals = UneditedOriginals::default();

@@ -121,6 +121,7 @@ impl Project {
             function.directory = copy_directory;
             function.redirections_file = Some(redirections_file);
             function.concurrency = Some(1);
+            function.environment.extend(self.config.environment.clone());
         };
         let sandbox = Sandbox {
             mechanism: Some(mechanism),
@@ -316,6 +317,24 @@ fn a_function_creates_an_excluded_file_in_a_pinned_directory() -> Result<()> {
             let mut runner = project.create_runner(mechanism, Program, script)?;
             assert_eq!(runner.run_execution("{}"), Ok(String::new()), "{exclusion}");
         }
+    }
+    Ok(())
+}
+
+#[test]
+fn each_version_has_its_own_bytecode_prefix() -> Result<()> {
+    for mechanism in [Namespace, Landlock] {
+        let mut project = Project::create()?;
+        (project.config.environment).insert("PYTHONPYCACHEPREFIX".into(), "/cache".into());
+        let mut prefixes = Vec::new();
+        for name in ["app/first.py", "app/second.py"] {
+            write_file(&project.get_path(name), "pinned")?;
+            let script = r#"printf %s "$PYTHONPYCACHEPREFIX""#;
+            let mut runner = project.create_runner(mechanism, Program, script)?;
+            prefixes.push(runner.run_execution("{}").unwrap());
+        }
+        assert!(prefixes[0].starts_with("/cache/"), "{prefixes:?}");
+        assert_ne!(prefixes[0], prefixes[1]);
     }
     Ok(())
 }
