@@ -340,6 +340,25 @@ fn each_version_has_its_own_bytecode_prefix() -> Result<()> {
 }
 
 #[test]
+fn a_change_of_an_originals_mode_discards_no_result_under_landlock() -> Result<()> {
+    let project = Project::create()?;
+    let script = r#"chmod +x "$ROOT/app/main.py"; cat "$ROOT/app/main.py""#;
+    let mut runner = project.create_runner(Landlock, Program, script)?;
+    assert_eq!(runner.run_execution("{}").unwrap(), "pinned");
+    Ok(())
+}
+
+#[test]
+fn an_edit_that_restores_the_modification_time_gives_no_result_under_landlock() -> Result<()> {
+    let project = Project::create()?;
+    let script = r#"cd "$ROOT/app"; cp -p main.py "$HOME/time"; printf edited > main.py
+        touch -r "$HOME/time" main.py; cat main.py"#;
+    let mut runner = project.create_runner(Landlock, Program, script)?;
+    assert_error_contains(runner.run_execution("{}"), "discarded");
+    Ok(())
+}
+
+#[test]
 fn a_private_bytecode_directory_does_not_prevent_the_start() -> Result<()> {
     let project = Project::create()?;
     let path = project.get_path("app/__pycache__");
