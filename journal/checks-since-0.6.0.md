@@ -15,7 +15,7 @@ An earlier review had accepted seven looser checks and named only two, so this l
 | 4a, for elastic workers | A rerun 9.5 s into the isolation, with no evidence that the worker had exited | **Replaced** by the same proof. |
 | 4c | The end of a lease as a crash, from heartbeats alone | **Replaced.** The worker must have been seen dead before the notice. `test_expiry_does_not_count_until_the_worker_is_provably_dead` |
 | 8a | Any run that a `cancelled` reply had preceded, even if it went on | **Replaced.** The run must have ended within 1 s of that reply. `test_cancellation_excuses_only_a_run_that_it_has_ended` |
-| 2a and 2b | Every lost connection for 1 s more after an edge router's drain or kill | **Restored.** The phases end as in 0.6.0. A later disconnection passes only if the connection predates the end of the router's restart. `test_edge_routers_exit_excuses_only_a_connection_that_preceded_it` |
+| 2a and 2b | Every lost connection for 1 s more after an edge router's drain or kill | **Still looser.** The phases end as in 0.6.0. A later disconnection passes only within 5 s of the end of the router's restart, and if the connection predates that. The first version had no time limit, which an independent tester (a model) found. `test_edge_routers_exit_excuses_only_a_connection_that_preceded_it` |
 | 2a, for libraries | A driver's wait for a CPU | Not looser. Release 0.6.0 checked no library, and excused the same wait of its HTTP client. |
 | The report | 3g and 10 may stay unexercised | Not looser. Both are new. |
 
@@ -105,3 +105,12 @@ The rest:
 | 4 | fcca81c8 | Sweeps | Removed with the mechanism |
 | 4 | 0f368452 | Expected failures for saved errors | Replaced by tests that such errors expire |
 | 4 | 8b9cfa2c, 435e118b, a4b4e10f | The sandbox, observers and `async def` | Replaced in the same commits |
+
+## Checks that changed afterwards
+
+An independent tester (a model) compared these with their earlier forms.
+
+- The simulator's check of `not-found` came to omit every request with a detached call. It now omits only another device's, if the canceller may not end it.
+- `audit upgrade` stops the compute nodes before the controllers, as the manual says. Nothing covers the former order.
+- 4a needs no recorded exit if all of the node's heartbeats stop within 7.4 s, or if the rerun follows the end of the cut. It checks no cause of a worker's death.
+- 8a uses the last heartbeat, so a paused worker passes as ended.

@@ -36,6 +36,8 @@ MAX_DEADLINE_ADVANCE = 0.05
 TIMER_RESOLUTION = 0.002
 # The kernel does not timestamp a close, so the client must notice it within this many seconds.
 CLOSE_TOLERANCE = 0.2
+# An edge router's exit excuses a lost connection for at most this many seconds after its restart.
+EDGE_EXIT_TOLERANCE = 5.0
 SHUTDOWN_MESSAGE = "this edge router is shutting down"
 # A router that has drained gives this reply until it exits, also to a call that it has accepted.
 EXIT_MESSAGE = "the router is shutting down"
@@ -52,7 +54,9 @@ def check_one_reply(history: History) -> Iterator[Verdict]:
 def is_edge_stopped(history: History, call: Call) -> bool:
     # A client without CPU time notices an exit only in the next phase.
     if call.code in (NOT_CONNECTED, DISCONNECTED) and any(
-        call.edge == edge_exit.edge and call.connected_at < edge_exit.time < call.ended_at
+        call.edge == edge_exit.edge
+        and call.connected_at < edge_exit.time < call.ended_at
+        and call.ended_at < edge_exit.time + EDGE_EXIT_TOLERANCE
         for edge_exit in history.edge_exits
     ):
         return True

@@ -243,6 +243,13 @@ class CheckTests(unittest.TestCase):
                 history.calls.append(replace(call, reply_count=0))
                 assert ("2a" not in find_violated_checks(history)) == is_allowed
 
+    def test_edge_routers_exit_excuses_no_disconnection_long_after_it(self) -> None:
+        history = build_history()
+        history.edge_exits.append(EdgeExit("edge", 45))
+        call = build_call("read", 51.2, 51.5, code=DISCONNECTED, connected_at=44)
+        history.calls.append(replace(call, reply_count=0))
+        assert "2a" in find_violated_checks(history)
+
     def test_cancellation_excuses_only_a_run_that_it_has_ended(self) -> None:
         for worker_alive_at, finished_at, is_allowed in [
             (31, None, True),

@@ -219,9 +219,20 @@ impl Simulation {
         let state = &test_request.cancellations;
         let reply = (state.final_reply).filter(|reply| reply.code == ErrorCode::Cancelled);
         // A silent node may have another device's detached call, which the canceller has no right to end.
-        let has_detached_call = (self.workload.calls.iter())
-            .any(|call| call.test_request_index == test_request_index && call.is_detached);
-        let absent_reply = state.absent_replies.last().filter(|_| !has_detached_call);
+        let spares_call = |cancel: &FinalReply| {
+            !self.peers[cancel.device].may_cancel_running
+                && (self
+                    .workload
+                    .calls
+                    .iter()
+                    .zip(&self.recorder.history.requests))
+                .any(|(call, record)| {
+                    call.test_request_index == test_request_index
+                        && call.is_detached
+                        && record.device as HostId != cancel.device
+                })
+        };
+        let absent_reply = (state.absent_replies.last()).filter(|cancel| !spares_call(cancel));
         let Some(reply) = reply.or(absent_reply.copied()) else {
             return;
         };
