@@ -68,16 +68,3 @@ The change, 7b88d726, was reverted for two reasons.
 The 80% goal is an expected failure again, as release 0.6.0 misses it too. Seed 0 must still serve 35% in that phase.
 
 A [later redesign](transit-time-window.md) restored the 80%.
-
-## One seed relapses again
-
-After claims grew by [their callers' deadline](attempts-expire-beside-a-call.md), seed 7 fell to 0.48. Seeds 1 to 70 give:
-
-| Code | Seeds below 0.8 | Lowest shares |
-|---|---|---|
-| Release 0.7.0 | 0 | 0.81, 0.90 |
-| With the longer claims | 1 | 0.48, 0.91 |
-| That, with a limit of 60 s instead of 1 s for [an Interest's age](answered-call-ran-again.md) | 1 | 0.76, 0.91 |
-
-These counts cannot tell whether relapses have become more frequent. With seed 7, the Interests' ages fall below 1 s on every node, and then rise again.
-So confirmations do not start the second backlog, but they may deepen it. The cause is not known. Seed 7 is an expected failure, and seed 8 replaces it in the sweep.

@@ -151,9 +151,7 @@ fn check_threefold_overload(seed: u64) {
 /// Release 0.6.0 relapsed with about half of all seeds.
 #[test]
 fn three_times_the_highest_rate_is_served_at_80_percent_after_6_s() {
-    // Seed 7 is among the known issues.
-    let seeds = [1, 2, 3, 4, 5, 6, 8];
-    seeds.into_par_iter().for_each(check_threefold_overload);
+    (1..8).into_par_iter().for_each(check_threefold_overload);
 }
 
 mod known_issues {
@@ -172,13 +170,6 @@ mod known_issues {
                 phase.name
             );
         }
-    }
-
-    /// The only one of seeds 1 to 70 with which a second backlog forms after the first has drained.
-    #[test]
-    #[should_panic(expected = "the backlog persists with seed 7")]
-    fn overload_does_not_relapse_after_its_backlog_has_drained() {
-        check_threefold_overload(7);
     }
 
     /// Once packets queue for 100 ms, probes and lookups keep the switch saturated.
