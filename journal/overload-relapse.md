@@ -68,3 +68,26 @@ The change, 7b88d726, was reverted for two reasons.
 The 80% goal is an expected failure again, as release 0.6.0 misses it too. Seed 0 must still serve 35% in that phase.
 
 A [later redesign](transit-time-window.md) restored the 80%.
+
+## Light callers sustained a backlog
+
+After claims grew by [their callers' deadline](attempts-expire-beside-a-call.md), seed 7 fell to 0.48.
+
+**Cause.** The limits were at their minimum of 2, yet edge routers had 10 to 25 entries in flight. Of 1,656 admissions at the minimum, 1,555 went to
+"light" callers, who get 32 times the limit, although no caller flooded. Seed 6 had 150. A caller was light below a quarter of the mean count, as every
+device is that has just moved from another edge router.
+
+**Fix.** A light caller must also send at most a 32nd of what the heaviest does (`new_caller_is_light_only_beside_a_flood`).
+
+| Code | Seeds 1 to 70 below 0.8 | Lowest shares |
+|---|---|---|
+| Release 0.7.0 | 0 | 0.81, 0.90 |
+| With the longer claims | 1 | 0.48, 0.91 |
+| That, with a limit of 60 s instead of 1 s for [an Interest's age](answered-call-ran-again.md) | 1 | 0.76, 0.91 |
+| With the fix | 0 | 0.90, 0.91 |
+
+One seed in 70 is too few to prove the gain, since any change alters each seed's course. The evidence is the count of admissions.
+
+**Cost.** Beside a flood of under 32 times its own rate, a caller has no exemption, only the preference for callers with few entries.
+
+**What failed.** Seed 7 was first made an expected failure and replaced in the sweep. That weakened the test, and was reverted.
