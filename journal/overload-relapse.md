@@ -77,7 +77,8 @@ After claims grew by [their callers' deadline](attempts-expire-beside-a-call.md)
 "light" callers, who get 32 times the limit, although no caller flooded. Seed 6 had 150. A caller was light below a quarter of the mean count, as every
 device is that has just moved from another edge router.
 
-**Fix.** A light caller must also send at most a 32nd of what the heaviest does (`new_caller_is_light_only_beside_a_flood`).
+**Fix.** A light caller must also send at most a 32nd of what the heaviest does (`new_caller_is_light_only_beside_a_much_heavier_one`).
+That narrows the exemption. In a long, even overload the counts reach 128 to 256, so a new caller's first 4 to 8 requests still have it.
 
 | Code | Seeds 1 to 70 below 0.8 | Lowest shares |
 |---|---|---|

@@ -37,6 +37,6 @@ the rest are denied as before. An edit repeats the running requests even of a fu
 `temporary_files_work_above_an_edited_original_under_landlock`, `an_edit_during_a_request_discards_its_result_under_landlock` and
 `a_replacement_during_every_run_makes_only_the_first_error_transient`.
 
-**A change of metadata alone.** Another tester's program ran `chmod +x` on its original in every run, and its job ran 5 times in 20 s. A file of up to 1 MiB with
-the same inode, size and modification time is now compared again (`a_change_of_an_originals_mode_discards_no_result_under_landlock`). A larger one would block the
-event loop, and still counts as edited. An edit that is undone between two checks, together with its modification time, goes unnoticed.
+**What failed: ignoring a change of `ctime` alone.** Another tester's program ran `chmod +x` on its original in every run, and its job ran 5 times in 20 s. A fix compared
+such a file again, and accepted equal bytes. A third tester then edited a file during a run and restored it with `cp -p`, and the wrong result was saved. Nothing tells that
+from a `chmod`, so the fix was reverted (`an_edit_that_is_undone_during_the_run_gives_no_result_under_landlock`).

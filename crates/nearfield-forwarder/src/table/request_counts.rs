@@ -6,8 +6,8 @@ use hashbrown::HashMap;
 /// A light caller sends less than the mean divided by this, so all such callers together send less
 /// than that fraction of the requests.
 const LIGHT_CALLER_DIVISOR: usize = 4;
-/// The heaviest caller sends at least this many times as much as a light one. Without such a flood, callers that
-/// have just moved from another edge router would count as light, and their requests would sustain a backlog.
+/// The heaviest caller sends at least this many times as much as a light one. Callers that have just moved
+/// from another edge router would otherwise count as light for long enough to sustain a backlog.
 const MIN_FLOOD_RATIO: usize = 32;
 /// All counts are halved when their mean reaches this, so that they follow recent requests.
 const MAX_MEAN_COUNT: usize = 256;
@@ -53,7 +53,7 @@ mod tests {
     }
 
     #[test]
-    fn new_caller_is_light_only_beside_a_flood() {
+    fn new_caller_is_light_only_beside_a_much_heavier_one() {
         assert!(!record_requests(20, 400).record_request(99));
         assert!(record_requests(1, 400).record_request(99));
     }

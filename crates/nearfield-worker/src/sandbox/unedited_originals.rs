@@ -22,8 +22,6 @@ const MAX_WATCHED_PATHS: usize = 1000;
 /// One that is rewritten all the time would otherwise discard every result.
 const MAX_CHANGE_COUNT: u32 = 3;
 const MAX_CACHED_COMPARISONS: usize = 100_000;
-/// A check compares a file up to this size again, on the event loop, after a change of its metadata alone.
-const MAX_RECOMPARED_BYTES: u64 = 1 << 20;
 const BYTECODE_DIRECTORY: &str = "__pycache__";
 /// Twice the longest tick of the clock from which Linux takes a file's `ctime`.
 const CLOCK_RESOLUTION: Duration = Duration::from_millis(20);
@@ -40,8 +38,6 @@ static CHANGES: LazyLock<Mutex<ChangeLog>> = LazyLock::new(Mutex::default);
 struct FileStamp {
     id: FileId,
     change_time: Duration,
-    modification_time: (i64, i64),
-    byte_count: u64,
 }
 
 impl FileStamp {
@@ -50,8 +46,6 @@ impl FileStamp {
         Some(Self {
             id: get_file_id(&metadata),
             change_time: Duration::new(metadata.ctime() as u64, metadata.ctime_nsec() as u32),
-            modification_time: (metadata.mtime(), metadata.mtime_nsec()),
-            byte_count: metadata.len(),
         })
     }
 
@@ -66,37 +60,6 @@ impl FileStamp {
     }
 }
 
-struct WatchedFile {
-    path: PathBuf,
-    /// Both are `None` for a missing path.
-    stamp: Cell<Option<FileStamp>>,
-    copy: Option<PathBuf>,
-}
-
-impl WatchedFile {
-    /// `chmod` and a new hard link change only `ctime`, as does a write that restores the modification time.
-    fn is_edited(&self) -> bool {
-        match (self.stamp.get(), FileStamp::read(&self.path), &self.copy) {
-            (recorded, current, _) if recorded == current => false,
-            (Some(recorded), Some(current), Some(copy)) => {
-                let change_time = current.change_time;
-                let is_equal = current
-                    == FileStamp {
-                        change_time,
-                        ..recorded
-                    }
-                    && current.byte_count <= MAX_RECOMPARED_BYTES
-                    && compare_files(&self.path, copy).unwrap_or(false);
-                if is_equal {
-                    self.stamp.set(Some(current));
-                }
-                !is_equal
-            }
-            _ => true,
-        }
-    }
-}
-
 /// A directory that is pinned as a whole, and in which a new file would be readable.
 struct WatchedDirectory {
     path: PathBuf,
@@ -108,7 +71,8 @@ struct WatchedDirectory {
 pub(crate) struct UneditedOriginals {
     redirections_file: PathBuf,
     recorded_at: Option<Instant>,
-    files: Vec<WatchedFile>,
+    /// The stamp is `None` for a missing path.
+    files: Vec<(PathBuf, Option<FileStamp>)>,
     directories: Vec<WatchedDirectory>,
 }
 
@@ -159,20 +123,12 @@ impl UneditedOriginals {
         }
         match (FileStamp::read(original), copy) {
             _ if self.is_volatile(original) => denied_paths.push(original.into()),
-            (None, _) => self.files.push(WatchedFile {
-                path: original.into(),
-                stamp: Cell::new(None),
-                copy: None,
-            }),
+            (None, _) => self.files.push((original.into(), None)),
             (Some(_), Some(copy)) if copy.is_dir() => {
                 self.add_directory(original, copy, denied_paths)?
             }
             (Some(stamp), Some(copy)) if has_pinned_bytes(original, stamp, copy) => {
-                self.files.push(WatchedFile {
-                    path: original.into(),
-                    stamp: Cell::new(Some(stamp)),
-                    copy: Some(copy.into()),
-                })
+                self.files.push((original.into(), Some(stamp)))
             }
             (Some(_), _) => denied_paths.push(original.into()),
         }
@@ -211,11 +167,11 @@ impl UneditedOriginals {
 
     /// Returns whether a process may have read other bytes than the pinned ones.
     pub(super) fn has_changes(&self) -> bool {
-        let files = (self.files.iter()).filter(|file| file.is_edited());
+        let files = (self.files.iter()).filter(|(path, stamp)| FileStamp::read(path) != *stamp);
         let directories = (self.directories.iter()).filter(|directory| directory.has_additions());
         let paths = Vec::from_iter(
             files
-                .map(|file| &file.path)
+                .map(|file| &file.0)
                 .chain(directories.map(|directory| &directory.path)),
         );
         paths.iter().for_each(|path| self.record_change(path));

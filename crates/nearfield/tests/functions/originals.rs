@@ -340,19 +340,10 @@ fn each_version_has_its_own_bytecode_prefix() -> Result<()> {
 }
 
 #[test]
-fn a_change_of_an_originals_mode_discards_no_result_under_landlock() -> Result<()> {
+fn an_edit_that_is_undone_during_the_run_gives_no_result_under_landlock() -> Result<()> {
     let project = Project::create()?;
-    let script = r#"chmod +x "$ROOT/app/main.py"; cat "$ROOT/app/main.py""#;
-    let mut runner = project.create_runner(Landlock, Program, script)?;
-    assert_eq!(runner.run_execution("{}").unwrap(), "pinned");
-    Ok(())
-}
-
-#[test]
-fn an_edit_that_restores_the_modification_time_gives_no_result_under_landlock() -> Result<()> {
-    let project = Project::create()?;
-    let script = r#"cd "$ROOT/app"; cp -p main.py "$HOME/time"; printf edited > main.py
-        touch -r "$HOME/time" main.py; cat main.py"#;
+    let script = r#"cd "$ROOT/app"; cp -p main.py "$HOME/backup"; printf edited > main.py
+        cat main.py; cp -p "$HOME/backup" main.py"#;
     let mut runner = project.create_runner(Landlock, Program, script)?;
     assert_error_contains(runner.run_execution("{}"), "discarded");
     Ok(())
